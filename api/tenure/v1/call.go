@@ -1,0 +1,179 @@
+package tenurev1
+
+import (
+	"cmp"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+)
+
+// The limits on a call.
+const (
+	MinTTL = 2 * time.Second
+	MaxTTL = 60 * time.Second
+
+	MinVoters = 3
+	MaxVoters = 7
+
+	MaxNameBytes    = 255
+	MaxKeyBytes     = 1 << 10
+	MaxValueBytes   = 1 << 20
+	MaxMessageBytes = 4 << 20
+
+	MaxRenewals = 1 << 16 // In one heartbeat or renew.
+	MaxShards   = 4096    // In one stand or bid: 1 MiB of the longest names.
+	MaxPage     = 1000
+
+	// WriteWindow is how many outcomes of writes are remembered for a node. One that keeps the ids of
+	// its open writes within this span is never told TOO_OLD.
+	WriteWindow = 1024
+)
+
+// Actor returns the node and incarnation on whose behalf the call is made, if it is on any's.
+func (c *Call) Actor() (node string, incarnation uint64) {
+	var a interface {
+		GetNode() string
+		GetIncarnation() uint64
+	}
+	switch r := c.GetRequest().(type) {
+	case *Call_Register:
+		return r.Register.GetNode(), 0
+	case *Call_Heartbeat:
+		a = r.Heartbeat
+	case *Call_Stand:
+		a = r.Stand
+	case *Call_Bid:
+		a = r.Bid
+	case *Call_Acquire:
+		a = r.Acquire
+	case *Call_Renew:
+		a = r.Renew
+	case *Call_Release:
+		a = r.Release
+	case *Call_Put:
+		a = r.Put
+	case *Call_Delete:
+		a = r.Delete
+	default:
+		return "", 0
+	}
+	return a.GetNode(), a.GetIncarnation()
+}
+
+// Validate refuses a call that is wrong whatever the state. Nothing enters the log without it.
+func (c *Call) Validate() *Refusal {
+	switch r := c.GetRequest().(type) {
+	case *Call_Heartbeat:
+		return cmp.Or(ValidName("node", r.Heartbeat.GetNode()), atMost("tokens", len(r.Heartbeat.GetTokens()), MaxRenewals))
+	case *Call_Register:
+		return r.Register.validate()
+	case *Call_Stand:
+		return cmp.Or(ValidName("node", r.Stand.GetNode()),
+			validShards(r.Stand.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
+			validShards(r.Stand.GetWithdrawn(), func(s string) string { return s }, MaxShards))
+	case *Call_Bid:
+		return cmp.Or(ValidName("node", r.Bid.GetNode()), validShards(r.Bid.GetBids(), (*BidRequest_Bid).GetShard, MaxShards))
+	case *Call_Acquire:
+		return cmp.Or(validPair(r.Acquire), within("ttl", r.Acquire.GetTtl(), MinTTL, MaxTTL))
+	case *Call_Renew:
+		return cmp.Or(ValidName("node", r.Renew.GetNode()), validShards(r.Renew.GetLeases(), (*RenewRequest_Held).GetShard, MaxRenewals))
+	case *Call_Release:
+		return validPair(r.Release)
+	case *Call_GetLease:
+		return ValidName("shard", r.GetLease.GetShard())
+	case *Call_Check:
+		return ValidName("shard", r.Check.GetShard())
+	case *Call_Put:
+		return cmp.Or(validPair(r.Put), validKey(r.Put.GetKey()), atMost("bytes in the value", len(r.Put.GetValue()), MaxValueBytes))
+	case *Call_Delete:
+		return cmp.Or(validPair(r.Delete), validKey(r.Delete.GetKey()))
+	case *Call_GetMeta:
+		return cmp.Or(ValidName("shard", r.GetMeta.GetShard()), validKey(r.GetMeta.GetKey()))
+	case *Call_ListMeta:
+		return cmp.Or(ValidName("shard", r.ListMeta.GetShard()), validPage(r.ListMeta))
+	case *Call_ListLeases:
+		return validPage(r.ListLeases)
+	case *Call_ListNodes:
+		return validPage(r.ListNodes)
+	case *Call_Move:
+		return validPair(r.Move)
+	case *Call_Drain:
+		return ValidName("node", r.Drain.GetNode())
+	case *Call_Reshape:
+		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
+			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)
+		}
+	case nil:
+		return Refuse(Reason_INVALID, "the call has no request that this server knows")
+	}
+	return nil
+}
+
+// ValidName refuses a name that would not survive a table, a log line or a key on disk.
+func ValidName(of, name string) *Refusal {
+	switch {
+	case name == "":
+		return Refuse(Reason_INVALID, "the %s has no name", of)
+	case len(name) > MaxNameBytes:
+		return Refuse(Reason_INVALID, "the %s's name has %d bytes; the limit is %d", of, len(name), MaxNameBytes)
+	}
+	for _, r := range name {
+		if r == ' ' || r == utf8.RuneError || !unicode.IsPrint(r) {
+			return Refuse(Reason_INVALID, "the %s's name %q has a space or an unprintable character", of, name)
+		}
+	}
+	return nil
+}
+
+func (r *RegisterRequest) validate() *Refusal {
+	return cmp.Or(ValidName("node", r.GetNode()),
+		atMost("bytes in the address", len(r.GetAddress()), MaxNameBytes),
+		atMost("bytes in the zone", len(r.GetZone()), MaxNameBytes),
+		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
+}
+
+func validPair(r interface {
+	GetShard() string
+	GetNode() string
+}) *Refusal {
+	return cmp.Or(ValidName("shard", r.GetShard()), ValidName("node", r.GetNode()))
+}
+
+func validShards[T any](items []T, shard func(T) string, limit int) *Refusal {
+	for _, item := range items {
+		if r := ValidName("shard", shard(item)); r != nil {
+			return r
+		}
+	}
+	return atMost("shards", len(items), limit)
+}
+
+func validKey(key string) *Refusal {
+	if key == "" || !utf8.ValidString(key) {
+		return Refuse(Reason_INVALID, "the key is empty or not UTF-8")
+	}
+	return atMost("bytes in the key", len(key), MaxKeyBytes)
+}
+
+func validPage(r interface {
+	GetPrefix() string
+	GetAfter() string
+}) *Refusal {
+	return atMost("bytes in the prefix or cursor", max(len(r.GetPrefix()), len(r.GetAfter())), MaxKeyBytes)
+}
+
+func atMost(what string, n, limit int) *Refusal {
+	if n > limit {
+		return Refuse(Reason_INVALID, "%d %s; the limit is %d", n, what, limit)
+	}
+	return nil
+}
+
+func within(what string, d *durationpb.Duration, least, most time.Duration) *Refusal {
+	if d := d.AsDuration(); d < least || d > most {
+		return Refuse(Reason_INVALID, "the %s is %v; it must be from %v to %v", what, d, least, most)
+	}
+	return nil
+}

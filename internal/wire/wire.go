@@ -1,0 +1,18 @@
+// Package wire holds the formats that only servers read: log entries, the records of the state, and
+// what replicas send to each other.
+package wire
+
+// Version is the version of every format here, and of the files and frames around them. A data
+// directory, a backup and a peer's greeting each carry it, and one that differs is refused.
+const Version = 1
+
+// A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
+// never waits behind a megabyte of entries.
+type Lane uint8
+
+const (
+	Control Lane = iota // Votes, heartbeats, acknowledgements and gossip.
+	Entries             // The leader's log.
+	Relay               // Nodes' calls, and the replies to them.
+	Lanes               // How many there are.
+)

@@ -1,0 +1,229 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+const (
+	// MinValueBytes leaves room for the id that makes a value unique.
+	MinValueBytes = 8
+
+	maxNodes  = 1 << 20 // Each has an address of its own in 127.16.0.0/12.
+	maxShards = 1 << 26 // 500 times Harrowgate; beyond it the lab's own tables do not fit in memory.
+	maxRate   = 1e8
+	maxSkew   = 100
+	forever   = 100 * 365 * 24 * time.Hour
+)
+
+// Read parses the file at path.
+func Read(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads a workload. Apart from faults in the YAML itself, its errors are of type *Error.
+func Parse(text []byte) (*Workload, error) {
+	var doc yaml.Node
+	if err := yaml.Unmarshal(text, &doc); err != nil {
+		return nil, err
+	}
+	if len(doc.Content) == 0 {
+		return nil, &Error{1, "the workload is empty"}
+	}
+	p := new(parser)
+	w := parseWorkload(value{p, "a workload", doc.Content[0]})
+	if p.err == nil {
+		p.checkTimeline(w)
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return w, nil
+}
+
+func parseWorkload(v value) *Workload {
+	f := v.fields()
+	replicas, renewInterval := f.required("replicas"), f.required("renew_interval_s")
+	groups, sizes, timeline, pass := f.optional("groups"), f.required("value_bytes"), f.required("timeline"), f.required("pass")
+	w := &Workload{
+		Name:              f.required("name").text(),
+		Seed:              parseSeed(f.required("seed")),
+		Duration:          f.required("duration_s").duration(time.Millisecond, forever),
+		Servers:           f.required("servers").integer(tenurev1.MinVoters, tenurev1.MaxVoters),
+		ServerCores:       f.required("server_cores").number(0.01, 1024),
+		Nodes:             f.required("nodes").integer(1, maxNodes),
+		Shards:            f.required("shards").integer(1, maxShards),
+		PlacementSkew:     f.optional("placement_skew").number(0, maxSkew),
+		LeaseTTL:          f.required("lease_ttl_s").duration(tenurev1.MinTTL, tenurev1.MaxTTL),
+		HeartbeatInterval: f.required("heartbeat_interval_s").duration(time.Millisecond, tenurev1.MaxTTL),
+		RenewBatch:        cmp.Or(f.optional("renew_batch").integer(1, math.MaxInt32), 1),
+		RenewAlign:        Align(f.optional("renew_align").oneOf(string(AlignLease), string(AlignNode), string(AlignFleet))),
+		StateMB:           f.required("state_mb").number(0, 1e7),
+		Load: Load{
+			WritesPerS:    f.required("writes_per_s").number(0, maxRate),
+			ReadsPerS:     f.required("reads_per_s").number(0, maxRate),
+			HandoversPerS: f.required("handovers_per_s").number(0, maxRate),
+			KeySkew:       f.required("key_skew").number(0, maxSkew),
+		},
+		StalePerS:    f.required("stale_per_s").number(0, maxRate),
+		DiscoveryLag: f.optional("discovery_lag_s").duration(0, forever),
+	}
+	f.end("a workload")
+	w.Replicas = replicas.integer(1, w.Nodes)
+	w.RenewInterval = renewInterval.duration(time.Millisecond, w.LeaseTTL-time.Millisecond)
+	w.Groups = parseGroups(groups, w.Nodes)
+	w.ValueBytes = parseSizes(sizes)
+	for _, item := range timeline.list() {
+		w.Timeline = append(w.Timeline, parseEvent(item))
+	}
+	w.Pass = parseLimits(pass)
+	return w
+}
+
+func parseSeed(v value) uint64 {
+	if v.given() && strings.HasPrefix(v.node.Value, "-") {
+		return uint64(scalar[int64](v, "a whole number"))
+	}
+	return scalar[uint64](v, "a whole number")
+}
+
+func parseGroups(v value, nodes int) map[string]Range {
+	groups := map[string]Range{}
+	for _, g := range v.fields().left {
+		if isKeyword(g.name) {
+			v.p.fail(g.line, "a group cannot be called %q", g.name)
+		}
+		first, last := g.pair("[first, last]")
+		r := Range{First: first.integer(0, nodes-1)}
+		r.Last = last.integer(r.First, nodes-1)
+		groups[g.name] = r
+	}
+	return groups
+}
+
+func parseSizes(v value) (sizes []Size) {
+	var total float64
+	for _, item := range v.list() {
+		size, weight := item.pair("[[size, weight], ...]")
+		s := Size{size.integer(MinValueBytes, tenurev1.MaxValueBytes), weight.number(0, 1e15)}
+		sizes, total = append(sizes, s), total+s.Weight
+	}
+	if v.given() && total == 0 {
+		v.must("give some size a weight")
+	}
+	return sizes
+}
+
+func parseLimits(v value) Limits {
+	f := v.fields()
+	defer f.end("pass")
+	return Limits{
+		RenewP999:   f.required("renew_p999_ms").duration(0, forever),
+		WaitMax:     f.required("wait_max_ms").duration(0, forever),
+		LostLeases:  f.required("lost_leases").integer(0, 1<<50),
+		UnledMax:    f.required("unled_max_s").duration(0, forever),
+		RejoinMax:   f.required("rejoin_max_s").duration(0, forever),
+		CatchupMax:  f.required("catchup_max_s").duration(0, forever),
+		MemoryMaxMB: f.required("memory_max_mb").number(0, 1e15),
+	}
+}
+
+func parseEvent(v value) *Event {
+	v.name = "an event"
+	f := v.fields()
+	do := f.required("do")
+	e := &Event{
+		Line:   v.node.Line,
+		ID:     f.optional("id").text(),
+		Do:     Action(do.text()),
+		Excuse: f.optional("excuse_s").duration(0, forever),
+		Steady: f.optional("steady_s").duration(0, forever),
+	}
+	if !do.given() {
+		v.p.fail(e.Line, "an event lacks do")
+	}
+	parseAction(e, f)
+	at, after, delay := f.optional("at_s"), f.optional("after"), f.optional("delay_s")
+	f.end(string(e.Do))
+	switch {
+	case at.given() == after.given():
+		v.p.fail(e.Line, "an event needs one of at_s and after")
+	case at.given() && delay.given():
+		v.p.fail(e.Line, "delay_s goes with after, not with at_s")
+	}
+	e.Delay = at.duration(0, forever) + delay.duration(0, forever)
+	id, stage, _ := strings.Cut(after.text(), ".")
+	e.After, e.Stage = id, Stage(stage)
+	return e
+}
+
+func parseAction(e *Event, f *fields) {
+	switch e.Do {
+	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk:
+		e.Target = parseTarget(f.required("target"))
+	}
+	switch e.Do {
+	case Pause, Cut, SlowNet, StallDisk, SetLoad:
+		e.For = f.optional("for_s").duration(time.Microsecond, forever)
+	}
+	switch e.Do {
+	case Reconfigure:
+		e.Add, e.Remove = f.optional("add").words(), f.optional("remove").words()
+		e.Expect = f.optional("expect").oneOf(ExpectDone, ExpectRefused, ExpectCancelled)
+	case Kill:
+		e.How = f.optional("how").oneOf(Crash, Power, Term)
+	case Start:
+		e.Disk = f.optional("disk").oneOf(DiskKept, DiskEmpty, DiskCopy)
+	case Cut:
+		e.From, e.OneWay = parseTarget(f.required("from")), f.optional("one_way").flag()
+	case SlowNet:
+		e.MbitS, e.NetDelay = f.optional("mbit_s").number(0.001, 1e9), f.optional("delay_ms").duration(0, forever)
+	case SetLoad:
+		e.Override = parseOverride(f)
+	case Undo:
+		e.Undoes = f.required("event").text()
+	case CopyDisk, Pause, StallDisk:
+	default:
+		f.of.p.fail(e.Line, "there is no action %q", e.Do)
+	}
+}
+
+func parseTarget(v value) []string {
+	words := v.words()
+	if v.given() && len(words) == 0 {
+		v.must("name something")
+	}
+	return words
+}
+
+func parseOverride(f *fields) Override {
+	number := func(name string, most float64) *float64 {
+		if v := f.optional(name); v.given() {
+			return new(v.number(0, most))
+		}
+		return nil
+	}
+	return Override{
+		WritesPerS:    number("writes_per_s", maxRate),
+		ReadsPerS:     number("reads_per_s", maxRate),
+		HandoversPerS: number("handovers_per_s", maxRate),
+		KeySkew:       number("key_skew", maxSkew),
+		Shed:          f.optional("shed").flag(),
+	}
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+const workloads = "../../../workloads"
+
+func TestShippedWorkloadsParse(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(workloads, "*.yaml"))
+	if len(paths) < 3 {
+		t.Fatalf("found only %v", paths)
+	}
+	for _, path := range paths {
+		if _, err := Read(path); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestUnitsAndDefaults(t *testing.T) {
+	w, err := Read(filepath.Join(workloads, "small.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if w.HeartbeatInterval != 500*time.Millisecond || w.Pass.WaitMax != 2*time.Second || w.RenewBatch != 1 || w.RenewAlign != AlignLease || w.KeysPerShard() != 33 {
+		t.Errorf("got %+v", w)
+	}
+	if e := w.Event("crash"); e.After != "five" || e.Stage != Done || e.Delay != time.Second || e.How != Crash {
+		t.Errorf("got %+v", e)
+	}
+}
+
+// Each case spoils small.yaml in one place.
+func TestRefusals(t *testing.T) {
+	text, err := os.ReadFile(filepath.Join(workloads, "small.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ old, new, want string }{
+		{"shards:", "shreds:", `line 10: a workload has no field "shreds"`},
+		{"shards: 1200\n", "", "line 3: a workload lacks shards"},
+		{"seed: 1", "seed: 1\nseed: 2", "line 5: seed is given twice"},
+		{"nodes: 60", "nodes: many", "line 8: nodes must be a number"},
+		{"nodes: 60", "nodes: 60.5", "line 8: nodes must be a whole number"},
+		{"key_skew: 0.99", "key_skew: .nan", "line 21: key_skew must be from"},
+		{"servers: 3", "servers: 2", "line 6: servers must be from 3 to 7"},
+		{"replicas: 3", "replicas: 61", "line 11: replicas must be from 1 to 60"},
+		{"renew_interval_s: 2", "renew_interval_s: 6", "line 13: renew_interval_s must be from"},
+		{"[0, 5]", "[5, 60]", "line 9: rack must be from 5 to 59"},
+		{"[[256, 1]]", "[256, 1]", "line 16: value_bytes must be a list"},
+		{"[[256, 1]]", "[[256, 0]]", "line 16: value_bytes must give some size a weight"},
+		{"lost_leases", "lost", `line 31: pass has no field "lost"`},
+		{"do: kill, target: [rack]", "do: maim", `line 24: there is no action "maim"`},
+		{"target: [rack]", "target: [rack], for_s: 1", `line 24: kill has no field "for_s"`},
+		{"target: [rack]", "target: [rack], how: gently", "line 24: how must be one of crash, power, term"},
+		{"target: [rack]", "target: [shelf]", `line 24: "shelf" is not a server`},
+		{"target: [rack]", "target: [rest]", "line 24: rest can only be used in from"},
+		{"target: [rack]", "target: [five]", `line 24: the event "five" has no target`},
+		{"do: kill, target: [rack]", "do: stall_disk, target: [rack]", "line 24: stall_disk applies to servers"},
+		{"do: kill, target: [rack]", "do: start, target: [s1], disk: copy", "line 24: disk: copy needs"},
+		{"do: kill, target: [rack]", "do: undo, event: six", `line 24: event: no event has the id "six"`},
+		{"{at_s: 1, do: kill", "{do: kill", "line 24: an event needs one of at_s and after"},
+		{"{at_s: 1, do: kill", "{at_s: 41, do: kill", "line 24: the event is due after duration_s"},
+		{"five.done", "six.done", `line 25: after: no event has the id "six"`},
+		{"five.done", "five.over", `line 25: after: "over" is none of`},
+		{"five.done", "three.done", "line 25: after: the event waits for itself"},
+		{"after: crash,", "after: crash.joint,", "line 26: after: crash is no reconfigure"},
+		{"id: three", "id: five", `line 26: the id "five" is already used on line 23`},
+	} {
+		_, err := Parse([]byte(strings.Replace(string(text), c.old, c.new, 1)))
+		if err == nil || !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("with %q: got %v, want %s", c.new, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,216 @@
+// Package workload reads the YAML files that describe a run of the lab. workloads/SCHEMA.md gives
+// the meaning of every field; here they have Go's units, and defaults are filled in. A workload that
+// Parse returns can be run: anything else is refused with its line and the reason.
+package workload
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// A Workload is one run: a cluster, its load, a timeline of events, and the limits for passing.
+type Workload struct {
+	Name        string
+	Seed        uint64
+	Duration    time.Duration
+	Servers     int
+	ServerCores float64
+
+	Nodes         int
+	Groups        map[string]Range
+	Shards        int
+	Replicas      int
+	PlacementSkew float64
+
+	LeaseTTL          time.Duration
+	RenewInterval     time.Duration
+	HeartbeatInterval time.Duration
+	RenewBatch        int
+	RenewAlign        Align
+
+	StateMB    float64
+	ValueBytes []Size
+
+	Load         Load
+	StalePerS    float64
+	DiscoveryLag time.Duration
+
+	Timeline []*Event
+	Pass     Limits
+}
+
+// A Range is the nodes from First to Last, both included.
+type Range struct{ First, Last int }
+
+// A Size is a length of value, and how often it is drawn in relation to the others.
+type Size struct {
+	Bytes  int
+	Weight float64
+}
+
+// Align says which renewals fall due together.
+type Align string
+
+const (
+	AlignLease Align = "lease"
+	AlignNode  Align = "node"
+	AlignFleet Align = "fleet"
+)
+
+// Load is the part of a workload that an event may override.
+type Load struct {
+	WritesPerS, ReadsPerS, HandoversPerS, KeySkew float64
+}
+
+// Limits are the upper limits under `pass`.
+type Limits struct {
+	RenewP999   time.Duration
+	WaitMax     time.Duration
+	LostLeases  int
+	UnledMax    time.Duration
+	RejoinMax   time.Duration
+	CatchupMax  time.Duration
+	MemoryMaxMB float64
+}
+
+// An Action is what an event does.
+type Action string
+
+const (
+	Reconfigure Action = "reconfigure"
+	Kill        Action = "kill"
+	Start       Action = "start"
+	CopyDisk    Action = "copy_disk"
+	Pause       Action = "pause"
+	Cut         Action = "cut"
+	SlowNet     Action = "slow_net"
+	StallDisk   Action = "stall_disk"
+	SetLoad     Action = "set_load"
+	Undo        Action = "undo"
+)
+
+// A Stage is a moment in an event's life for which another event can wait.
+type Stage string
+
+const (
+	Fired   Stage = ""
+	Catchup Stage = "catchup"
+	Joint   Stage = "joint"
+	Done    Stage = "done"
+)
+
+// The values of `expect`, `how` and `disk`.
+const (
+	ExpectDone      = "done"
+	ExpectRefused   = "refused"
+	ExpectCancelled = "cancelled"
+
+	Crash = "crash"
+	Power = "power"
+	Term  = "term"
+
+	DiskKept  = "kept"
+	DiskEmpty = "empty"
+	DiskCopy  = "copy"
+)
+
+// The words of a target that are not names.
+const (
+	Leader     = "leader"
+	Follower   = "follower"
+	AllServers = "servers"
+	AllNodes   = "nodes"
+	Rest       = "rest"
+)
+
+// An Event is one entry of the timeline. Only the fields of its action are set.
+type Event struct {
+	Line int
+	ID   string // May be empty.
+	Do   Action
+
+	// It fires Delay after the event with the id After reaches Stage, or, if After is empty, Delay
+	// after the timed period begins.
+	After string
+	Stage Stage
+	Delay time.Duration
+
+	Excuse, Steady time.Duration
+	For            time.Duration // Zero lasts until an undo or the end of the run.
+
+	Target, From []string
+	Add, Remove  []string
+	Expect       string
+	How          string
+	Disk         string
+	OneWay       bool
+	MbitS        float64 // Zero is no cap.
+	NetDelay     time.Duration
+	Override     Override
+	Undoes       string
+}
+
+// An Override is what a set_load changes. A nil field is left as it is.
+type Override struct {
+	WritesPerS, ReadsPerS, HandoversPerS, KeySkew *float64
+	Shed                                          bool
+}
+
+// Label names the event for a person.
+func (e *Event) Label() string {
+	if e.ID != "" {
+		return e.ID
+	}
+	return string(e.Do) + "@" + strconv.Itoa(e.Line)
+}
+
+// Event returns the event with that id, or nil.
+func (w *Workload) Event(id string) *Event {
+	for _, e := range w.Timeline {
+		if id != "" && e.ID == id {
+			return e
+		}
+	}
+	return nil
+}
+
+// Any reports whether the timeline has an event for which f is true.
+func (w *Workload) Any(f func(*Event) bool) bool { return slices.ContainsFunc(w.Timeline, f) }
+
+// ServerNames lists the first voters, and then every server that the timeline adds.
+func (w *Workload) ServerNames() []string {
+	var names []string
+	for i := range w.Servers {
+		names = append(names, "s"+strconv.Itoa(i+1))
+	}
+	for _, e := range w.Timeline {
+		for _, name := range e.Add {
+			if !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// NodesNamed returns the nodes for which a word of a target stands, if it is a group or `nodes`.
+func (w *Workload) NodesNamed(word string) (Range, bool) {
+	if word == AllNodes {
+		return Range{0, w.Nodes - 1}, true
+	}
+	r, ok := w.Groups[word]
+	return r, ok
+}
+
+// KeysPerShard is how many values of the mean size make each shard's part of the state. It is at
+// least one, so that there is something to read and overwrite.
+func (w *Workload) KeysPerShard() int {
+	var bytes, weight float64
+	for _, s := range w.ValueBytes {
+		bytes += float64(s.Bytes) * s.Weight
+		weight += s.Weight
+	}
+	return max(1, int(math.Round(w.StateMB*1e6/float64(w.Shards)/(bytes/weight))))
+}

@@ -1,0 +1,122 @@
+// Package history is the record of a run: what every node sent and got back, and what was done to
+// nodes and servers meanwhile. A verdict is reached from the record alone.
+//
+// Each process of a run writes a [Journal] of its own. Requests are [Op] values, of which there are
+// tens of thousands a second; everything else is a [Note]. A journal is written ahead of the network
+// and has no buffer in the process, so a SIGKILL loses nothing and a request that it interrupts
+// stays in the record with an unknown outcome. [Load] merges journals into one [Record].
+//
+// Every time in a record is a [Time] on the run's clock. Nodes, shards and keys are numbered from 0.
+package history
+
+import "time"
+
+// A Time is how long after the run's origin something happened. All journals of a run share the
+// origin: exactly on one machine, which has one monotonic clock, and to within [Origin.ClockError]
+// otherwise. The origin is arbitrary, but times are positive.
+type Time = time.Duration
+
+// Never is later than any time, and is the length of an infinite wait.
+const Never Time = 1<<63 - 1
+
+// A Kind says what a request asked for.
+type Kind uint8
+
+// Each kind lists the fields of [Op] that it sends, then those that an OK answer fills in.
+const (
+	_         Kind = iota
+	Heartbeat      // Nothing.
+	Acquire        // Shard; Token. Asking again while holding returns the same token, and renews.
+	Renew          // Shard, Token. One op for each lease, however many share a message.
+	Release        // Shard, Token.
+	Write          // Shard, Token, Key, Value; Revision.
+	Read           // Shard, Key; Value (Absent for no such key), Revision.
+	Lookup         // Shard; Holder and Token, with a zero Token for a vacant shard.
+	Probe          // As Read, sent straight to one server. Node is the N of the server's name, sN.
+
+	// Kinds is one more than the highest kind.
+	Kinds
+)
+
+var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// An Outcome is the final answer to a request, after any redirects and retries.
+type Outcome uint8
+
+const (
+	// Unknown is a request that was given up or interrupted. It may take effect at any later time.
+	Unknown Outcome = iota
+	// OK is a success.
+	OK
+	// Stale refuses a renewal, release or write because its token is not the shard's live one.
+	Stale
+	// Held refuses an acquire because another node, or an earlier life of this one, has the lease.
+	Held
+	// Refused had no effect and says nothing of the state: a redirect, a refusal with a retry hint,
+	// a shard reserved for another candidate, a superseded incarnation.
+	Refused
+	// Unreachable is a probe that no server accepted: the connection could not be made.
+	Unreachable
+	// Failed is a probe that got an error which was neither a redirect nor carried a retry hint.
+	Failed
+
+	outcomes
+)
+
+var outcomeNames = [outcomes]string{"unknown", "ok", "stale", "held", "refused", "unreachable", "failed"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// Flags qualify a request.
+type Flags uint8
+
+const (
+	// Shed marks a read or write that fell due under a set_load with shed. It is not timed.
+	Shed Flags = 1 << iota
+	// Final marks the closing Read of each key written and Lookup of each shard, sent after the
+	// timed period. It is not timed, and its Node does not matter.
+	Final
+	// Doubt marks a refusal that came after another copy of the request went unanswered. That copy
+	// may have taken effect, or may yet.
+	Doubt
+)
+
+// An Op is one request. Record every Acquire, Renew and Release from the first, since who holds a
+// lease is worked out from them, and all else from the start of the timed period, the deliberately
+// stale requests included. The writes that preload the state are not recorded: see [Setup.Keys].
+type Op struct {
+	Kind    Kind
+	Outcome Outcome
+	Flags   Flags
+	Node    int32
+	Shard   int32
+	Key     int32
+	Holder  int32
+	Token   uint64
+	Value   Value
+	// Revision is the system's own position for a write, or zero if it gives none. It only guides
+	// the search for a linearization: a wrong one cannot make a wrong history pass.
+	Revision uint64
+
+	// Due is when the open loop wanted the request sent. Its wait counts from here.
+	Due Time
+	// Sent is read before the first copy leaves. Sent - Due is the tool's own delay.
+	Sent Time
+	// Attempt is when the copy that was answered was sent, which is where an Acquire or Renew starts
+	// its ttl. Zero means Sent.
+	Attempt Time
+	// Ended is read after the answer arrives or the request is given up, and before the node acts on
+	// it. It is zero for a request that never ended.
+	Ended Time
+}
+
+// A Record is all that is known of a run. [Load] reads one from journals; a simulation or a test
+// fills one in directly, in any order.
+type Record struct {
+	Ops []Op
+	Notes
+	// CutShort describes each journal that is damaged, or that stops with no kill to explain it.
+	CutShort []string
+}

@@ -1,0 +1,164 @@
+package certs
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+const (
+	authorityKeyFile = "ca.key"
+
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	defaultLifetime   = 365 * 24 * time.Hour
+	backdating        = time.Hour // So that a machine whose wall clock is behind accepts a new certificate.
+)
+
+// An Authority signs certificates. Its directory holds ca.crt and ca.key, and no server needs it.
+type Authority struct {
+	trusted []byte // All of ca.crt: its own certificate, then any that it is taking over from.
+	own     tls.Certificate
+}
+
+// NewAuthority makes an authority in dir. It never replaces one: the error is then fs.ErrExist.
+func NewAuthority(dir string) (*Authority, error) {
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("make an authority in %s: %w", dir, cmp.Or(err, fs.ErrExist))
+	}
+	cert, key, err := sign(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Tenure authority " + rand.Text()[:8]},
+		NotBefore:             time.Now().Add(-backdating),
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeFiles(dir, file{AuthorityFile, cert, public}, file{authorityKeyFile, key, secret}); err != nil {
+		return nil, err
+	}
+	return OpenAuthority(dir)
+}
+
+// OpenAuthority opens the authority in dir.
+func OpenAuthority(dir string) (*Authority, error) {
+	trusted, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return nil, fmt.Errorf("authority in %s: %w", dir, err)
+	}
+	own, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("authority in %s: %w", dir, err)
+	}
+	return &Authority{trusted: trusted, own: own}, nil
+}
+
+// A Request describes a certificate to be issued.
+type Request struct {
+	Role Role
+	Name string
+	// Hosts are a server's names and addresses besides loopback. Tenure ignores them; curl does not.
+	Hosts []string
+	// Lifetime is a year if it is zero.
+	Lifetime time.Duration
+}
+
+// Issue writes a new key and its certificate to dir, in place of any that are there.
+func (a *Authority) Issue(dir string, r Request) error {
+	if !r.Role.known() {
+		return fmt.Errorf("%q is not a role; choose server, operator, node or reader", r.Role)
+	}
+	if refusal := tenurev1.ValidName(string(r.Role), r.Name); refusal != nil {
+		return refusal
+	}
+	cert, key, err := sign(r.template(time.Now()), &a.own)
+	if err != nil {
+		return err
+	}
+	return writeFiles(dir, file{AuthorityFile, a.trusted, public}, file{CertFile, cert, public}, file{KeyFile, key, secret})
+}
+
+func (r Request) template(now time.Time) *x509.Certificate {
+	t := &x509.Certificate{
+		Subject:     pkix.Name{OrganizationalUnit: []string{string(r.Role)}, CommonName: r.Name},
+		NotBefore:   now.Add(-backdating),
+		NotAfter:    now.Add(cmp.Or(r.Lifetime, defaultLifetime)),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if r.Role != Server {
+		return t
+	}
+	t.ExtKeyUsage = append(t.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, r.Hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			t.IPAddresses = append(t.IPAddresses, ip)
+		} else {
+			t.DNSNames = append(t.DNSNames, host)
+		}
+	}
+	return t
+}
+
+// sign makes a key and a certificate for it, both as PEM. With no signer, the key signs for itself.
+func sign(template *x509.Certificate, signer *tls.Certificate) (cert, key []byte, err error) {
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: private}
+	}
+	if cert, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, private.Public(), signer.PrivateKey); err != nil {
+		return nil, nil, fmt.Errorf("sign a certificate for %s: %w", template.Subject.CommonName, err)
+	}
+	if key, err = x509.MarshalPKCS8PrivateKey(private); err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
+}
+
+const (
+	public fs.FileMode = 0o644
+	secret fs.FileMode = 0o600
+)
+
+type file struct {
+	name string
+	data []byte
+	mode fs.FileMode
+}
+
+func writeFiles(dir string, files ...file) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, f := range files {
+		path := filepath.Join(dir, f.name)
+		if err := os.WriteFile(path+".new", f.data, f.mode); err != nil {
+			return err
+		}
+		if err := os.Rename(path+".new", path); err != nil {
+			return err
+		}
+	}
+	return nil
+}

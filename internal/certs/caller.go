@@ -1,0 +1,91 @@
+// Package certs says who is calling and what they may do, and makes and loads the certificates that
+// prove it.
+//
+// A certificate carries a role, as its one organizational unit, and a name, as its common name.
+// Trust follows the role and never an address: servers are replaced every week, and their successors
+// must be believed at addresses that nobody had thought of. Any authority will do that can issue such
+// subjects. There is no revocation, short of replacing the authority.
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+// A Role is what a certificate entitles its owner to be.
+type Role string
+
+const (
+	Server   Role = "server"   // Speaks Raft, and may do what an operator may.
+	Operator Role = "operator" // Reshapes the cluster, moves leases and drains nodes.
+	Node     Role = "node"     // Holds leases under its own name.
+	Reader   Role = "reader"   // Only reads, as every role may.
+)
+
+func (r Role) known() bool { return slices.Contains([]Role{Server, Operator, Node, Reader}, r) }
+
+// A Caller is the owner of a verified certificate. The zero Caller may do nothing.
+type Caller struct {
+	Role Role
+	Name string
+	// A handshake is checked once, so whatever outlives one has to be ended at this time.
+	Expires time.Time
+}
+
+func (c Caller) String() string { return string(c.Role) + " " + c.Name }
+
+// CallerOf names the other end of a connection that was made with a Store's configuration.
+func CallerOf(state *tls.ConnectionState) (Caller, error) {
+	if state == nil || !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
+		return Caller{}, errors.New("no certificate was presented")
+	}
+	return ownerOf(state.PeerCertificates[0])
+}
+
+func ownerOf(cert *x509.Certificate) (Caller, error) {
+	units, name := cert.Subject.OrganizationalUnit, cert.Subject.CommonName
+	if len(units) != 1 || !Role(units[0]).known() || name == "" {
+		return Caller{}, fmt.Errorf("the certificate of %q needs a name (CN) and one role (OU): server, operator, node or reader", cert.Subject)
+	}
+	return Caller{Role: Role(units[0]), Name: name, Expires: cert.NotAfter}, nil
+}
+
+// May refuses a call that is not the caller's to make. A kind of call that is not named here needs an
+// operator, so a new one is never open by oversight.
+func (c Caller) May(call *tenurev1.Call) *tenurev1.Refusal {
+	switch call.GetRequest().(type) {
+	case *tenurev1.Call_GetLease, *tenurev1.Call_Check, *tenurev1.Call_ListLeases, *tenurev1.Call_GetMeta,
+		*tenurev1.Call_ListMeta, *tenurev1.Call_ListNodes, *tenurev1.Call_Status, *tenurev1.Call_History:
+		return c.MayRead()
+	}
+	node, _ := call.Actor()
+	switch {
+	case node == "":
+		return c.MayOperate()
+	case c.Role != Node || c.Name != node:
+		return tenurev1.Refuse(tenurev1.Reason_FORBIDDEN, "%v may not act as node %s; use that node's certificate", c, node)
+	}
+	return nil
+}
+
+// MayRead guards what changes nothing: Describe, Watch, metrics and the status page.
+func (c Caller) MayRead() *tenurev1.Refusal {
+	if !c.Role.known() {
+		return tenurev1.Refuse(tenurev1.Reason_UNAUTHENTICATED, "a certificate is needed")
+	}
+	return nil
+}
+
+// MayOperate guards the cluster itself: Reserve, Found, backups and profiles, as well as reshapes.
+func (c Caller) MayOperate() *tenurev1.Refusal {
+	if c.Role != Operator && c.Role != Server {
+		return tenurev1.Refuse(tenurev1.Reason_FORBIDDEN, "%v may not do this; use an operator's certificate", c)
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The files of a directory of certificates. The names are those of a Kubernetes TLS secret.
+const (
+	AuthorityFile = "ca.crt" // Every authority to trust: more than one while they are being rotated.
+	CertFile      = "tls.crt"
+	KeyFile       = "tls.key"
+)
+
+// rereadAfter is how long files are believed for. A storm of handshakes reads them once a second.
+const rereadAfter = time.Second
+
+// A Store makes TLS configurations from a directory, and follows its files as they are replaced. A
+// replacement that is broken or half written is passed over until it is whole.
+type Store struct {
+	// Log, if it is set before the first handshake, is told of replacements.
+	Log *slog.Logger
+
+	dir     string
+	current atomic.Pointer[credentials]
+
+	rereading sync.Mutex
+	readAt    time.Time
+	complaint string // The last one logged, so that it is not logged every second.
+}
+
+type credentials struct {
+	pem         []byte // The certificates as they were read, to tell when they change.
+	authorities *x509.CertPool
+	own         tls.Certificate
+	owner       Caller
+}
+
+// Load opens a directory such as Authority.Issue writes.
+func Load(dir string) (*Store, error) {
+	c, err := readCredentials(dir)
+	if err != nil {
+		return nil, fmt.Errorf("certificates in %s: %w", dir, err)
+	}
+	s := &Store{dir: dir, readAt: time.Now()}
+	s.current.Store(c)
+	return s, nil
+}
+
+// Owner returns whom the store's own certificate names.
+func (s *Store) Owner() Caller { return s.credentials().owner }
+
+// ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
+func (s *Store) ServerConfig() *tls.Config {
+	c := baseConfig()
+	c.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.credentials().own, nil }
+	c.ClientAuth = tls.RequireAnyClientCert // Verified below, against the authorities of the moment.
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := s.credentials().verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		return err
+	}
+	return c
+}
+
+// ClientConfig returns a new configuration that accepts any server, at any address, and nobody else.
+func (s *Store) ClientConfig() *tls.Config {
+	c := baseConfig()
+	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.credentials().own, nil }
+	c.InsecureSkipVerify = true // Verified below, by role in place of host name.
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		other, err := s.credentials().verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		if err == nil && other.Role != Server {
+			return fmt.Errorf("the certificate there is that of %v, not of a server", other)
+		}
+		return err
+	}
+	return c
+}
+
+// baseConfig is the cheapest handshake that every TLS 1.3 library can make, since a whole fleet may
+// make one at the same moment. See journal/handshakes.md.
+func baseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
+		SessionTicketsDisabled: true,
+	}
+}
+
+// credentials returns the newest that are whole. One handshake at a time looks for newer, and the
+// others do not wait for its disk.
+func (s *Store) credentials() *credentials {
+	if s.rereading.TryLock() {
+		defer s.rereading.Unlock()
+		if time.Since(s.readAt) >= rereadAfter {
+			s.reread()
+		}
+	}
+	return s.current.Load()
+}
+
+func (s *Store) reread() {
+	s.readAt = time.Now()
+	log := s.Log
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	c, err := readCredentials(s.dir)
+	if err != nil {
+		if err.Error() != s.complaint {
+			s.complaint = err.Error()
+			log.Warn("keeping the certificates in use", "dir", s.dir, "error", err)
+		}
+		return
+	}
+	s.complaint = ""
+	if !bytes.Equal(s.current.Swap(c).pem, c.pem) {
+		log.Info("reloaded the certificates", "dir", s.dir, "expires", c.owner.Expires)
+	}
+}
+
+func readCredentials(dir string) (*credentials, error) {
+	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	own, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	if err != nil {
+		return nil, err
+	}
+	chain, err := x509.ParseCertificates(bytes.Join(own.Certificate, nil))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", CertFile, err)
+	}
+	c := &credentials{pem: append(authorities, own.Leaf.Raw...), own: own}
+	if c.authorities, err = parseAuthorities(authorities); err != nil {
+		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
+	}
+	// Files that we would refuse from another are from two different rotations, or out of date.
+	if c.owner, err = c.verify(chain, x509.ExtKeyUsageClientAuth); err != nil {
+		return nil, fmt.Errorf("%s: %w", CertFile, err)
+	}
+	return c, nil
+}
+
+// parseAuthorities differs from CertPool.AppendCertsFromPEM in refusing a file that is cut short.
+func parseAuthorities(text []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	for {
+		block, rest := pem.Decode(text)
+		if block == nil {
+			return nil, errors.New("a certificate is missing or cut short")
+		}
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		pool.AddCert(cert)
+		if text = bytes.TrimSpace(rest); len(text) == 0 {
+			return pool, nil
+		}
+	}
+}
+
+func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Caller, error) {
+	if len(chain) == 0 {
+		return Caller{}, errors.New("no certificate was presented")
+	}
+	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, cert := range chain[1:] {
+		options.Intermediates.AddCert(cert)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return Caller{}, err
+	}
+	return ownerOf(chain[0])
+}

@@ -439,6 +439,146 @@ func (x *RelayedReply) GetNotice() *v1.Notice {
 	return nil
 }
 
+// A Greeting opens every connection between two servers.
+type Greeting struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	ClusterId string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From      uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
+	// The connection is for a snapshot, or else for this lane.
+	Snapshot      bool   `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Greeting) Reset() {
+	*x = Greeting{}
+	mi := &file_wire_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Greeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Greeting) ProtoMessage() {}
+
+func (x *Greeting) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
+func (*Greeting) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Greeting) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Greeting) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Greeting) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Greeting) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Greeting) GetSnapshot() bool {
+	if x != nil {
+		return x.Snapshot
+	}
+	return false
+}
+
+func (x *Greeting) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+// A Welcome answers a greeting.
+type Welcome struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if the greeting was meant for another server: this is who received it.
+	Stranger      *v1.Description `protobuf:"bytes,2,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Welcome) Reset() {
+	*x = Welcome{}
+	mi := &file_wire_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Welcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Welcome) ProtoMessage() {}
+
+func (x *Welcome) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
+func (*Welcome) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Welcome) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Welcome) GetStranger() *v1.Description {
+	if x != nil {
+		return x.Stranger
+	}
+	return nil
+}
+
 var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
@@ -484,7 +624,18 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +
 	"\x06answer\x18\x03 \x01(\v2\x11.tenure.v1.AnswerR\x06answer\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12)\n" +
-	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06noticeB\x16Z\x14tenure/internal/wireb\x06proto3"
+	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\"\x97\x01\n" +
+	"\bGreeting\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x06R\x02to\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12\x12\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"W\n" +
+	"\aWelcome\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x122\n" +
+	"\bstranger\x18\x02 \x01(\v2\x16.tenure.v1.DescriptionR\bstrangerB\x16Z\x14tenure/internal/wireb\x06proto3"
 
 var (
 	file_wire_peer_proto_rawDescOnce sync.Once
@@ -498,39 +649,43 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: tenure.wire.Envelope
 	(*Gossip)(nil),            // 1: tenure.wire.Gossip
 	(*RelayedCall)(nil),       // 2: tenure.wire.RelayedCall
 	(*RelayedReply)(nil),      // 3: tenure.wire.RelayedReply
-	(*v1.Configuration)(nil),  // 4: tenure.v1.Configuration
-	(*EntryID)(nil),           // 5: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 6: tenure.v1.Description.Stage
-	(*Testimony)(nil),         // 7: tenure.wire.Testimony
-	(*v1.Download)(nil),       // 8: tenure.v1.Download
-	(*v1.Call)(nil),           // 9: tenure.v1.Call
-	(*v1.Answer)(nil),         // 10: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 11: tenure.v1.Notice
+	(*Greeting)(nil),          // 4: tenure.wire.Greeting
+	(*Welcome)(nil),           // 5: tenure.wire.Welcome
+	(*v1.Configuration)(nil),  // 6: tenure.v1.Configuration
+	(*EntryID)(nil),           // 7: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 8: tenure.v1.Description.Stage
+	(*Testimony)(nil),         // 9: tenure.wire.Testimony
+	(*v1.Download)(nil),       // 10: tenure.v1.Download
+	(*v1.Call)(nil),           // 11: tenure.v1.Call
+	(*v1.Answer)(nil),         // 12: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 13: tenure.v1.Notice
+	(*v1.Description)(nil),    // 14: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	2,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
 	3,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	4,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	5,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	6,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	7,  // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
-	8,  // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	7,  // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
-	9,  // 9: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	10, // 10: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	11, // 11: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	7,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	8,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	9,  // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
+	10, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	9,  // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
+	11, // 9: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	12, // 10: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	13, // 11: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	14, // 12: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -545,7 +700,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

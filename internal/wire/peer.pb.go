@@ -302,11 +302,14 @@ func (x *Gossip) GetTrimmed() uint64 {
 	return 0
 }
 
+// Tickets rise with each call that a replica relays.
 type RelayedCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Call          *v1.Call               `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ticket  uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Call    *v1.Call               `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	// Only the leader of this term may act on it.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +363,13 @@ func (x *RelayedCall) GetCall() *v1.Call {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *RelayedCall) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // A RelayedReply is the answer to a ticket, or a notice for a session.
@@ -614,11 +624,12 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12\x18\n" +
 	"\amatched\x18\x0e \x01(\x04R\amatched\x12\x18\n" +
-	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\"d\n" +
+	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\"x\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
-	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\"\xaa\x01\n" +
+	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaa\x01\n" +
 	"\fRelayedReply\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +

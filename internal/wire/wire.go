@@ -2,6 +2,12 @@
 // what replicas send to each other.
 package wire
 
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+)
+
 // Version is the version of every format here, and of the files and frames around them. A data
 // directory, a backup and a peer's greeting each carry it, and one that differs is refused.
 const Version = 1
@@ -16,3 +22,13 @@ const (
 	Relay               // Nodes' calls, and the replies to them.
 	Lanes               // How many there are.
 )
+
+// Encode marshals a message of our own making. Only a string that is not UTF-8 could fail, and every
+// string that we hold has come through a decoder that checks.
+func Encode(m proto.Message) []byte {
+	b, err := proto.Marshal(m)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", m, err))
+	}
+	return b
+}

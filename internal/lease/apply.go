@@ -1,0 +1,286 @@
+package lease
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/mono"
+	"tenure/internal/wire"
+)
+
+const (
+	// A copy of a Register that is older than this many others supersedes the live process. That stops
+	// a node, but cannot make two holders.
+	rememberedRegistrations = 16
+	// Far more replicas than any database keeps. It bounds a shard's record; a Stand beyond it is refused.
+	maxCandidates = 64
+)
+
+// Apply carries out one command, and gives it the next revision whether or not it takes effect. The
+// outcome depends on the table and the command alone: now only sets deadlines, which are not replicated.
+//
+// It returns nil where the table does not have the answer: for a command that is no call, for a write
+// that has passed the fence, and for an acquire that must be treated as a renewal.
+func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
+	t.revision++
+	if t.office != nil {
+		t.office.count(cmd, -1)
+	}
+	switch k := cmd.Kind.(type) {
+	case *wire.Command_Call:
+		return t.applyCall(now, k.Call)
+	case *wire.Command_Expire:
+		if id := t.tokens[Token(k.Expire.Token)]; id != 0 {
+			t.vacate(id)
+		}
+	case *wire.Command_Mark:
+		t.mark(now, k.Mark)
+	case *wire.Command_Unmark:
+		t.editNode(t.NodeNamed(k.Unmark.Node)).MarkRemainingNs = 0
+	case *wire.Command_LiftEmbargo:
+		t.embargo = false
+	}
+	return nil
+}
+
+func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
+	var refusal *pb.Refusal
+	switch r := c.Request.(type) {
+	case *pb.Call_Put:
+		return refused(t.fence(r.Put))
+	case *pb.Call_Delete:
+		return refused(t.fence(r.Delete))
+	case *pb.Call_Register:
+		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
+	case *pb.Call_Acquire:
+		return t.acquire(now, r.Acquire)
+	case *pb.Call_Drain:
+		refusal = t.drain(r.Drain)
+	case *pb.Call_Release:
+		refusal = t.release(r.Release)
+	case *pb.Call_Stand:
+		refusal = t.stand(r.Stand)
+	case *pb.Call_Move:
+		refusal = t.move(r.Move)
+	default:
+		panic(fmt.Sprintf("revision %d is a %T, which changes nothing", t.revision, r))
+	}
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	return &pb.Answer{}
+}
+
+func refused(r *pb.Refusal) *pb.Answer {
+	if r == nil {
+		return nil
+	}
+	return r.Answer()
+}
+
+func granted(token Token) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: uint64(token)}}}
+}
+
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation uint64) {
+	n := t.NodeNamed(r.Node)
+	if n == nil {
+		n = t.LoadNode(&wire.Node{Name: r.Node})
+	}
+	for _, earlier := range n.Registrations {
+		if earlier.RequestId == r.RequestId {
+			return earlier.Incarnation
+		}
+	}
+	t.freeze(now, n, func(s *Shard) time.Duration { return mono.AtLeast(s.ttl) })
+	t.withdraw(n, slices.Clone(n.Stands))
+
+	registrations := n.Registrations
+	if r.RequestId != 0 {
+		registrations = append(registrations, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: t.revision})
+	}
+	t.editNode(n).Node = &wire.Node{
+		Name: n.Name, Incarnation: t.revision, Address: r.Address, Zone: r.Zone, Drained: n.Drained,
+		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
+		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
+	}
+	n.heard = now
+	return n.Incarnation
+}
+
+// freeze starts this server's countdown of the node's leases, which are about to become unrenewable.
+// The leader keeps the deadlines that it has: they are exact.
+func (t *Table) freeze(now mono.Instant, n *Node, remaining func(*Shard) time.Duration) {
+	for _, id := range n.Held {
+		if s := &t.shards[id]; t.office == nil && !t.frozen(s) {
+			s.deadline = now.Add(remaining(s))
+		}
+	}
+}
+
+func (t *Table) mark(now mono.Instant, m *wire.Mark) {
+	n, refusal := t.Current(m.Node, m.Incarnation)
+	// A grant that was on its way when the mark was decided is not covered by its remaining time.
+	uncovered := func(id ShardID) bool { return t.shards[id].Token > Token(m.AsOf) }
+	if refusal != nil || n.marked() || slices.ContainsFunc(n.Held, uncovered) {
+		return
+	}
+	t.freeze(now, n, func(*Shard) time.Duration { return time.Duration(m.RemainingNs) })
+	t.editNode(n).MarkRemainingNs = max(m.RemainingNs, 1)
+}
+
+// refuseAcquire gives the reasons for which a node can neither be granted a shard nor renew it.
+func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refusal {
+	switch {
+	case s.heldBy(n) && s.ttl != r.Ttl.AsDuration():
+		return pb.Refuse(pb.Reason_INVALID, "the lease was granted with a ttl of %v; release it to change that", s.ttl)
+	case s.heldBy(n):
+		return nil
+	case s.Token != 0:
+		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", r.Shard, t.name(s.Holder))
+	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
+		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
+	case t.embargo:
+		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
+	case n.Drained:
+		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
+	}
+	return nil
+}
+
+func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	s := &t.shards[t.shardIDs[r.Shard]]
+	if refusal := t.refuseAcquire(n, s, r); refusal != nil || s.heldBy(n) || n.marked() {
+		return refused(refusal)
+	}
+	id := t.addShard(r.Shard)
+	t.hold(id, n, Token(t.revision))
+	s = t.editShard(id)
+	s.incarnation, s.ttl, s.address, s.request, s.Successor = n.Incarnation, r.Ttl.AsDuration(), n.Address, r.RequestId, 0
+	s.extend(now)
+	t.announce(s)
+	return granted(s.Token)
+}
+
+func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
+	if refusal := t.fence(r); refusal != nil {
+		return refusal
+	}
+	id := t.shardIDs[r.Shard]
+	if t.changes.Released == nil {
+		t.changes.Released = map[ShardID]NodeID{}
+	}
+	t.changes.Released[id] = t.shards[id].Holder
+	t.vacate(id)
+	return nil
+}
+
+func (t *Table) vacate(id ShardID) {
+	s := t.editShard(id)
+	n := t.nodes[s.Holder]
+	if s.heldBy(n) && s.request > n.SpentAcquire {
+		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
+		t.editNode(n).SpentAcquire = s.request
+	}
+	last := n.Held[len(n.Held)-1]
+	n.Held[s.slot], t.shards[last].slot = last, s.slot
+	n.Held = n.Held[:len(n.Held)-1]
+	delete(t.tokens, s.Token)
+	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: true}
+	t.announce(s)
+}
+
+func (t *Table) announce(s *Shard) {
+	record := &wire.Shard{Name: s.Name, Holder: t.name(s.Holder), Token: uint64(s.Token), TtlNs: int64(s.ttl), Address: s.address}
+	t.changes.Holders = append(t.changes.Holders, &pb.WatchResponse_Change{Revision: t.revision, Lease: Describe(record)})
+}
+
+func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	switch {
+	case refusal != nil:
+		return refusal
+	case r.RequestId != 0 && r.RequestId == n.LastStand:
+		return nil
+	case r.RequestId != 0 && r.RequestId < n.LastStand:
+		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
+	}
+	for _, c := range r.Candidacies {
+		if s := &t.shards[t.shardIDs[c.Shard]]; len(s.Candidates) >= maxCandidates && s.Candidate(n.ID) == nil {
+			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", c.Shard, maxCandidates)
+		}
+	}
+	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
+	var withdrawn []ShardID
+	for _, name := range r.Withdrawn {
+		if id := t.shardIDs[name]; t.shards[id].Candidate(n.ID) != nil {
+			withdrawn = append(withdrawn, id)
+		}
+	}
+	t.withdraw(n, withdrawn)
+	for _, c := range r.Candidacies {
+		id := t.addShard(c.Shard)
+		s := t.editShard(id)
+		if s.Candidate(n.ID) == nil {
+			s.Candidates, n.Stands = append(s.Candidates, Candidate{Node: n.ID}), append(n.Stands, id)
+		}
+		*s.Candidate(n.ID) = Candidate{n.ID, c.Priority, c.Unfit}
+	}
+	return nil
+}
+
+func (t *Table) withdraw(n *Node, shards []ShardID) {
+	if len(shards) == 0 {
+		return
+	}
+	for _, id := range shards {
+		s := t.editShard(id)
+		s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
+		if s.Successor == n.ID {
+			s.Successor = 0
+		}
+	}
+	n.Stands = slices.DeleteFunc(n.Stands, func(id ShardID) bool { return t.shards[id].Candidate(n.ID) == nil })
+}
+
+// Candidate returns the node's candidacy for the shard, or nil.
+func (s *Shard) Candidate(n NodeID) *Candidate {
+	for i := range s.Candidates {
+		if s.Candidates[i].Node == n {
+			return &s.Candidates[i]
+		}
+	}
+	return nil
+}
+
+func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
+	id, n := t.shardIDs[r.Shard], t.NodeNamed(r.Node)
+	switch s := &t.shards[id]; {
+	case id == 0 || s.Token == 0 && len(s.Candidates) == 0:
+		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
+	case n != nil && s.heldBy(n):
+		t.editShard(id).Successor = 0 // Which is how a move is called off.
+	case n == nil || s.Candidate(n.ID) == nil:
+		return pb.Refuse(pb.Reason_INVALID, "node %s does not stand for shard %s", r.Node, r.Shard)
+	case s.Candidate(n.ID).Unfit || n.Drained:
+		return pb.Refuse(pb.Reason_INVALID, "node %s is drained, or says that it is unfit to lead shard %s", r.Node, r.Shard)
+	default:
+		t.editShard(id).Successor = n.ID
+	}
+	return nil
+}
+
+func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
+	n := t.NodeNamed(r.Node)
+	if n == nil {
+		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has never registered", r.Node)
+	}
+	t.editNode(n).Drained = !r.Undo
+	return nil
+}

@@ -1,0 +1,339 @@
+// Package placement chooses who should get a vacant shard, and asks holders to yield for a move or a
+// drain.
+//
+// When a shard falls vacant, the leader canvasses its live candidates for their positions, and invites
+// the best. The invitation carries no token: the node answers with an ordinary acquire, or the
+// invitation passes on. Nothing here is logged and nothing here can make two holders, so a new leader
+// simply starts again. Every instant is a reading of the lease.Clock.
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/lease"
+	"tenure/internal/mono"
+)
+
+const (
+	// A shard's first candidate waits this long for the others, or it would win by starting first.
+	gatherTime = 150 * time.Millisecond
+	// A notice is lost when a node changes sessions, so it is repeated at this interval.
+	repeatEvery = 400 * time.Millisecond
+	// A live node that leaves a canvass or an invitation unanswered for this long is passed over.
+	patience = 3 * repeatEvery
+	// How often vacancies are looked at for timeouts. Bids and releases are acted on at once.
+	scanEvery = 25 * time.Millisecond
+)
+
+// A Chooser fills vacancies during one leader's term.
+type Chooser struct {
+	office *lease.Office
+	// Whether a notice for the node has anywhere to go.
+	reachable func(lease.NodeID) bool
+
+	vacancies []*vacancy
+	byShard   map[lease.ShardID]*vacancy
+	invited   map[lease.NodeID]int // Open invitations, which count as load.
+	moving    map[lease.ShardID]bool
+
+	scannedAt, yieldedAt mono.Instant
+	notices              map[lease.NodeID]*pb.Notice
+}
+
+type vacancy struct {
+	shard    lease.ShardID // Zero once it is filled.
+	releaser lease.NodeID
+	opensAt  mono.Instant
+	bids     []bid
+}
+
+// A bid is one candidate's part in one canvass.
+type bid struct {
+	node            lease.NodeID
+	stage           stage
+	position        uint64
+	since, noticeAt mono.Instant
+}
+
+type stage uint8
+
+const (
+	asked stage = iota
+	offered
+	invited
+	out
+)
+
+func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
+	c := &Chooser{
+		office: office, reachable: reachable,
+		byShard: map[lease.ShardID]*vacancy{}, invited: map[lease.NodeID]int{},
+		moving: map[lease.ShardID]bool{}, notices: map[lease.NodeID]*pb.Notice{},
+	}
+	for id := range office.ShardIDs {
+		c.review(now, id, 0, 0)
+	}
+	return c
+}
+
+// Unled counts the shards that have a candidate and no holder.
+func (c *Chooser) Unled() int { return len(c.byShard) }
+
+// Changed takes note of applied commands.
+func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
+	vacated := map[string]bool{}
+	for _, change := range changes.Holders {
+		vacated[change.Lease.Shard] = true
+	}
+	for _, id := range changes.Touched {
+		wait := gatherTime
+		if vacated[c.office.Shard(id).Name] {
+			wait = 0
+		}
+		c.review(now, id, changes.Released[id], wait)
+	}
+}
+
+func (c *Chooser) review(now mono.Instant, id lease.ShardID, releaser lease.NodeID, wait time.Duration) {
+	s := c.office.Shard(id)
+	vacant := s.Token == 0 && len(s.Candidates) > 0
+	if v := c.byShard[id]; v != nil && (!vacant || wait == 0) {
+		c.reset(v)
+		v.shard = 0
+		delete(c.byShard, id)
+	}
+	if vacant {
+		if c.byShard[id] == nil {
+			c.byShard[id] = &vacancy{shard: id, releaser: releaser, opensAt: now.Add(wait)}
+			c.vacancies = append(c.vacancies, c.byShard[id])
+		}
+		c.advance(now, c.byShard[id])
+	}
+	if s.Token != 0 && s.Successor != 0 {
+		c.moving[id] = true
+		c.askToYield(now, s)
+	} else {
+		delete(c.moving, id)
+	}
+}
+
+// Bid takes a node's answers to canvasses, and its refusals of invitations.
+func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
+	for _, answer := range bids {
+		v := c.byShard[c.office.ShardNamed(answer.Shard)]
+		switch b := v.bid(n.ID); {
+		case b == nil:
+			continue
+		case answer.Decline:
+			c.enter(now, b, out)
+		case b.stage == asked:
+			b.position = answer.Position
+			c.enter(now, b, offered)
+		}
+		c.advance(now, v)
+	}
+}
+
+// Permits reports whether the node may take a vacant shard: it was invited, or nobody could be.
+func (c *Chooser) Permits(now mono.Instant, shard, node string) bool {
+	id := c.office.ShardNamed(shard)
+	if b := c.byShard[id].bid(c.office.NodeNamed(node).ID); b != nil && b.stage == invited {
+		return true
+	}
+	return !c.hasOther(now, c.office.Shard(id))
+}
+
+// Tick repeats notices and passes over nodes that have not answered.
+func (c *Chooser) Tick(now mono.Instant) {
+	if now.Sub(c.scannedAt) >= scanEvery {
+		c.scannedAt = now
+		c.vacancies = slices.DeleteFunc(c.vacancies, func(v *vacancy) bool { return v.shard == 0 })
+		for _, v := range c.vacancies {
+			c.advance(now, v)
+		}
+	}
+	if now.Sub(c.yieldedAt) >= repeatEvery {
+		c.yieldedAt = now
+		for _, id := range slices.Sorted(maps.Keys(c.moving)) {
+			c.askToYield(now, c.office.Shard(id))
+		}
+		for _, n := range c.office.Nodes() {
+			c.Drain(now, n)
+		}
+	}
+}
+
+// Drain asks a drained node to yield what others can take, and counts the leases that nobody can.
+func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
+	if !n.Drained {
+		return 0
+	}
+	for _, id := range n.Held {
+		if s := c.office.Shard(id); c.hasOther(now, s) {
+			c.notice(n.ID).Yield = append(c.notice(n.ID).Yield, uint64(s.Token))
+		} else {
+			stranded++
+		}
+	}
+	return stranded
+}
+
+// TakeNotices hands over the notices that are due, in the order of their nodes.
+func (c *Chooser) TakeNotices(send func(lease.NodeID, *pb.Notice)) {
+	if len(c.notices) == 0 {
+		return
+	}
+	for _, n := range slices.Sorted(maps.Keys(c.notices)) {
+		send(n, c.notices[n])
+	}
+	c.notices = map[lease.NodeID]*pb.Notice{}
+}
+
+func (c *Chooser) askToYield(now mono.Instant, s *lease.Shard) {
+	if c.eligible(now, s.Candidate(s.Successor)) {
+		c.notice(s.Holder).Yield = append(c.notice(s.Holder).Yield, uint64(s.Token))
+	}
+}
+
+func (c *Chooser) eligible(now mono.Instant, candidate *lease.Candidate) bool {
+	if candidate == nil || candidate.Unfit {
+		return false
+	}
+	n := c.office.Node(candidate.Node)
+	return !n.Drained && c.office.Live(now, n)
+}
+
+// hasOther reports whether any node but the holder could be given the shard.
+func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
+	for i := range s.Candidates {
+		if s.Candidates[i].Node != s.Holder && c.eligible(now, &s.Candidates[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// advance takes a vacancy as far as it can go.
+func (c *Chooser) advance(now mono.Instant, v *vacancy) {
+	s := c.office.Shard(v.shard)
+	if now < v.opensAt || c.office.Embargoed() {
+		return
+	}
+	for i := range s.Candidates {
+		if candidate := &s.Candidates[i]; v.bid(candidate.Node) == nil && c.eligible(now, candidate) {
+			v.bids = append(v.bids, bid{node: candidate.Node, since: now, noticeAt: now})
+		}
+	}
+	for i := range v.bids {
+		b := &v.bids[i]
+		if unanswered := b.stage != offered && now.Sub(b.since) > patience; unanswered || !c.eligible(now, s.Candidate(b.node)) {
+			c.enter(now, b, out)
+		}
+	}
+	if b := c.choose(v, s); b != nil {
+		if b.stage != invited {
+			c.enter(now, b, invited)
+		}
+		c.remind(now, b, s)
+		return
+	}
+	for i := range v.bids {
+		if v.bids[i].stage == asked {
+			c.remind(now, &v.bids[i], s)
+		}
+	}
+	if len(v.bids) > 0 && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage != out }) {
+		c.reset(v)
+		v.opensAt = now.Add(repeatEvery)
+	}
+}
+
+// choose returns the bid to invite, or nil while a better one may yet come.
+func (c *Chooser) choose(v *vacancy, s *lease.Shard) *bid {
+	var best *bid
+	complete := true
+	for i := range v.bids {
+		switch b := &v.bids[i]; {
+		case b.stage == invited:
+			return b
+		case b.stage == asked:
+			complete = false
+		case b.stage == offered && (best == nil || c.compare(v, s, b, best) > 0):
+			best = b
+		}
+	}
+	// An operator's choice needs no canvass: the holder has finished its work for that very node.
+	if b := v.bid(s.Successor); b != nil && b.stage != out {
+		return b
+	}
+	if !complete {
+		return nil
+	}
+	return best
+}
+
+// compare ranks bids: anyone before the node that has just given the shard up, then the furthest
+// ahead, then by priority, then the least loaded.
+func (c *Chooser) compare(v *vacancy, s *lease.Shard, a, b *bid) int {
+	load := func(n lease.NodeID) int { return len(c.office.Node(n).Held) + c.invited[n] }
+	switch v.releaser {
+	case a.node:
+		return -1
+	case b.node:
+		return +1
+	}
+	return cmp.Or(
+		cmp.Compare(a.position, b.position),
+		cmp.Compare(s.Candidate(a.node).Priority, s.Candidate(b.node).Priority),
+		cmp.Compare(load(b.node), load(a.node)),
+	)
+}
+
+func (c *Chooser) remind(now mono.Instant, b *bid, s *lease.Shard) {
+	if now < b.noticeAt || !c.reachable(b.node) {
+		return
+	}
+	b.noticeAt = now.Add(repeatEvery)
+	if n := c.notice(b.node); b.stage == invited {
+		n.Invite = append(n.Invite, s.Name)
+	} else {
+		n.Canvass = append(n.Canvass, s.Name)
+	}
+}
+
+func (c *Chooser) enter(now mono.Instant, b *bid, next stage) {
+	if b.stage == invited {
+		c.invited[b.node]--
+	}
+	if next == invited {
+		c.invited[b.node]++
+	}
+	b.stage, b.since, b.noticeAt = next, now, now
+}
+
+func (c *Chooser) reset(v *vacancy) {
+	for i := range v.bids {
+		c.enter(0, &v.bids[i], out)
+	}
+	v.bids = nil
+}
+
+func (c *Chooser) notice(n lease.NodeID) *pb.Notice {
+	if c.notices[n] == nil {
+		c.notices[n] = &pb.Notice{}
+	}
+	return c.notices[n]
+}
+
+func (v *vacancy) bid(n lease.NodeID) *bid {
+	for i := 0; v != nil && i < len(v.bids); i++ {
+		if v.bids[i].node == n {
+			return &v.bids[i]
+		}
+	}
+	return nil
+}

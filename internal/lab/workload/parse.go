@@ -89,8 +89,8 @@ func parseWorkload(v value) *Workload {
 	w.RenewInterval = renewInterval.duration(time.Millisecond, w.LeaseTTL-time.Millisecond)
 	w.Groups = parseGroups(groups, w.Nodes)
 	w.ValueBytes = parseSizes(sizes)
-	for _, item := range timeline.list() {
-		w.Timeline = append(w.Timeline, parseEvent(item))
+	for i, item := range timeline.list() {
+		w.Timeline = append(w.Timeline, parseEvent(i, item))
 	}
 	w.Pass = parseLimits(pass)
 	return w
@@ -144,11 +144,12 @@ func parseLimits(v value) Limits {
 	}
 }
 
-func parseEvent(v value) *Event {
+func parseEvent(index int, v value) *Event {
 	v.name = "an event"
 	f := v.fields()
 	do := f.required("do")
 	e := &Event{
+		Index:  index,
 		Line:   v.node.Line,
 		ID:     f.optional("id").text(),
 		Do:     Action(do.text()),

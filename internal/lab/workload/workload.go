@@ -44,6 +44,9 @@ type Workload struct {
 // A Range is the nodes from First to Last, both included.
 type Range struct{ First, Last int }
 
+func (r Range) Len() int          { return r.Last - r.First + 1 }
+func (r Range) Has(node int) bool { return r.First <= node && node <= r.Last }
+
 // A Size is a length of value, and how often it is drawn in relation to the others.
 type Size struct {
 	Bytes  int
@@ -127,9 +130,10 @@ const (
 
 // An Event is one entry of the timeline. Only the fields of its action are set.
 type Event struct {
-	Line int
-	ID   string // May be empty.
-	Do   Action
+	Index int // In the timeline.
+	Line  int
+	ID    string // May be empty.
+	Do    Action
 
 	// It fires Delay after the event with the id After reaches Stage, or, if After is empty, Delay
 	// after the timed period begins.

@@ -1,0 +1,104 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+)
+
+// A Firewall drops packets silently. Each fault is a table of its own, so faults may overlap and end
+// in any order.
+type Firewall struct {
+	mu     sync.Mutex
+	conn   *nftables.Conn
+	tables int
+}
+
+// NewFirewall checks that the kernel can drop packets for us. It works only in the lab's own
+// namespace: the machine's firewall is not ours to touch.
+func NewFirewall() (*Firewall, error) {
+	if !Isolated() {
+		return nil, errors.New("not in a private network namespace")
+	}
+	// Closing a netfilter socket waits for the kernel to retire old rules, which would delay faults.
+	conn, err := nftables.New(nftables.AsLasting())
+	if err != nil {
+		return nil, err
+	}
+	f := &Firewall{conn: conn}
+	lift, err := f.Drop([]Span{Nodes(0, 0)}, []Span{Nodes(0, 0)}, true)
+	if err != nil {
+		return nil, err
+	}
+	return f, lift()
+}
+
+// Drop loses what from sends to target, and what target sends to from unless oneWay is set.
+func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.tables++
+	table := f.conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "fault" + strconv.Itoa(f.tables)})
+	// Packets are dropped as they arrive. A drop on the way out would be reported to the sender.
+	chain := f.conn.AddChain(&nftables.Chain{
+		Name: "arriving", Table: table, Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
+	})
+	targets, err1 := f.addSet(table, "target", target)
+	others, err2 := f.addSet(table, "from", from)
+	f.conn.AddRule(dropRule(chain, others, targets))
+	if !oneWay {
+		f.conn.AddRule(dropRule(chain, targets, others))
+	}
+	if err := errors.Join(err1, err2, f.conn.Flush()); err != nil {
+		return nil, fmt.Errorf("add nftables rules: %w", err)
+	}
+	return func() error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.conn.DelTable(table)
+		return f.conn.Flush()
+	}, nil
+}
+
+func (f *Firewall) addSet(table *nftables.Table, name string, spans []Span) (*nftables.Set, error) {
+	var elements []nftables.SetElement
+	for _, s := range merge(spans) {
+		elements = append(elements, nftables.SetElement{Key: s.First.AsSlice()})
+		if end := s.Last.Next(); end.IsValid() {
+			elements = append(elements, nftables.SetElement{Key: end.AsSlice(), IntervalEnd: true})
+		}
+	}
+	set := &nftables.Set{Table: table, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
+	return set, f.conn.AddSet(set, elements)
+}
+
+// merge joins the spans that overlap or touch, since a set may not hold an address twice.
+func merge(spans []Span) (merged []Span) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return a.First.Compare(b.First) }) {
+		switch last := len(merged) - 1; {
+		case last < 0 || merged[last].Last.Less(s.First.Prev()):
+			merged = append(merged, s)
+		case merged[last].Last.Less(s.Last):
+			merged[last].Last = s.Last
+		}
+	}
+	return merged
+}
+
+func dropRule(chain *nftables.Chain, sources, destinations *nftables.Set) *nftables.Rule {
+	const source, destination = 12, 16 // Offsets in the IPv4 header.
+	in := func(offset uint32, set *nftables.Set) []expr.Any {
+		return []expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
+		}
+	}
+	drop := []expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}}
+	return &nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(in(source, sources), in(destination, destinations), drop)}
+}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"tenure/internal/history"
+	"tenure/internal/lab/plan"
 )
 
 // A Lease is a shard, and a token that was granted for it.
@@ -13,58 +14,49 @@ type Lease struct {
 	Token uint64
 }
 
-// An Answer is how a request ended. The zero Answer is an unknown outcome.
-type Answer struct {
-	Outcome history.Outcome
-	// Doubt marks a refusal that came after another copy of the request went unanswered.
-	Doubt bool
-	// Attempt is when, by Host.Now, the answered copy of an acquire or renewal was sent. Zero means
-	// when the call began.
-	Attempt history.Time
-
-	Token    uint64 // Of Acquire and Lookup.
-	Holder   int32  // Of Lookup.
-	Value    []byte // Of Read and Probe.
-	Revision uint64 // Of Write, Read and Probe.
-}
-
-// A Node is one life of one database node. Its methods are called concurrently. Each follows
-// redirects and tries again until it has a final answer or its context ends, but for those that are
-// told to try once. A lease is passed on as given, however stale: fencing is the system's job.
+// A Node is one life of one database node. Its methods are called concurrently.
+//
+// It keeps its leases as the system's own client would. It sends heartbeats and renewals when the plan
+// says that they are due, takes the vacant shards that its host wants, and writes each of those
+// requests, and its releases, to the host's journal.
 type Node interface {
-	// Join makes the node known. A node that only reads never joins.
+	// Join makes the node known, and starts its heartbeats. A node that only reads need not join.
 	Join(context.Context) error
-	// Stand adds shards that the node may hold. From then on the driver tells the host when to acquire
-	// one of them: in this way the system chooses who gets a vacant shard.
+	// Stand adds shards that the node may hold. How it gets a vacant one is the system's choice.
 	Stand(ctx context.Context, shards []int32) error
+	// Release gives up a lease, in a request that fell due at the given time, and waits for the answer.
+	Release(ctx context.Context, l Lease, due history.Time)
 
-	Acquire(ctx context.Context, shard int32) Answer
-	// Renew sends one message, and returns an answer for each lease.
-	Renew(context.Context, []Lease) []Answer
-	// Heartbeat sends one message, on which some renewals may ride. It returns an answer for the
-	// heartbeat and then one for each of them.
-	Heartbeat(ctx context.Context, riding []Lease) (Answer, []Answer)
-	Release(context.Context, Lease) Answer
+	// Do sends a Write, Read or Lookup, or a Renew or Release with a dead token, and fills in op's answer.
+	// The lab records it. A token is passed on as given, since fencing is the system's job. The request
+	// is tried until it has a final answer or a ttl has passed, or only once if it is marked Shed.
+	Do(op *history.Op)
+	// Preload writes the first values of n keys, in whatever way is fastest. It is not recorded.
+	Preload(ctx context.Context, l Lease, first, n int32) error
 
-	Write(ctx context.Context, l Lease, key int32, value []byte, once bool) Answer
-	Read(ctx context.Context, shard, key int32, once bool) Answer
-	Lookup(ctx context.Context, shard int32, once bool) Answer
-	// Preload writes values to the keys from first on, in whatever way is fastest.
-	Preload(ctx context.Context, l Lease, first int32, values [][]byte) error
-
-	Close()
+	// Close releases the node's leases and ends it. Once ctx has ended it only ends it.
+	Close(context.Context)
 }
 
 // A Host is the lab's side of a node. None of its methods blocks.
 type Host interface {
-	// Number is the node's place in the fleet.
+	// Number is the node's place in the fleet, or Reader.
 	Number() int32
 	// Address is the one from which the node must connect. If it is not valid, any will do.
 	Address() netip.Addr
+	// Plan gives the phases of renewals, and the size of each value.
+	Plan() *plan.Plan
 	Now() history.Time
+	Journal() *history.Journal
+
 	// Wants reports whether the node would take the shard now. It does not want one that it has just
 	// handed over, so that another replica gets it.
 	Wants(shard int32) bool
-	// Offer has the node call Acquire for a shard that is vacant, if it wants it.
-	Offer(shard int32)
+	// Holds tells of a grant or a renewal, which lets the node act until the given time.
+	Holds(l Lease, until history.Time)
+	// Lost tells that the system has called the token dead.
+	Lost(Lease)
 }
+
+// Reader is the number of a node that is no part of the fleet, and makes the final reads.
+const Reader = -1

@@ -1,6 +1,6 @@
 // Package system is what the lab asks of a system under test. The lab owns the processes, the clock,
-// the schedule and the record; a driver only turns each request into the system's own calls, and the
-// system's answers back.
+// the load and the faults. A driver keeps leases in the system's own way, and turns each request into
+// the system's calls, and its answers back.
 //
 // A driver is a program of its own that passes its [System] to lab.Main. That program is run again
 // for each process of the fleet, so a System is made afresh in each, from the same [Settings].
@@ -90,8 +90,8 @@ type Change uint64
 type Contact interface {
 	// Describe returns the server's account of itself. The lab fills in At and Server.
 	Describe(context.Context) (Description, error)
-	// Probe reads a key at this server.
-	Probe(ctx context.Context, shard, key int32) Answer
+	// Probe reads op's key at this server, and fills in its answer.
+	Probe(ctx context.Context, op *history.Op)
 
 	// The rest are sent to the latest known leader, and again after any error but a *Refused.
 

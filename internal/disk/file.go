@@ -1,0 +1,98 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/frame"
+)
+
+// Exists reports whether there is anything at the path.
+func (d Disk) Exists(path string) (bool, error) {
+	_, err := d.FS.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// SyncDir makes the names in a directory durable.
+func (d Disk) SyncDir(dir string) error {
+	f, err := d.FS.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// MakeDir durably creates a directory, and any of its parents that are missing.
+func (d Disk) MakeDir(dir string) error {
+	if exists, err := d.Exists(dir); exists || err != nil {
+		return err
+	}
+	parent := d.FS.PathDir(dir)
+	if err := d.MakeDir(parent); err != nil {
+		return err
+	}
+	if err := d.FS.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return d.SyncDir(parent)
+}
+
+// Move is a durable rename.
+func (d Disk) Move(from, to string) error {
+	if err := d.FS.Rename(from, to); err != nil {
+		return err
+	}
+	if err := d.SyncDir(d.FS.PathDir(to)); err != nil {
+		return err
+	}
+	if d.FS.PathDir(from) == d.FS.PathDir(to) {
+		return nil
+	}
+	return d.SyncDir(d.FS.PathDir(from))
+}
+
+// Replace gives the path a new file, filled by write. A crash leaves the old file or the new.
+func (d Disk) Replace(path string, write func(vfs.File) error) error {
+	next := path + ".next"
+	f, err := d.FS.Create(next, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, d.FS.Remove(next))
+	}
+	return d.Move(next, path)
+}
+
+// WriteMessage replaces the file with one that holds a checksummed message.
+func (d Disk) WriteMessage(path string, m proto.Message) error {
+	return d.Replace(path, func(f vfs.File) error { return frame.WriteMessage(f, m) })
+}
+
+// ReadMessage reads what WriteMessage wrote. A missing file is both ErrCorrupt and fs.ErrNotExist.
+func (d Disk) ReadMessage(path string, m proto.Message) error {
+	f, err := d.FS.Open(path)
+	if err != nil {
+		return Judge(err)
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		return err
+	}
+	if err := frame.ReadMessage(bytes.NewReader(data), m); err != nil {
+		return Corruptf("%s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+// Package frame cuts a stream of bytes into checksummed pieces, for snapshots, backups and small files.
+//
+//	+------------+-------------------------------+---------+
+//	| length (4) | CRC-32C of length, payload (4) | payload |
+//	+------------+-------------------------------+---------+
+//
+// Numbers are big-endian. The checksum covers the length so that a run of zeros is not a frame.
+package frame
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	headerSize = 8
+
+	// MaxPayload bounds what a damaged or hostile length can make a reader allocate. It is twice the
+	// largest log entry, and so more than any record of the state.
+	MaxPayload = 8 << 20
+)
+
+// ErrDamaged means that a frame is not as it was written.
+var ErrDamaged = errors.New("wrong checksum or length")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(length, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(length, castagnoli), castagnoli, payload)
+}
+
+// Write writes one frame.
+func Write(w io.Writer, payload []byte) error {
+	if len(payload) > MaxPayload {
+		return fmt.Errorf("a frame of %d bytes is over the limit of %d", len(payload), MaxPayload)
+	}
+	header := binary.BigEndian.AppendUint32(make([]byte, 0, headerSize), uint32(len(payload)))
+	header = binary.BigEndian.AppendUint32(header, checksum(header, payload))
+	if _, err := w.Write(header); err != nil || len(payload) == 0 {
+		return err
+	}
+	_, err := w.Write(payload)
+	return err
+}
+
+// Read returns the next frame's payload, in buf if it fits.
+func Read(r io.Reader, buf []byte) ([]byte, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(header[:4])
+	if length > MaxPayload {
+		return nil, ErrDamaged
+	}
+	payload := slices.Grow(buf[:0], int(length))[:length]
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return nil, err
+	}
+	if checksum(header[:4], payload) != binary.BigEndian.Uint32(header[4:]) {
+		return nil, ErrDamaged
+	}
+	return payload, nil
+}
+
+// WriteMessage writes a message as one frame.
+func WriteMessage(w io.Writer, m proto.Message) error {
+	payload, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return Write(w, payload)
+}
+
+// ReadMessage reads what WriteMessage wrote.
+func ReadMessage(r io.Reader, m proto.Message) error {
+	payload, err := Read(r, nil)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(payload, m)
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// The measurements behind these figures are in journal/store.md.
+const (
+	memTableSize = 32 << 20
+	maxMemTables = 3
+	// memoryBudget is shared by the memory tables and the cache of blocks. Without cgo both are on Go's
+	// heap, where the collector's headroom can double them.
+	memoryBudget = 128 << 20
+
+	// Values at least this long go to files of their own, which compactions refer to and do not copy.
+	minSeparatedValue = 128
+)
+
+func options() *pebble.Options {
+	o := &pebble.Options{
+		DisableWAL:                  true,
+		CacheSize:                   memoryBudget,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxMemTables,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       200,
+		MaxManifestFileSize:         4 << 20,
+		MaxOpenFiles:                4000,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 1 },
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           minSeparatedValue,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     30 * time.Second,
+			TargetGarbageRatio:    0.2,
+		}
+	}
+	return o
+}

@@ -29,8 +29,8 @@ const (
 	Acquire        // Shard; Token. Asking again while holding returns the same token, and renews.
 	Renew          // Shard, Token. One op for each lease, however many share a message.
 	Release        // Shard, Token.
-	Write          // Shard, Token, Key, Value; Revision.
-	Read           // Shard, Key; Value (Absent for no such key), Revision.
+	Write          // Shard, Token, Key, Value.
+	Read           // Shard, Key; Value (Absent for no such key).
 	Lookup         // Shard; Holder and Token, with a zero Token for a vacant shard.
 	Probe          // As Read, sent straight to one server. Node is the N of the server's name, sN.
 
@@ -96,9 +96,6 @@ type Op struct {
 	Holder  int32
 	Token   uint64
 	Value   Value
-	// Revision is the system's own position for a write, or zero if it gives none. It only guides
-	// the search for a linearization: a wrong one cannot make a wrong history pass.
-	Revision uint64
 
 	// Due is when the open loop wanted the request sent. Its wait counts from here.
 	Due Time

@@ -22,7 +22,7 @@ const (
 	opsSuffix   = ".ops"
 
 	slotBytes    = int(unsafe.Sizeof(slot{}))
-	segmentSlots = 1 << 16 // The file grows by 6 MB at a time, which is a whole number of pages.
+	segmentSlots = 1 << 16 // The file grows by 5 MB at a time, which is a whole number of pages.
 	maxSegments  = 1 << 14 // A billion requests: four hours of a whole fleet in one process.
 )
 
@@ -62,7 +62,7 @@ type Journal struct {
 	err    error
 }
 
-// Create starts a journal in dir. It takes about 90 bytes a request, so dir is best on a memory file
+// Create starts a journal in dir. It takes 80 bytes a request, so dir is best on a memory file
 // system, away from the disks under test.
 func Create(dir string, origin Origin) (*Journal, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// A waiter is a goroutine that waits for an Op.
+type waiter struct {
+	finished chan struct{}
+	lease    *Lease // What an Acquire got.
+}
+
+func (n *Node) wakeWaiter(op *Op) {
+	if w := n.waiting[op]; w != nil {
+		delete(n.waiting, op)
+		w.lease = n.leases[op.Token]
+		close(w.finished)
+	}
+}
+
+// run starts an Op and waits for it. It returns an error that says whether the Op may have had an
+// effect, and the Op's answer or lease.
+func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*pb.Answer, *Lease, error) {
+	var op *Op
+	w := &waiter{finished: make(chan struct{})}
+	n.step(func(now Instant) {
+		op = start(now)
+		n.waiting[op] = w
+	})
+	if why := await(ctx, w.finished); why != nil {
+		goesOn := false
+		n.step(func(now Instant) {
+			n.core.Abandon(now, op, why)
+			goesOn = !op.Done()
+		})
+		if goesOn {
+			return nil, nil, uncertain(why)
+		}
+	}
+	if op.Err != nil && op.Uncertain() {
+		return nil, nil, uncertain(op.Err)
+	}
+	return op.Answer, w.lease, op.Err
+}
+
+// Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or a
+// ttl has passed. It fills in only the request id of a write. The call's effect on a lease is not
+// noticed, so use it neither to acquire a shard nor to release a token that the node still holds.
+func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	answer, _, err := n.run(ctx, func(now Instant) *Op {
+		op := &Op{Call: call}
+		n.core.Submit(now, op)
+		return op
+	})
+	return answer, err
+}
+
+// Submit is Do without the wait: only the [Observer] hears of the outcome. Set the Op's Call, and
+// if wanted its Due, Shed and Tag.
+func (n *Node) Submit(op *Op) { n.step(func(now Instant) { n.core.Submit(now, op) }) }
+
+// A Route says who holds a shard. It is zero for a vacant one.
+type Route struct {
+	Node    string
+	Address string
+	Token   uint64
+}
+
+func routeOf(l *pb.Lease) Route { return Route{l.GetHolder(), l.GetAddress(), l.GetToken()} }
+
+// Holder asks the cluster who holds a shard. Like every read, it is linearizable.
+func (n *Node) Holder(ctx context.Context, shard string) (Route, error) {
+	answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}})
+	return routeOf(answer.GetLease()), err
+}
+
+// Check returns [ErrStaleToken] unless the token is the shard's live one.
+func (n *Node) Check(ctx context.Context, shard string, token uint64) error {
+	_, err := n.Do(ctx, &pb.Call{Request: &pb.Call_Check{Check: &pb.CheckRequest{Shard: shard, Token: token}}})
+	return err
+}
+
+// An Item is a key of a shard's metadata, with its value and the revision that last wrote it.
+type Item struct {
+	Key      string
+	Value    []byte
+	Revision uint64
+}
+
+// Get reads a key of any shard, or returns [ErrNotFound].
+func (n *Node) Get(ctx context.Context, shard, key string) (Item, error) {
+	answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: shard, Key: key}}})
+	if err != nil {
+		return Item{}, err
+	}
+	return Item{key, answer.GetGetMeta().GetValue(), answer.GetGetMeta().GetRevision()}, nil
+}
+
+// List yields a shard's keys that have the prefix, in order, and stops after any error. It reads a
+// page at a time, so a long list is not a picture of one moment.
+func (n *Node) List(ctx context.Context, shard, prefix string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for after := ""; ; {
+			request := &pb.ListMetaRequest{Shard: shard, Prefix: prefix, After: after}
+			answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: request}})
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range answer.GetListMeta().GetItems() {
+				if !yield(Item{item.Key, item.Value, item.Revision}, nil) {
+					return
+				}
+			}
+			if after = answer.GetListMeta().GetNext(); after == "" {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+// Package client connects a database to Tenure, which decides which of its nodes leads each shard.
+//
+// A node [Join]s the cluster, and then either asks for shards with [Node.Acquire] or stands for
+// them with [Node.Stand] and is given them when it is the best candidate. Either way it gets a
+// [Lease]. The package renews it, finds the leader, follows the cluster as its servers are
+// replaced, and retries so that each request takes effect once.
+//
+// Two things keep a shard from having two leaders, and a database should use both:
+//
+//   - Time. Act only while [Lease.Held], and stop when [Lease.Context] ends. This needs every clock
+//     to run within 1% of true time, and cannot stop a write that was already on its way.
+//   - Tokens. Send [Lease.Token] with every write, and have the storage layer pass it through a
+//     [Guard]. This needs no clock at all.
+//
+// Routers and operators need no node: see [Router] and [Conn].
+//
+// # Errors
+//
+// Match errors with [errors.Is]. A call that fails has had no effect, and never will, unless its
+// error also matches [ErrOutcomeUnknown].
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/holder"
+)
+
+// The cluster's refusals. [tenurev1.RefusalOf] returns the refusal itself, with its retry hint.
+var (
+	// ErrHeld means that another node holds the shard.
+	ErrHeld error = pb.Refuse(pb.Reason_HELD, "another node holds the shard")
+	// ErrReserved means that the shard is vacant, but is kept for its candidates.
+	ErrReserved error = pb.Refuse(pb.Reason_RESERVED, "the shard is not for the asking")
+	// ErrStaleToken means that the token is not the shard's live one, and never will be.
+	ErrStaleToken error = pb.Refuse(pb.Reason_STALE_TOKEN, "the token is not the live one")
+	// ErrSuperseded means that another process has joined under the node's name. It ends the Node.
+	ErrSuperseded error = pb.Refuse(pb.Reason_STALE_INCARNATION, "another process has the node's name")
+	// ErrNotFound means that there is no such key.
+	ErrNotFound error = pb.Refuse(pb.Reason_NOT_FOUND, "not found")
+	// ErrConflict means that a key was not at the revision that a write required.
+	ErrConflict error = pb.Refuse(pb.Reason_CONFLICT, "the revision does not match")
+	// ErrOverloaded means that the cluster, or the node itself, has too much to do.
+	ErrOverloaded error = pb.Refuse(pb.Reason_OVERLOADED, "overloaded")
+	// ErrRevisionGone means that a watch cannot be resumed from so far back.
+	ErrRevisionGone error = pb.Refuse(pb.Reason_REVISION_GONE, "the revision is gone")
+	// ErrInvalid means that the request is wrong in itself.
+	ErrInvalid error = pb.Refuse(pb.Reason_INVALID, "invalid")
+	// ErrOutcomeUnknown accompanies another error when some copy of the request was never answered.
+	// That copy may have taken effect, or may yet.
+	ErrOutcomeUnknown error = pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the request may have taken effect")
+)
+
+// Why a call or a [Lease] ended, other than by a refusal.
+var (
+	// ErrNoAnswer ends a Node's call that got no final answer within a ttl.
+	ErrNoAnswer = holder.ErrNoAnswer
+	// ErrClosed means that the Node or Router was closed.
+	ErrClosed = holder.ErrClosed
+	// ErrLapsed means that the lease was not renewed in time.
+	ErrLapsed = errors.New("the lease was not renewed in time")
+	// ErrReleased means that the lease was released.
+	ErrReleased = errors.New("the lease was released")
+)
+
+// uncertain adds to err that the request may have taken effect all the same.
+func uncertain(err error) error {
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
+}
+
+// Cluster says how to find and reach the servers. At least one of Servers, Discovery and StateFile
+// must lead to a server.
+type Cluster struct {
+	// Servers are addresses to start from, as host:port. Any one that runs is enough, even a retired one.
+	Servers []string
+	// Discovery is asked for more addresses whenever no known server answers.
+	Discovery Source
+	// StateFile, if set, keeps the newest list of servers and the cluster's id across restarts.
+	StateFile string
+	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the
+	// first that answers. A cluster that was restored or recovered has a new id: give it here to
+	// move a node onto it, and a StateFile that names the old one is replaced.
+	ID string
+
+	// TLS is nil for plain text. See [LoadTLS].
+	TLS *tls.Config
+	// Dialer replaces the ordinary way of making a TCP connection.
+	Dialer func(ctx context.Context, address string) (net.Conn, error)
+	// Log is told of trouble that the package deals with by itself. Nil means [slog.Default].
+	Log *slog.Logger
+}
+
+// LoadTLS reads a directory that `tenure certs` has written. Certificates that are replaced there
+// are picked up without a restart.
+func LoadTLS(dir string) (*tls.Config, error) {
+	store, err := certs.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return store.ClientConfig(), nil
+}
+
+// connectTimeout allows for one lost SYN. After that the kernel waits ever longer, and a fresh
+// attempt notices a mended network sooner.
+const connectTimeout = 1200 * time.Millisecond
+
+func (c *Cluster) connect(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if c.Dialer != nil {
+		return c.Dialer(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// channel returns a gRPC channel to one server, with gRPC's own resolving and retrying turned off.
+func (c *Cluster) channel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if c.TLS != nil {
+		security = credentials.NewTLS(c.TLS)
+	}
+	return grpc.NewClient("passthrough:///"+address, append(options,
+		grpc.WithTransportCredentials(security),
+		grpc.WithDisableServiceConfig(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxDeliveryBytes)))...)
+}
+
+// maxDeliveryBytes allows for a delivery that packs many answers of a megabyte each.
+const maxDeliveryBytes = 16 * pb.MaxMessageBytes
+
+func (c *Cluster) log() *slog.Logger {
+	if c.Log == nil {
+		return slog.Default()
+	}
+	return c.Log
+}

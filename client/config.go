@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"tenure/internal/holder"
+)
+
+// Config describes a node. Only Name and a way to find the Cluster are required.
+type Config struct {
+	Cluster Cluster
+
+	// Name is the node's for good: a process that joins with it supersedes the one before.
+	Name string
+	// Address is where routers reach the node, and Zone is where it runs.
+	Address, Zone string
+
+	// TTL is how long the node's shards go unled if it dies, and about how long an outage of the
+	// cluster its leases survive. It is from 2 s to 60 s; the default is 10 s.
+	TTL time.Duration
+	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
+	// time ends this long before its deadline.
+	Margin time.Duration
+
+	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
+	// chosen for as a candidate, and those that resume after a lapse. It runs on a goroutine of its
+	// own and may stay for as long as the lease lasts; the next call for the same shard waits for it
+	// to return, and so does Close. Returning does not release the lease.
+	OnLease func(*Lease)
+	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
+	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
+	// result before ctx ends, declines the shard this time. Nil means that every position is zero.
+	Position func(ctx context.Context, shard string) (uint64, error)
+
+	Tuning Tuning
+}
+
+// Tuning is for load generators and experiments. The zero value suits a database.
+type Tuning struct {
+	// HeartbeatInterval is 500 ms by default.
+	HeartbeatInterval time.Duration
+	// RenewInterval is a third of the ttl, less the margin, by default. A renewal falls due every
+	// interval, whether or not the last has been answered.
+	RenewInterval time.Duration
+	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else.
+	RenewBatch int
+	// RenewPhase, if set, takes renewals off the heartbeats: a shard's are sent whenever [Now] is a
+	// whole number of intervals past its phase.
+	RenewPhase func(shard string) time.Duration
+	// Spread leaves the node with whichever voter it has, to be relayed, and not with the leader.
+	Spread bool
+	// Observer is told of all that the node does.
+	Observer Observer
+}
+
+// An Observer sees every call that a node makes, its own included, and every change to its leases.
+// Its methods are called one at a time and in order, with the node locked: they must be quick, and
+// must not call the Node. They may set an Op's Tag, and nothing else.
+type Observer interface {
+	// Started comes once for each call, before any copy of it is sent.
+	Started(*Op)
+	// Finished comes once for each call, before the node acts on its answer.
+	Finished(*Op)
+	// Lease comes before the application learns of the change.
+	Lease(LeaseEvent)
+}
+
+// An Op is one request and, once it has finished, what came of it: when it was due, started, first
+// sent and ended; when the copy that was answered was sent; the answer or the error; and whether
+// another copy is unaccounted for. A renewal is a heartbeat that carries tokens.
+type Op = holder.Op
+
+// A LeaseEvent is a change to the lease with a given shard and token, and the deadline after it.
+type LeaseEvent = holder.LeaseEvent
+
+// The changes in a [LeaseEvent].
+const (
+	Granted  = holder.Granted
+	Renewed  = holder.Renewed  // The deadline has moved on.
+	Yield    = holder.Yield    // The coordinator wants it released.
+	Lapsed   = holder.Lapsed   // It was not renewed in time. Renewals go on.
+	Resumed  = holder.Resumed  // One of them succeeded.
+	Released = holder.Released // A release is about to be sent.
+	Lost     = holder.Lost     // The cluster says that the token is dead.
+	Dropped  = holder.Dropped  // The Node has ended.
+)
+
+func (c *Config) deciding() holder.Config {
+	return holder.Config{
+		Name: c.Name, Address: c.Address, Zone: c.Zone,
+		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID, Spread: c.Tuning.Spread,
+		TTL: c.TTL, Margin: c.Margin, Positions: c.Position != nil,
+		HeartbeatInterval: c.Tuning.HeartbeatInterval, RenewInterval: c.Tuning.RenewInterval,
+		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase,
+	}
+}

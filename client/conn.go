@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	pb "tenure/api/tenure/v1"
+)
+
+const (
+	// A server answers or refuses within 2 s. A connection that stays silent for longer is dropped.
+	attemptTimeout = 2500 * time.Millisecond
+	// How long the search for the leader waits for it to speak up before settling for any member.
+	leaderGrace = 300 * time.Millisecond
+	// Without a hint, the pause between attempts doubles between these, less up to half.
+	minPause, maxPause = 25 * time.Millisecond, time.Second
+)
+
+// A Conn carries plain calls to the cluster's leader, wherever that is. It is for operators and
+// readers: give it to the generated clients, as in tenurev1.NewLeaseServiceClient(conn). It is safe
+// for concurrent use.
+//
+// A call is tried until it has a final answer or its context ends, so give it a deadline. One that
+// could take effect twice is not repeated once a copy may have been carried out; it then fails with
+// [ErrOutcomeUnknown].
+type Conn struct {
+	cluster Cluster
+	file    *stateFile
+
+	mu       sync.Mutex
+	channels map[string]*grpc.ClientConn // Nil once closed.
+	id       string
+	config   *pb.Configuration // The newest heard of.
+	term     uint64            // The highest heard of.
+	leader   string            // Where calls go. Empty if that has to be found out.
+}
+
+var _ grpc.ClientConnInterface = (*Conn)(nil)
+
+// Dial returns a Conn, which connects when it is first used.
+func Dial(cluster Cluster) (*Conn, error) {
+	file, known, err := cluster.open()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, id: cluster.ID, config: known}
+	if known != nil {
+		c.id = known.ClusterId
+	}
+	return c, nil
+}
+
+// Close ends every call and connection.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	channels := c.channels
+	c.channels = nil
+	c.mu.Unlock()
+	for _, channel := range channels {
+		channel.Close()
+	}
+	c.file.wait()
+	return nil
+}
+
+// Server returns a way to the one server at an address, with no redirects or retries, for the calls
+// that any server answers for itself.
+func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.channels == nil {
+		return nil, ErrClosed
+	}
+	if c.channels[address] == nil {
+		channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: minPause, Multiplier: 2, Jitter: 0.3, MaxDelay: maxPause},
+				MinConnectTimeout: 2 * attemptTimeout,
+			}))
+		if err != nil {
+			return nil, err
+		}
+		c.channels[address] = channel
+	}
+	return c.channels[address], nil
+}
+
+// Invoke makes a call for a generated client.
+func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	unaccounted := false
+	err := c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		var reached peer.Peer
+		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
+		refusal := pb.RefusalOf(err)
+		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || refusal == nil && passing(err) && reached.Addr != nil {
+			unaccounted = unaccounted || !reads(request)
+		}
+		return passing(err) && (!unaccounted || repeatable(request)), err
+	})
+	if err != nil && unaccounted {
+		return uncertain(err)
+	}
+	return err
+}
+
+// NewStream opens a stream for a generated client, to the server that is thought to lead. It is
+// not opened again if it is refused or breaks; [Conn.Watch] does that.
+func (c *Conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (stream grpc.ClientStream, err error) {
+	c.mu.Lock()
+	c.leader = "" // How the last stream ended is not known here.
+	c.mu.Unlock()
+	err = c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
+		stream, err = server.NewStream(ctx, desc, method, options...)
+		return passing(err), err
+	})
+	return stream, err
+}
+
+// passing reports whether err is about the server or the way to it, and not about the request.
+func passing(err error) bool {
+	if refusal := pb.RefusalOf(err); refusal != nil {
+		return refusal.Reason.Transient() || refusal.Reason == pb.Reason_WRONG_CLUSTER
+	}
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
+}
+
+func reads(request any) bool {
+	switch request.(type) {
+	case *pb.GetLeaseRequest, *pb.CheckRequest, *pb.ListLeasesRequest, *pb.ListNodesRequest, *pb.GetMetaRequest,
+		*pb.ListMetaRequest, *pb.StatusRequest, *pb.HistoryRequest, *pb.DescribeRequest:
+		return true
+	}
+	return false
+}
+
+// repeatable reports whether two copies of a request that changes something do no more than one.
+func repeatable(request any) bool {
+	switch r := request.(type) {
+	case *pb.HeartbeatRequest, *pb.RenewRequest, *pb.AcquireRequest, *pb.ReleaseRequest,
+		*pb.MoveRequest, *pb.DrainRequest, *pb.ReshapeRequest:
+		return true
+	case *pb.CancelRequest:
+		return r.Change != 0
+	case *pb.TransferRequest:
+		return r.Name != ""
+	case interface{ GetRequestId() uint64 }:
+		return r.GetRequestId() != 0
+	}
+	return false
+}
+
+// persist makes attempts at the leader until one wants no other, or ctx ends.
+func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (again bool, err error)) error {
+	var trouble error
+	for failures := 0; ; failures++ {
+		began := time.Now()
+		again, err := c.try(ctx, attempt)
+		if !again && (err == nil || ctx.Err() == nil) {
+			return err
+		}
+		if trouble == nil || ctx.Err() == nil {
+			trouble = err
+		}
+		if time.Since(began) > attemptTimeout {
+			failures = 0 // A stream that has lasted is not one of a series.
+		}
+		select {
+		case <-time.After(pause(failures, pb.RefusalOf(err))):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return giveUp(context.Cause(ctx), trouble)
+		}
+	}
+}
+
+func giveUp(why, trouble error) error {
+	if refusal := pb.RefusalOf(trouble); refusal != nil && refusal.Reason != pb.Reason_OUTCOME_UNKNOWN {
+		return fmt.Errorf("%w; last told %w", why, refusal)
+	}
+	return withTrouble(why, trouble)
+}
+
+func pause(failures int, refusal *pb.Refusal) time.Duration {
+	switch {
+	case refusal.GetLeader() != "" && failures < 2:
+		return 0
+	case refusal.GetRetryAfter() != nil:
+		return max(refusal.RetryAfter.AsDuration(), minPause)
+	}
+	longest := min(minPause<<min(failures, 8), maxPause)
+	return longest - rand.N(longest/2)
+}
+
+// try makes one attempt, and learns from it where to make the next.
+func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (bool, error)) (again bool, err error) {
+	address, id, err := c.locate(ctx)
+	if err != nil {
+		return !errors.Is(err, ErrClosed), err
+	}
+	server, err := c.Server(address)
+	if err != nil {
+		return false, err
+	}
+	again, err = attempt(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, id), server)
+	refusal := pb.RefusalOf(err)
+	if passing(err) && refusal.GetReason() != pb.Reason_OVERLOADED && ctx.Err() == nil {
+		c.leave(address, refusal.GetLeader())
+		if refusal == nil {
+			c.hangUp(address, server)
+		}
+	}
+	if refusal != nil {
+		return again, refusal
+	}
+	return again, err
+}
+
+func (c *Conn) leave(address, next string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leader == address {
+		c.leader = next
+	}
+}
+
+// hangUp drops a connection that may be silently dead, since gRPC would go on using it.
+func (c *Conn) hangUp(address string, server grpc.ClientConnInterface) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if channel := c.channels[address]; channel != nil && channel == server {
+		delete(c.channels, address)
+		go channel.Close()
+	}
+}

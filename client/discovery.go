@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A Source knows where servers may be. It is asked about once a second for as long as no known
+// server answers. It may be stale or wrong: what it names is checked against the cluster's id and
+// the newest configuration before it is used.
+type Source interface {
+	// Addresses returns host:port pairs. It may return some together with an error.
+	Addresses(ctx context.Context) ([]string, error)
+}
+
+// A SourceFunc makes a Source of a function, such as one that asks the database's own gossip.
+type SourceFunc func(ctx context.Context) ([]string, error)
+
+// Addresses calls f.
+func (f SourceFunc) Addresses(ctx context.Context) ([]string, error) { return f(ctx) }
+
+const (
+	// A lost DNS packet costs this, and not the resolver's own 5 s.
+	discoveryTimeout = 1500 * time.Millisecond
+	maxListBytes     = 64 << 10
+)
+
+func (c *Cluster) discover(ctx context.Context) ([]string, error) {
+	if c.Discovery == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	addresses, err := c.Discovery.Addresses(ctx)
+	if err == nil && len(addresses) == 0 {
+		err = errors.New("the source names no server")
+	}
+	if err != nil {
+		err = fmt.Errorf("discover servers: %w", err)
+	}
+	return addresses, err
+}
+
+// ParseSource makes a Source from the way that a flag would give it:
+//
+//	dns:tenure.example.com:7400          A and AAAA records, and a port
+//	srv:_tenure._tcp.example.com         SRV records
+//	dns://10.0.0.2:53/tenure.internal:7400     either of them, from that resolver
+//	https://example.com/tenure.txt       a list, as for File
+//	file:/etc/tenure/servers
+func ParseSource(text string) (Source, error) {
+	u, err := url.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	name := u.Opaque + strings.TrimPrefix(u.Path, "/")
+	switch {
+	case u.Scheme == "http", u.Scheme == "https":
+		return URL(text), nil
+	case u.Scheme == "file" && name != "":
+		return File(u.Opaque + u.Path), nil
+	case u.Scheme == "srv" && name != "":
+		return SRV(name, u.Host), nil
+	case u.Scheme == "dns" && checkAddress(name) == nil:
+		return DNS(name, u.Host), nil
+	}
+	return nil, fmt.Errorf("%q is not dns:HOST:PORT, srv:NAME, file:PATH or an HTTP URL", text)
+}
+
+// Sources asks several sources side by side, and returns all that they name.
+func Sources(sources ...Source) Source {
+	return SourceFunc(func(ctx context.Context) ([]string, error) {
+		var (
+			wg        sync.WaitGroup
+			mu        sync.Mutex
+			addresses []string
+			errs      []error
+		)
+		for _, source := range sources {
+			wg.Go(func() {
+				some, err := source.Addresses(ctx)
+				mu.Lock()
+				defer mu.Unlock()
+				addresses, errs = append(addresses, some...), append(errs, err)
+			})
+		}
+		wg.Wait()
+		return addresses, errors.Join(errs...)
+	})
+}
+
+// DNS finds servers in the A and AAAA records of host:port. The resolver is the address of a DNS
+// server, or empty for the system's.
+func DNS(hostPort, resolver string) Source {
+	return SourceFunc(func(ctx context.Context) ([]string, error) {
+		host, port, err := net.SplitHostPort(hostPort)
+		if err != nil {
+			return nil, err
+		}
+		return lookUp(ctx, resolverAt(resolver), host, port)
+	})
+}
+
+// SRV finds servers in the SRV records of a name. The resolver is as for DNS.
+func SRV(name, resolver string) Source {
+	return SourceFunc(func(ctx context.Context) ([]string, error) {
+		r := resolverAt(resolver)
+		_, records, err := r.LookupSRV(ctx, "", "", name)
+		if len(records) == 0 {
+			return nil, err
+		}
+		var targets []Source
+		for _, record := range records {
+			targets = append(targets, DNS(net.JoinHostPort(record.Target, strconv.Itoa(int(record.Port))), resolver))
+		}
+		return Sources(targets...).Addresses(ctx)
+	})
+}
+
+func lookUp(ctx context.Context, r *net.Resolver, host, port string) ([]string, error) {
+	addresses, err := r.LookupHost(ctx, host)
+	for i, ip := range addresses {
+		addresses[i] = net.JoinHostPort(ip, port)
+	}
+	return addresses, err
+}
+
+func resolverAt(address string) *net.Resolver {
+	if address == "" {
+		return net.DefaultResolver
+	}
+	if checkAddress(address) != nil {
+		address = net.JoinHostPort(strings.Trim(address, "[]"), "53")
+	}
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+}
+
+// File finds servers in a file with one host:port on each line, where # begins a comment.
+// [WriteServers] writes one.
+func File(path string) Source {
+	return SourceFunc(func(context.Context) ([]string, error) {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		return readList(path, f)
+	})
+}
+
+// URL finds servers in a list, as for File, that is served over HTTP.
+func URL(url string) Source {
+	return SourceFunc(func(ctx context.Context) ([]string, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return nil, fmt.Errorf("%s: %s", url, response.Status)
+		}
+		return readList(url, response.Body)
+	})
+}
+
+func readList(from string, r io.Reader) (addresses []string, err error) {
+	text, err := io.ReadAll(io.LimitReader(r, maxListBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", from, err)
+	}
+	if len(text) > maxListBytes {
+		return nil, fmt.Errorf("%s: more than %d bytes is no list of servers", from, maxListBytes)
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if line = strings.TrimSpace(line); line == "" {
+			continue
+		}
+		if err := checkAddress(line); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", from, i+1, err)
+		}
+		addresses = append(addresses, line)
+	}
+	return addresses, nil
+}
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if _, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || strings.ContainsAny(host, " \t") {
+		return fmt.Errorf("%.80q is not host:port", address)
+	}
+	return nil
+}
+
+// WriteServers replaces, in one step, the file that [File] reads or that is served for [URL].
+func WriteServers(path string, addresses []string) error {
+	text := "# Tenure's servers.\n"
+	for _, address := range addresses {
+		if err := checkAddress(address); err != nil {
+			return err
+		}
+		text += address + "\n"
+	}
+	return replaceFile(path, []byte(text))
+}

@@ -1,0 +1,235 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tenure/internal/holder"
+	"tenure/internal/mono"
+)
+
+// A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
+//
+// It has no loop of its own. Whichever goroutine has news (a caller, a session or the timer) takes
+// the lock, tells the deciding core, and carries out the effects, none of which blocks.
+type Node struct {
+	cfg         Config
+	incarnation uint64 // Set before joined is closed.
+	joined      chan struct{}
+	life        context.Context // Ends with the Node, and with the same cause.
+	end         context.CancelCauseFunc
+	file        *stateFile
+
+	mu       sync.Mutex
+	core     *holder.Node
+	timer    *time.Timer
+	wake     Instant
+	sessions map[holder.SessionID]*session
+	waiting  map[*Op]*waiter
+	leases   map[uint64]*Lease        // By token: those that have not ended.
+	handlers map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
+	closing  bool
+	trouble  error // The latest.
+	loggedAt Instant
+}
+
+// Join finds the cluster and registers the node, which supersedes any earlier process with its
+// name. It keeps trying until ctx ends; ctx has no bearing on the Node that it returns.
+func Join(ctx context.Context, cfg Config) (*Node, error) {
+	file, known, err := cfg.Cluster.open()
+	if err != nil {
+		return nil, err
+	}
+	deciding := cfg.deciding()
+	deciding.Known = known
+	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		cfg: cfg, core: core, file: file, joined: make(chan struct{}),
+		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
+		leases: map[uint64]*Lease{}, handlers: map[string]chan struct{}{},
+	}
+	n.life, n.end = context.WithCancelCause(context.Background())
+	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
+
+	select {
+	case <-n.joined:
+		return n, nil
+	case <-n.Done():
+		return nil, n.Err()
+	case <-ctx.Done():
+		n.Drop()
+		return nil, fmt.Errorf("join as %s: %w", cfg.Name, withTrouble(context.Cause(ctx), n.trouble))
+	}
+}
+
+func withTrouble(err, trouble error) error {
+	if trouble == nil {
+		return err
+	}
+	return fmt.Errorf("%w; the last trouble was: %v", err, trouble)
+}
+
+// Name is the name that the node joined with.
+func (n *Node) Name() string { return n.cfg.Name }
+
+// Incarnation tells this process from others that have had the node's name.
+func (n *Node) Incarnation() uint64 { return n.incarnation }
+
+// Done is closed when the Node has ended, and with it every lease.
+func (n *Node) Done() <-chan struct{} { return n.life.Done() }
+
+// Err is nil until Done is closed, and then matches [ErrClosed] or [ErrSuperseded]. No outage ends
+// a Node.
+func (n *Node) Err() error { return context.Cause(n.life) }
+
+// Close leaves in good order, so that other nodes take over at once. It withdraws the node's
+// candidacies, ends its leases, waits for calls of OnLease to return and for open requests to
+// finish, and releases the leases. If ctx ends first, what is not yet released runs out by itself.
+func (n *Node) Close(ctx context.Context) error {
+	defer n.Drop()
+	var stopping []<-chan struct{}
+	n.step(func(now Instant) {
+		n.closing = true
+		n.core.WithdrawAll(now)
+		for token := range n.leases {
+			n.endLease(token, ErrClosed)
+		}
+		for _, returned := range n.handlers {
+			stopping = append(stopping, returned)
+		}
+	})
+	for _, returned := range stopping {
+		if err := await(ctx, returned); err != nil {
+			return fmt.Errorf("wait for OnLease to return: %w", err)
+		}
+	}
+	n.step(n.core.Close)
+	if err := await(ctx, n.Done()); err != nil {
+		return fmt.Errorf("release the leases: %w", err)
+	}
+	if err := n.Err(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// Drop ends the Node at once and tells nobody, as a crash would. Its leases run out by themselves.
+func (n *Node) Drop() {
+	n.step(n.core.Drop)
+	n.file.wait()
+}
+
+func await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (n *Node) tick() { n.step(func(Instant) { n.wake = 0 }) }
+
+// step runs an event and carries out what follows from it. The clock is read under the lock, so
+// time never runs backwards for the core, and before anything is sent, so no deadline is too late.
+func (n *Node) step(event func(now Instant)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := Now()
+	event(now)
+	out := n.core.Flush(now)
+
+	n.observe(out)
+	for _, e := range out.Leases {
+		n.changeLease(e)
+	}
+	for _, op := range out.Finished {
+		n.wakeWaiter(op)
+	}
+	n.driveSessions(out)
+	for _, shard := range out.Canvass {
+		n.bid(shard)
+	}
+	if out.Save != nil {
+		n.file.save(out.Save)
+	}
+	if out.Discover {
+		go n.discover()
+	}
+	for _, err := range out.Troubles {
+		n.complain(now, err)
+	}
+	n.setTimer(now, out.Wake)
+
+	if n.incarnation == 0 && n.core.Incarnation() != 0 {
+		n.incarnation = n.core.Incarnation()
+		close(n.joined)
+	}
+	if err := n.core.Err(); err != nil {
+		n.end(err)
+	}
+}
+
+func (n *Node) observe(out *holder.Effects) {
+	observer := n.cfg.Tuning.Observer
+	if observer == nil {
+		return
+	}
+	for _, op := range out.Started {
+		observer.Started(op)
+	}
+	for _, op := range out.Finished {
+		if op.Call != nil {
+			observer.Finished(op)
+		}
+	}
+	for _, e := range out.Leases {
+		observer.Lease(e)
+	}
+}
+
+// setTimer uses Go's clock, which stops during a suspend. The next heartbeat is never far off, so
+// contexts end soon after the machine wakes; Held does not depend on the timer at all.
+func (n *Node) setTimer(now, wake Instant) {
+	switch {
+	case wake == n.wake:
+	case wake == mono.Never:
+		n.timer.Stop()
+	default:
+		n.timer.Reset(wake.Sub(now))
+	}
+	n.wake = wake
+}
+
+func (n *Node) discover() {
+	addresses, err := n.cfg.Cluster.discover(n.life)
+	n.step(func(now Instant) {
+		if err != nil && n.core.Err() == nil {
+			n.complain(now, err)
+		}
+		n.core.Discovered(now, addresses)
+	})
+}
+
+// logEvery keeps an outage, in which several dials fail each second, from flooding the log.
+const logEvery = 5 * time.Second
+
+func (n *Node) complain(now Instant, err error) {
+	// That the wrong cluster answers is worth more than that some other address does not.
+	stranger, wasStranger := errors.Is(err, holder.ErrStranger), errors.Is(n.trouble, holder.ErrStranger)
+	due := n.trouble == nil || now.Sub(n.loggedAt) >= logEvery
+	if due || stranger && !wasStranger {
+		n.loggedAt = now
+		go n.cfg.Cluster.log().Warn("trouble with the coordinator", "node", n.cfg.Name, "error", err)
+	}
+	if due || stranger || !wasStranger {
+		n.trouble = err
+	}
+}

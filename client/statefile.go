@@ -1,0 +1,126 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// A stateFile keeps the newest configuration on disk, as JSON. It is written in the background, so
+// that a slow disk delays no renewal. Without a path it does nothing.
+type stateFile struct {
+	path string
+	log  *slog.Logger
+
+	mu      sync.Mutex
+	pending *pb.Configuration // Not yet being written.
+	written chan struct{}     // Closed when the latest write has ended.
+}
+
+// open checks c, and returns its state file and the configuration in it, if that is to be used.
+func (c *Cluster) open() (*stateFile, *pb.Configuration, error) {
+	for _, address := range c.Servers {
+		if err := checkAddress(address); err != nil {
+			return nil, nil, fmt.Errorf("the list of servers: %w", err)
+		}
+	}
+	f := &stateFile{path: c.StateFile, log: c.log()}
+	known, err := f.load()
+	if c.ID != "" && (err != nil || known != nil && known.ClusterId != c.ID) {
+		f.log.Warn("the state file is not of the cluster asked for, and will be replaced", "file", f.path, "cluster", c.ID)
+		known, err = nil, nil
+	}
+	switch {
+	case err != nil: // To carry on without the id in it would be to join whichever cluster answers.
+		return nil, nil, fmt.Errorf("state file %s: %w; remove it, or give the cluster's id", f.path, err)
+	case known == nil && len(c.Servers) == 0 && c.Discovery == nil:
+		return nil, nil, errors.New("no servers are known: give their addresses or a source of them")
+	}
+	return f, known, nil
+}
+
+func (f *stateFile) load() (*pb.Configuration, error) {
+	if f.path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	config := &pb.Configuration{}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(text, config); err != nil {
+		return nil, err
+	}
+	if config.ClusterId == "" {
+		return nil, errors.New("it names no cluster")
+	}
+	return config, nil
+}
+
+func (f *stateFile) save(config *pb.Configuration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	queued := f.pending != nil
+	if f.pending = config; queued || f.path == "" {
+		return
+	}
+	previous, written := f.written, make(chan struct{})
+	f.written = written
+	go func() {
+		defer close(written)
+		if previous != nil {
+			<-previous
+		}
+		if err := f.writePending(); err != nil {
+			f.log.Warn("could not save the list of servers", "file", f.path, "error", err)
+		}
+	}()
+}
+
+func (f *stateFile) writePending() error {
+	f.mu.Lock()
+	config := f.pending
+	f.pending = nil
+	f.mu.Unlock()
+	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return replaceFile(f.path, text)
+}
+
+// wait returns once everything saved so far has been written.
+func (f *stateFile) wait() {
+	f.mu.Lock()
+	written := f.written
+	f.mu.Unlock()
+	if written != nil {
+		<-written
+	}
+}
+
+// replaceFile leaves path with its old contents or the new, whenever the machine fails.
+func replaceFile(path string, text []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(text)
+	if err = errors.Join(err, f.Chmod(0o644), f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		os.Remove(f.Name())
+	}
+	return err
+}

@@ -1,0 +1,294 @@
+package holder
+
+import (
+	"container/heap"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/mono"
+)
+
+// deadline is when a holder must have stopped, given when it sent the copy of an acquire or renewal
+// that succeeded. The leader counts a longer time from a later moment: when that copy arrived.
+func deadline(sent mono.Instant, ttl time.Duration) mono.Instant {
+	return sent.Add(mono.AtMost(ttl))
+}
+
+// A Change is something that happens to a lease. The application may act from Granted or Resumed
+// until Lapsed, Released, Lost or Dropped, and never past the last Deadline that it was given.
+type Change uint8
+
+const (
+	Granted  Change = iota + 1
+	Renewed         // The deadline has moved on.
+	Yield           // The coordinator wants it released.
+	Lapsed          // Only the margin is left. Renewals go on.
+	Resumed         // A renewal succeeded after all, so nobody else has held the shard meanwhile.
+	Released        // A release is about to be sent.
+	Lost            // The cluster says that the token is dead.
+	Dropped         // The Node has ended.
+)
+
+func (c Change) String() string {
+	return [...]string{"", "granted", "renewed", "yield", "lapsed", "resumed", "released", "lost", "dropped"}[c]
+}
+
+// A LeaseEvent tells of a Change.
+type LeaseEvent struct {
+	Change   Change
+	Shard    string
+	Token    uint64
+	At       mono.Instant
+	Deadline mono.Instant
+	// Awaited means that an Acquire finishes with this lease in the same Effects.
+	Awaited bool
+}
+
+// A lease is a token that the Node renews.
+type lease struct {
+	shard    string
+	token    uint64
+	deadline mono.Instant // Never moves backwards.
+	lapsed   bool
+	yielding bool
+
+	renewAt mono.Instant
+	index   int // In the schedule.
+	renewal *Op // The latest in which it came first.
+}
+
+// An acquisition is the wish for a shard. It may take several calls.
+type acquisition struct {
+	shard   string
+	call    *Op
+	waiters []*Op
+	invited bool
+	// No token up to this one may be acted on, whatever the answer says.
+	spent uint64
+}
+
+type leases struct {
+	byToken   map[uint64]*lease
+	byShard   map[string]*lease
+	acquiring map[string]*acquisition
+	// The highest token of each shard that is spent and may still be live. Once it is known to be
+	// dead, only an acquire that is already under way can return it, and that has its own note.
+	spent       map[string]uint64
+	lastAcquire uint64
+	nextLapse   mono.Instant // No lease lapses before this.
+}
+
+func newLeases() leases {
+	return leases{
+		byToken: map[uint64]*lease{}, byShard: map[string]*lease{},
+		acquiring: map[string]*acquisition{}, spent: map[string]uint64{},
+	}
+}
+
+func (n *Node) tell(now mono.Instant, l *lease, c Change) {
+	a := n.acquiring[l.shard]
+	awaited := a != nil && a.call.done && len(a.waiters) > 0
+	n.out.Leases = append(n.out.Leases, LeaseEvent{c, l.shard, l.token, now, l.deadline, awaited})
+}
+
+// stopAt is when the application is told to stop, so that it has done so by the deadline.
+func (n *Node) stopAt(deadline mono.Instant) mono.Instant { return deadline.Add(-n.cfg.Margin) }
+
+// Acquire asks for a shard. The Op finishes with the token, at once if the Node holds it already.
+func (n *Node) Acquire(now mono.Instant, shard string) *Op {
+	op := &Op{Due: now}
+	if !n.admit(now, op, withdrawn) {
+		return op
+	}
+	if refusal := pb.ValidName("shard", shard); refusal != nil {
+		n.report(now, op, refusal)
+	} else if l := n.held(now, shard); l != nil {
+		op.Token = l.token
+		n.report(now, op, nil)
+	} else {
+		op.awaits = n.seek(now, shard)
+		op.awaits.waiters = append(op.awaits.waiters, op)
+	}
+	return op
+}
+
+func (n *Node) held(now mono.Instant, shard string) *lease {
+	if l := n.byShard[shard]; l != nil && now < n.stopAt(l.deadline) {
+		return l
+	}
+	return nil
+}
+
+func (n *Node) seek(now mono.Instant, shard string) *acquisition {
+	a := n.acquiring[shard]
+	if a == nil {
+		a = &acquisition{shard: shard, spent: n.spent[shard]}
+		n.acquiring[shard] = a
+		n.ask(now, a)
+	}
+	return a
+}
+
+func (n *Node) ask(now mono.Instant, a *acquisition) {
+	n.lastAcquire++
+	a.call = &Op{purpose: toAcquire, Call: &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{
+		Shard: a.shard, Node: n.cfg.Name, Incarnation: n.incarnation,
+		Ttl: durationpb.New(n.cfg.TTL), RequestId: n.lastAcquire,
+	}}}}
+	n.start(now, a.call)
+}
+
+func (n *Node) stopWaiting(now mono.Instant, op *Op, why error) {
+	a := op.awaits
+	if len(a.waiters) == 1 && !a.invited {
+		n.finish(now, a.call, a.call.explain(why))
+		return
+	}
+	a.waiters = slices.DeleteFunc(a.waiters, func(w *Op) bool { return w == op })
+	op.Unaccounted = true // The call goes on for the others.
+	n.report(now, op, why)
+}
+
+var (
+	errTooOld     = pb.Refuse(pb.Reason_TOO_OLD, "")
+	errStaleToken = pb.Refuse(pb.Reason_STALE_TOKEN, "")
+)
+
+func (n *Node) acquired(now mono.Instant, call *Op) {
+	a := n.acquiring[call.Call.GetAcquire().Shard]
+	token, until := call.Answer.GetAcquire().GetToken(), deadline(call.Sent, n.cfg.TTL)
+	switch {
+	case call.Answer != nil && errors.Is(call.Err, errTooOld):
+		n.ask(now, a)
+	case call.Err != nil:
+		n.conclude(now, a, 0)
+	case token <= a.spent:
+		n.sendRelease(now, a.shard, token)
+		n.ask(now, a)
+	case now >= n.stopAt(until): // The process was frozen, and the answer is too old to act on.
+		n.ask(now, a)
+	default:
+		n.take(now, a.shard, token, until)
+		n.conclude(now, a, token)
+	}
+}
+
+func (n *Node) conclude(now mono.Instant, a *acquisition, token uint64) {
+	delete(n.acquiring, a.shard)
+	for _, w := range a.waiters {
+		w.Token, w.Unaccounted = token, a.call.Unaccounted
+		n.report(now, w, a.call.Err)
+	}
+}
+
+func (n *Node) take(now mono.Instant, shard string, token uint64, until mono.Instant) {
+	if old := n.byShard[shard]; old != nil && old.token == token {
+		n.extend(now, old, until)
+		return
+	} else if old != nil {
+		n.forget(now, old, Lost)
+	}
+	l := &lease{shard: shard, token: token, deadline: until, renewAt: n.firstRenewal(now, shard, until)}
+	n.byToken[token], n.byShard[shard] = l, l
+	heap.Push(&n.schedule, l)
+	n.nextLapse = min(n.nextLapse, n.stopAt(until))
+	n.tell(now, l, Granted)
+}
+
+// grantedLate gives back a grant that came after its call had ended. If the shard is being sought
+// again, the new call will find it.
+func (n *Node) grantedLate(now mono.Instant, shard string, token uint64) {
+	if n.byToken[token] == nil && n.acquiring[shard] == nil {
+		n.sendRelease(now, shard, token)
+	}
+}
+
+func (n *Node) extend(now mono.Instant, l *lease, until mono.Instant) {
+	n.lapseIfDue(now, l)
+	if until <= l.deadline || now >= n.stopAt(until) {
+		return
+	}
+	l.deadline = until
+	if !l.lapsed {
+		n.tell(now, l, Renewed)
+		return
+	}
+	l.lapsed = false
+	n.nextLapse = min(n.nextLapse, n.stopAt(until))
+	n.tell(now, l, Resumed)
+	if l.yielding {
+		n.tell(now, l, Yield)
+	}
+}
+
+// lapse looks through the leases only when one may have lapsed: in good health, about once a ttl.
+func (n *Node) lapse(now mono.Instant) {
+	if !n.due(now, n.nextLapse) {
+		return
+	}
+	n.nextLapse = mono.Never
+	for _, l := range n.schedule {
+		if n.lapseIfDue(now, l); !l.lapsed {
+			n.nextLapse = min(n.nextLapse, n.stopAt(l.deadline))
+		}
+	}
+	n.wakeAt(n.nextLapse)
+}
+
+func (n *Node) lapseIfDue(now mono.Instant, l *lease) {
+	if !l.lapsed && now >= n.stopAt(l.deadline) {
+		l.lapsed = true
+		n.tell(now, l, Lapsed)
+	}
+}
+
+// Release stops acting on a token and then gives it back, however long that takes. The Op finishes
+// when the token is dead, which a refusal as STALE_TOKEN also shows. For a token that the Node no
+// longer renews, it finishes at once.
+func (n *Node) Release(now mono.Instant, token uint64) *Op {
+	l := n.byToken[token]
+	if l == nil {
+		op := &Op{Due: now}
+		n.report(now, op, n.err)
+		return op
+	}
+	n.forget(now, l, Released)
+	return n.sendRelease(now, l.shard, token)
+}
+
+func (n *Node) sendRelease(now mono.Instant, shard string, token uint64) *Op {
+	n.spend(shard, token)
+	op := &Op{purpose: toRelease, Call: &pb.Call{Request: &pb.Call_Release{Release: &pb.ReleaseRequest{
+		Shard: shard, Token: token, Node: n.cfg.Name, Incarnation: n.incarnation,
+	}}}}
+	n.start(now, op)
+	return op
+}
+
+// spend makes sure that a token is never acted on again. A copy of its release can arrive at any
+// time from now on, even just after an acquire has returned that token as live.
+func (n *Node) spend(shard string, token uint64) {
+	n.spent[shard] = max(n.spent[shard], token)
+	if a := n.acquiring[shard]; a != nil {
+		a.spent = max(a.spent, token)
+	}
+}
+
+func (n *Node) released(op *Op) {
+	r := op.Call.GetRelease()
+	if dead := op.Err == nil || errors.Is(op.Err, errStaleToken); dead && n.spent[r.Shard] == r.Token {
+		delete(n.spent, r.Shard)
+	}
+}
+
+func (n *Node) forget(now mono.Instant, l *lease, why Change) {
+	n.lapseIfDue(now, l)
+	delete(n.byToken, l.token)
+	delete(n.byShard, l.shard)
+	heap.Remove(&n.schedule, l.index)
+	n.tell(now, l, why)
+}

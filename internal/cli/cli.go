@@ -1,0 +1,143 @@
+// Package cli is the tenure program, with a file for each noun.
+//
+// A command is a struct whose fields are its flags and arguments. Its Run method names what it needs
+// from among a context that ends at SIGINT or SIGTERM, the *program, and an *operator.Operator, which
+// is made only for those that ask. The result goes to stdout, through program.print, and all else to
+// stderr.
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"regexp"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/operator"
+)
+
+// A program is one run of tenure.
+type program struct {
+	Servers   []string      `placeholder:"ADDR" help:"Where to ask. Any one server that runs is enough (default: those of 'tenure dev')."`
+	Discovery string        `placeholder:"SOURCE" help:"Where to look if none answers: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
+	Certs     string        `placeholder:"DIR" help:"A directory from 'tenure certs', for mutual TLS."`
+	Insecure  bool          `help:"Serve plain text beyond loopback, to anybody."`
+	Timeout   time.Duration `default:"5s" help:"How long to keep trying each request."`
+	JSON      bool          `help:"Print the result as JSON."`
+
+	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
+	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
+	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
+	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
+	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS."`
+	Version      version         `cmd:"" help:"Print the version of this program and of its formats."`
+
+	stdout, stderr io.Writer
+	operator       *operator.Operator
+}
+
+// The exit codes besides 0.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// Main runs the program with the arguments after its name, and returns its exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal kills.
+	p := &program{stdout: os.Stdout, stderr: os.Stderr}
+	return p.run(ctx, args)
+}
+
+func (p *program) run(ctx context.Context, args []string) int {
+	parser := kong.Must(p,
+		kong.Name("tenure"),
+		kong.Description("Tenure decides which database node leads each shard."),
+		kong.DefaultEnvars("TENURE"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}),
+		kong.Writers(p.stdout, p.stderr),
+		kong.BindFor(ctx),
+		kong.BindToProvider(p.connect),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		p.say("tenure: %v; see --help", err)
+		return exitUsage
+	}
+	err = command.Run()
+	if p.operator != nil {
+		p.operator.Close()
+	}
+	if err != nil {
+		p.say("tenure: %s", explain(err))
+		if next := p.advice(err); next != "" {
+			p.say("%s", next)
+		}
+		return exitFailure
+	}
+	return 0
+}
+
+// cluster says how to reach the servers, as the flags have it.
+func (p *program) cluster() (c client.Cluster, err error) {
+	c.Servers = p.Servers
+	if p.Discovery != "" {
+		if c.Discovery, err = client.ParseSource(p.Discovery); err != nil {
+			return c, err
+		}
+	} else if len(c.Servers) == 0 {
+		c.Servers = devAddresses
+	}
+	if p.Certs != "" {
+		c.TLS, err = client.LoadTLS(p.Certs)
+	}
+	return c, err
+}
+
+// devAddresses are where `tenure dev` listens if it can, and so where commands ask unless told otherwise.
+var devAddresses = []string{"127.0.0.1:7400", "127.0.0.1:7410", "127.0.0.1:7420"}
+
+func (p *program) connect() (*operator.Operator, error) {
+	cluster, err := p.cluster()
+	if err == nil {
+		p.operator, err = operator.Dial(cluster, p.Timeout)
+	}
+	return p.operator, err
+}
+
+// wrapping matches what gRPC puts around the cause of a failure.
+var wrapping = regexp.MustCompile(`rpc error: code = \w+ desc = |latest balancer error: |connection error: desc = |transport: (Error while dialing: )?`)
+
+func explain(err error) string { return wrapping.ReplaceAllString(err.Error(), "") }
+
+// advice says what to do about the failures that do not say so themselves.
+func (p *program) advice(err error) string {
+	switch refusal := tenurev1.RefusalOf(err); {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return "It may have taken effect. Look, or run the same command again."
+	case refusal.GetReason().Transient():
+		return "Try again shortly. If it lasts, `tenure cluster status` shows which servers are missing."
+	case refusal.GetReason() == tenurev1.Reason_REVISION_GONE:
+		return "Watch without --after, to start from the present holders."
+	case refusal != nil || !errors.Is(err, operator.ErrGaveUp):
+		return ""
+	case strings.Contains(err.Error(), "is a spare"):
+		return "Found a cluster with `tenure cluster init`, or give a member's address as --servers."
+	case p.Certs == "":
+		return "Check --servers, and that the servers are running. If they have certificates, give --certs."
+	}
+	return "Check --servers, that the servers are running, and that --certs comes from their authority."
+}

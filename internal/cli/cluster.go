@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/internal/operator"
+)
+
+type clusterCommands struct {
+	Init     clusterInit     `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
+	Status   clusterStatus   `cmd:"" help:"Show the servers, the leader and any change in flight."`
+	Reshape  clusterReshape  `cmd:"" help:"Make these the voters, whichever they are now."`
+	Replace  clusterReplace  `cmd:"" help:"Reshape, with a spare in place of one voter."`
+	Add      clusterAdd      `cmd:"" help:"Reshape, with these spares as more voters."`
+	Remove   clusterRemove   `cmd:"" help:"Reshape, without these voters."`
+	Cancel   clusterCancel   `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
+	History  clusterHistory  `cmd:"" help:"List the latest changes."`
+	Transfer clusterTransfer `cmd:"" help:"Hand leadership to another voter."`
+	Publish  clusterPublish  `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
+}
+
+type clusterInit struct {
+	Addresses []string `arg:"" name:"addr" help:"Where each founder listens."`
+}
+
+func (c *clusterInit) Run(ctx context.Context, p *program) error {
+	p.Servers = c.Addresses
+	o, err := p.connect()
+	if err != nil {
+		return err
+	}
+	status, err := o.Init(ctx)
+	if err != nil {
+		return err
+	}
+	if len(c.Addresses)%2 == 0 {
+		p.say("warning: %d voters survive no more failures than %d", len(c.Addresses), len(c.Addresses)-1)
+	}
+	return p.printStatus(status)
+}
+
+type clusterStatus struct{}
+
+func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	if err == nil {
+		return p.printStatus(status)
+	}
+	if r := tenurev1.RefusalOf(err); r == nil || r.Reason.Transient() {
+		p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(ctx, o))
+	}
+	return err
+}
+
+func (p *program) printStatus(s *tenurev1.StatusResponse) error {
+	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE")
+	for _, server := range s.Servers {
+		role := server.Role
+		switch {
+		case server.Joining:
+			role += ",joining"
+		case server.Leaving:
+			role += ",leaving"
+		}
+		t.add(server.Name, server.Address, server.Zone, role, stateOf(s, server))
+	}
+	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
+		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
+		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
+	if s.Change != nil {
+		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
+	}
+	return p.print(s, summary, t)
+}
+
+// stateOf puts the leader's view of a server into words.
+func stateOf(s *tenurev1.StatusResponse, server *tenurev1.Server) string {
+	i := slices.IndexFunc(s.Progress, func(p *tenurev1.Progress) bool { return p.Id == server.Id })
+	switch {
+	case i < 0:
+		return ""
+	case !s.Progress[i].Live:
+		return "down"
+	case server.Name == s.Leader:
+		return "leader"
+	}
+	progress := s.Progress[i]
+	state := fmt.Sprintf("%v behind", progress.Lag.AsDuration().Round(time.Millisecond))
+	if progress.Download != nil {
+		state = describeDownload(progress.Download)
+	}
+	if progress.Reason != "" {
+		state += "; " + progress.Reason
+	}
+	return state
+}
+
+func describeDownload(d *tenurev1.Download) string {
+	text := fmt.Sprintf("%.0f of %.0f MB", float64(d.Bytes)/1e6, float64(d.TotalBytes)/1e6)
+	if d.TimeLeft != nil {
+		text += fmt.Sprintf(", %v left", d.TimeLeft.AsDuration().Round(time.Second))
+	}
+	if d.Trouble != "" {
+		text += " (" + d.Trouble + ")"
+	}
+	return text
+}
+
+func surveyTable(ctx context.Context, o *operator.Operator) *table {
+	t := newTable("ADDRESS", "SERVER", "CLUSTER", "CONFIG", "TERM", "COMMITTED", "STATE")
+	for _, f := range o.Survey(ctx, time.Second) {
+		if f.Err != nil {
+			t.add(f.Address, "", "", "", "", "", "no answer: "+explain(f.Err))
+			continue
+		}
+		state := words(f.Stage)
+		if f.Download != nil {
+			state += ", " + describeDownload(f.Download)
+		}
+		if f.Configuration == nil {
+			state += ", waiting for `tenure cluster init` or a reshape"
+		}
+		t.add(f.Address, f.Server.Name, f.Configuration.GetClusterId(), f.Configuration.GetNumber(), f.Term, f.CommitIndex, state)
+	}
+	return t
+}
+
+type clusterCancel struct{}
+
+func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	// Naming the change makes a retry harmless: it cannot cancel the next one.
+	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	response, err := o.Cluster.Cancel(ctx, &tenurev1.CancelRequest{Change: status.Change.GetId()})
+	if err != nil {
+		return err
+	}
+	return p.print(response, fmt.Sprintf("cancelled change %d, %s", response.Change.GetId(), describeChange(response.Change)))
+}
+
+type clusterHistory struct{}
+
+func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+	if err != nil {
+		return err
+	}
+	t := newTable("CHANGE", "ENDED AT", "PHASE", "BY", "VOTERS")
+	for _, c := range history.Changes {
+		ended := ""
+		if !c.InFlight() {
+			ended = fmt.Sprint(c.EndedAt)
+		}
+		t.add(c.Id, ended, words(c.Phase), c.By, describeChange(c))
+	}
+	return p.print(history, t)
+}
+
+func describeChange(c *tenurev1.Change) string {
+	text := names(c.GetFrom()) + " -> " + names(c.GetTo())
+	if c.GetRepair() {
+		text += " (a repair)"
+	}
+	return text
+}
+
+func names(servers []*tenurev1.Server) string {
+	var names []string
+	for _, s := range servers {
+		names = append(names, s.Name)
+	}
+	slices.Sort(names)
+	return strings.Join(names, " ")
+}
+
+type clusterTransfer struct {
+	Name string `arg:"" optional:"" help:"The voter to hand over to. Without one, the leader chooses."`
+}
+
+func (c *clusterTransfer) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	response, err := o.Cluster.Transfer(ctx, &tenurev1.TransferRequest{Name: c.Name})
+	if err != nil {
+		return err
+	}
+	return p.print(response, response.Leader+" leads")
+}

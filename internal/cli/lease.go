@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/internal/operator"
+)
+
+// pollEvery is how often a command that waits for shards to move looks at them.
+const pollEvery = 50 * time.Millisecond
+
+type leaseCommands struct {
+	Get   leaseGet   `cmd:"" help:"Show who holds a shard."`
+	List  leaseList  `cmd:"" help:"List the shards and their holders."`
+	Watch leaseWatch `cmd:"" help:"List the holders, and then every change as it happens."`
+	Move  leaseMove  `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
+}
+
+type leaseGet struct {
+	Shard string `arg:""`
+}
+
+func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	lease, err := o.Leases.Get(ctx, &tenurev1.GetLeaseRequest{Shard: c.Shard})
+	if err != nil {
+		return err
+	}
+	return p.print(lease, leaseTable(lease))
+}
+
+type prefixFlag struct {
+	Prefix string `help:"Only the names that begin with this."`
+}
+
+type leaseList struct{ prefixFlag }
+
+func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	leases, err := listLeases(ctx, o, c.Prefix)
+	if err != nil {
+		return err
+	}
+	return p.print(&tenurev1.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
+}
+
+func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*tenurev1.Lease, error) {
+	return allPages((*tenurev1.ListLeasesResponse).GetLeases, func(after string) (*tenurev1.ListLeasesResponse, error) {
+		return o.Leases.List(ctx, &tenurev1.ListLeasesRequest{Prefix: prefix, After: after})
+	})
+}
+
+func allPages[Page interface{ GetNext() string }, Item any](items func(Page) []Item, fetch func(after string) (Page, error)) (all []Item, err error) {
+	for after := ""; ; {
+		page, err := fetch(after)
+		if err != nil {
+			return nil, err
+		}
+		if all, after = append(all, items(page)...), page.GetNext(); after == "" {
+			return all, nil
+		}
+	}
+}
+
+func leaseTable(leases ...*tenurev1.Lease) *table {
+	t := newTable("SHARD", "HOLDER", "TOKEN", "TTL", "ADDRESS", "MOVING TO")
+	for _, l := range leases {
+		if l.Holder == "" {
+			t.add(l.Shard, "(vacant)", "", "", "", l.Successor)
+		} else {
+			t.add(l.Shard, l.Holder, l.Token, l.Ttl.AsDuration(), l.Address, l.Successor)
+		}
+	}
+	return t
+}
+
+type leaseWatch struct {
+	prefixFlag
+	After uint64 `placeholder:"REVISION" help:"Resume after this revision, with no opening list."`
+}
+
+func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	// A watch outlasts any outage, so a wrong address has to be found out first.
+	if _, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{}); err != nil {
+		return err
+	}
+	opening := c.After == 0
+	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *tenurev1.WatchResponse) error {
+		var lines []any
+		if opening {
+			opening, lines = false, []any{leaseTable(message.Holders...), fmt.Sprintf("\nas of revision %d; then:", message.Revision)}
+		}
+		for _, change := range message.Changes {
+			lines = append(lines, describeLeaseChange(change))
+		}
+		if lines == nil {
+			return nil
+		}
+		return p.print(message, lines...)
+	})
+	if ctx.Err() != nil {
+		return nil // Interrupting it is the only way to end it.
+	}
+	return err
+}
+
+func describeLeaseChange(c *tenurev1.WatchResponse_Change) string {
+	if c.Lease.GetHolder() == "" {
+		return fmt.Sprintf("%d  %s is vacant", c.Revision, c.Lease.GetShard())
+	}
+	return fmt.Sprintf("%d  %s is held by %s with token %d", c.Revision, c.Lease.Shard, c.Lease.Holder, c.Lease.Token)
+}
+
+type leaseMove struct {
+	Shard  string `arg:""`
+	Node   string `arg:"" help:"A live candidate for the shard."`
+	NoWait bool   `help:"Return once the move is logged."`
+}
+
+func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	if _, err := o.Leases.Move(ctx, &tenurev1.MoveRequest{Shard: c.Shard, Node: c.Node}); err != nil {
+		return err
+	}
+	var longestTTL time.Duration
+	for began := time.Now(); ; {
+		lease, err := o.Leases.Get(ctx, &tenurev1.GetLeaseRequest{Shard: c.Shard})
+		longestTTL = max(longestTTL, lease.GetTtl().AsDuration())
+		switch {
+		case err != nil:
+			return err
+		case c.NoWait, lease.Holder == c.Node:
+			return p.print(lease, leaseTable(lease))
+		case lease.Holder != "" && lease.Successor != c.Node:
+			return fmt.Errorf("%s is held by %s, and is no longer moving to %s; see whether that is live in `tenure node list`", c.Shard, lease.Holder, c.Node)
+		case time.Since(began) > longestTTL+p.Timeout: // A holder that has died is gone by now.
+			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing is never overridden; see `tenure lease get %[1]s`", c.Shard, c.Node)
+		}
+		if err := operator.Pause(ctx, pollEvery); err != nil {
+			return fmt.Errorf("the move goes on without this command: %w", err)
+		}
+	}
+}

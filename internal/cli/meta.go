@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/internal/operator"
+)
+
+type metaCommands struct {
+	Get  metaGet  `cmd:"" help:"Write a key's value, exactly as it is stored."`
+	List metaList `cmd:"" help:"List a shard's keys."`
+}
+
+type metaGet struct {
+	Shard string `arg:""`
+	Key   string `arg:""`
+}
+
+func (c *metaGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	item, err := o.Meta.Get(ctx, &tenurev1.GetMetaRequest{Shard: c.Shard, Key: c.Key})
+	if err != nil {
+		return err
+	}
+	if p.JSON {
+		return p.print(item)
+	}
+	_, err = p.stdout.Write(item.Value)
+	return err
+}
+
+type metaList struct {
+	Shard string `arg:""`
+	prefixFlag
+}
+
+// shownBytes is how much of a value fits in a table.
+const shownBytes = 48
+
+func (c *metaList) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	items, err := allPages((*tenurev1.ListMetaResponse).GetItems, func(after string) (*tenurev1.ListMetaResponse, error) {
+		return o.Meta.List(ctx, &tenurev1.ListMetaRequest{Shard: c.Shard, Prefix: c.Prefix, After: after})
+	})
+	if err != nil {
+		return err
+	}
+	t := newTable("KEY", "REVISION", "BYTES", "VALUE")
+	for _, item := range items {
+		// Both are quoted, since either may hold anything, a terminal's control codes included.
+		value := fmt.Sprintf("%q", item.Value[:min(len(item.Value), shownBytes)])
+		if len(item.Value) > shownBytes {
+			value += "..."
+		}
+		t.add(fmt.Sprintf("%q", item.Key), item.Revision, len(item.Value), value)
+	}
+	return p.print(&tenurev1.ListMetaResponse{Items: items}, t)
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/internal/operator"
+)
+
+type nodeCommands struct {
+	List  nodeList  `cmd:"" help:"List the database nodes."`
+	Drain nodeDrain `cmd:"" help:"Move every shard off a node, and grant it no more."`
+}
+
+type nodeList struct{ prefixFlag }
+
+func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	nodes, err := allPages((*tenurev1.ListNodesResponse).GetNodes, func(after string) (*tenurev1.ListNodesResponse, error) {
+		return o.Nodes.List(ctx, &tenurev1.ListNodesRequest{Prefix: c.Prefix, After: after})
+	})
+	if err != nil {
+		return err
+	}
+	t := newTable("NODE", "STATE", "LEASES", "CANDIDACIES", "INCARNATION", "ZONE", "ADDRESS")
+	for _, n := range nodes {
+		state := "silent"
+		if n.Live {
+			state = "live"
+		}
+		if n.Drained {
+			state += ",drained"
+		}
+		t.add(n.Name, state, n.Leases, n.Candidacies, n.Incarnation, n.Zone, n.Address)
+	}
+	return p.print(&tenurev1.ListNodesResponse{Nodes: nodes}, t)
+}
+
+type nodeDrain struct {
+	Node   string `arg:""`
+	Undo   bool   `help:"Let the node hold shards again."`
+	NoWait bool   `help:"Return once the drain is logged."`
+}
+
+func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	left, err := o.Nodes.Drain(ctx, &tenurev1.DrainRequest{Node: c.Node, Undo: c.Undo})
+	switch {
+	case err != nil:
+		return err
+	case c.Undo:
+		return p.print(left, c.Node+" may hold shards again")
+	case c.NoWait:
+		return p.print(left, fmt.Sprintf("%s is draining: it holds %s, %d of them stranded", c.Node, count(left.Leases, "shard"), left.Stranded))
+	}
+	if left, err = c.await(ctx, p, o, left); err != nil {
+		return err
+	}
+	if left.Leases > 0 {
+		return c.explainStranded(ctx, o)
+	}
+	return p.print(left, fmt.Sprintf("%s holds no shard; `tenure node drain %[1]s --undo` lets it again", c.Node))
+}
+
+// await returns when the node holds only shards that have nowhere to go. Only Drain can say how many
+// those are, but it is logged and would override an undo, so the routine check is a read.
+func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, left *tenurev1.DrainResponse) (*tenurev1.DrainResponse, error) {
+	progress := narrator{program: p}
+	for askedAt := time.Now(); left.Leases > left.Stranded; {
+		progress.update("draining "+c.Node, ": "+count(left.Leases, "shard")+" left")
+		if err := operator.Pause(ctx, pollEvery); err != nil {
+			return nil, fmt.Errorf("the drain goes on without this command: %w", err)
+		}
+		page, err := o.Nodes.List(ctx, &tenurev1.ListNodesRequest{Prefix: c.Node, Limit: 1})
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Nodes) == 0 || !page.Nodes[0].Drained {
+			return nil, fmt.Errorf("somebody undid the drain of %s", c.Node)
+		}
+		if left.Leases = page.Nodes[0].Leases; left.Leases > 0 && time.Since(askedAt) > time.Second {
+			if left, err = o.Nodes.Drain(ctx, &tenurev1.DrainRequest{Node: c.Node}); err != nil {
+				return nil, err
+			}
+			askedAt = time.Now()
+		}
+	}
+	return left, nil
+}
+
+func (c *nodeDrain) explainStranded(ctx context.Context, o *operator.Operator) error {
+	leases, err := listLeases(ctx, o, "")
+	if err != nil {
+		return err
+	}
+	var stranded []string
+	for _, l := range leases {
+		if l.Holder == c.Node {
+			stranded = append(stranded, l.Shard)
+		}
+	}
+	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it",
+		c.Node, count(len(stranded), "stranded shard"), strings.Join(stranded, " "))
+}

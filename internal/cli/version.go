@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"tenure/internal/wire"
+)
+
+type version struct{}
+
+func (version) Run(p *program) error {
+	release := "(unknown)"
+	if build, ok := debug.ReadBuildInfo(); ok {
+		release = build.Main.Version
+	}
+	return p.print(map[string]any{"version": release, "format": wire.Version, "go": runtime.Version()},
+		fmt.Sprintf("tenure %s, format %d, %s", release, wire.Version, runtime.Version()))
+}

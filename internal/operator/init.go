@@ -1,0 +1,146 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+// Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.
+//
+// It may be interrupted anywhere and run again. Every founder is reserved for one list of ids before
+// any is started, and a later run that finds such a list only completes it. So one set of servers is
+// never founded twice, and a server that was wiped in between is never given the id that it had.
+func (o *Operator) Init(ctx context.Context) (*tenurev1.StatusResponse, error) {
+	if n := len(o.addresses); n < tenurev1.MinVoters || n > tenurev1.MaxVoters {
+		return nil, fmt.Errorf("a cluster has %d to %d servers, and %d were named", tenurev1.MinVoters, tenurev1.MaxVoters, n)
+	}
+	config, founders, err := planFounding(o.describe(ctx, o.addresses, o.patience))
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range founders {
+		if _, err := callAt(ctx, o, f.Address, tenurev1.ClusterServiceClient.Reserve, &tenurev1.ReserveRequest{Configuration: config}); err != nil {
+			return nil, fmt.Errorf("reserve %s (init is safe to run again): %w", f.Address, err)
+		}
+	}
+	for _, f := range founders {
+		if _, err := callAt(ctx, o, f.Address, tenurev1.ClusterServiceClient.Found, &tenurev1.FoundRequest{ClusterId: config.ClusterId}); err != nil {
+			return nil, fmt.Errorf("start %s (init is safe to run again): %w", f.Address, err)
+		}
+	}
+	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("cluster %s is founded, but has no leader yet; can its servers reach each other's Raft ports? %w", config.ClusterId, err)
+	}
+	return status, nil
+}
+
+// planFounding returns the cluster's configuration, and the servers that have yet to start on it.
+func planFounding(found []Finding) (config *tenurev1.Configuration, founders []Finding, err error) {
+	if err := distinct(found); err != nil {
+		return nil, nil, err
+	}
+	if config, err = earlierConfiguration(found); err != nil {
+		return nil, nil, err
+	}
+	if config == nil {
+		config, err = firstConfiguration(found)
+		return config, found, err
+	}
+	if config.Number > 1 {
+		return config, nil, nil
+	}
+	listed := slices.DeleteFunc(slices.Clone(found), func(f Finding) bool { return config.Server(f.Server.Id) == nil })
+	if len(listed) <= len(config.Servers)/2 {
+		return nil, nil, fmt.Errorf("only %d of the %d founders of cluster %s still have their data. If it never served, "+
+			"empty every data directory and run init again; if it did, see `tenure recover`", len(listed), len(config.Servers), config.ClusterId)
+	}
+	// The leader will bring in the wiped ones under their new ids.
+	return config, slices.DeleteFunc(listed, func(f Finding) bool {
+		return f.Stage == tenurev1.Description_MEMBER || f.Stage == tenurev1.Description_PROVING
+	}), nil
+}
+
+// distinct refuses findings that are not each of a different server.
+func distinct(found []Finding) error {
+	var silent []error
+	for _, f := range found {
+		if f.Err != nil {
+			silent = append(silent, fmt.Errorf("%s does not answer; is `tenure serve` running there? %w", f.Address, f.Err))
+		}
+	}
+	if silent != nil {
+		return errors.Join(silent...)
+	}
+	for i, a := range found {
+		for _, b := range found[:i] {
+			switch {
+			case a.Server.Id == b.Server.Id:
+				return fmt.Errorf("%s and %s are the same server; name each once", b.Address, a.Address)
+			case a.Server.Name == b.Server.Name:
+				return fmt.Errorf("%s and %s are both named %s; restart one with another --name", b.Address, a.Address, a.Server.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// earlierConfiguration returns the newest that any of the servers has, provided that it is of these
+// servers and no others. It is nil if they are all untouched spares.
+func earlierConfiguration(found []Finding) (*tenurev1.Configuration, error) {
+	newest := slices.MaxFunc(found, func(a, b Finding) int {
+		return cmp.Compare(a.Configuration.GetNumber(), b.Configuration.GetNumber())
+	})
+	config := newest.Configuration
+	if config == nil {
+		return nil, nil
+	}
+	for _, f := range found {
+		if other := f.Configuration; other != nil && other.ClusterId != config.ClusterId {
+			return nil, fmt.Errorf("%s belongs to cluster %s and %s to cluster %s; name servers with empty data directories",
+				newest.Address, config.ClusterId, f.Address, other.ClusterId)
+		}
+	}
+	same := func(s *tenurev1.Server, f Finding) bool { return s.Id == f.Server.Id || s.Address == f.Server.Address }
+	unnamed := func(s *tenurev1.Server) bool {
+		return !slices.ContainsFunc(found, func(f Finding) bool { return same(s, f) })
+	}
+	unlisted := func(f Finding) bool {
+		return !slices.ContainsFunc(config.Servers, func(s *tenurev1.Server) bool { return same(s, f) })
+	}
+	if slices.ContainsFunc(config.Servers, unnamed) || slices.ContainsFunc(found, unlisted) {
+		return nil, fmt.Errorf("%s already belongs to cluster %s, of %v. Name those to finish its init, use `tenure cluster reshape` "+
+			"to change it, or name servers with empty data directories", newest.Address, config.ClusterId, Addresses(config.Servers))
+	}
+	return config, nil
+}
+
+// firstConfiguration depends only on the servers, so two operators who race agree on it.
+func firstConfiguration(found []Finding) (*tenurev1.Configuration, error) {
+	config := &tenurev1.Configuration{Number: 1}
+	for _, f := range found {
+		if f.Backup != found[0].Backup {
+			return nil, fmt.Errorf("%s and %s would start from different states; restore the same backup on every founder, or on none",
+				found[0].Address, f.Address)
+		}
+		voter := f.Server.ReachedAt(f.Address)
+		voter.Role = tenurev1.Voter
+		config.Servers = append(config.Servers, voter)
+	}
+	slices.SortFunc(config.Servers, func(a, b *tenurev1.Server) int { return cmp.Compare(a.Id, b.Id) })
+	var ids []byte
+	for _, s := range config.Servers {
+		ids = binary.BigEndian.AppendUint64(ids, s.Id)
+	}
+	digest := sha256.Sum256(ids)
+	config.ClusterId = hex.EncodeToString(digest[:8])
+	return config, nil
+}

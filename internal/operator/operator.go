@@ -1,0 +1,163 @@
+// Package operator does what takes an operator more than one call: founding a cluster, working out a
+// reshape from a shorthand, and seeing a reshape through.
+//
+// Nothing that matters is kept here. A founding lives on the founders' disks and a reshape in the log,
+// so each of these may be interrupted at any point and begun again.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// ErrGaveUp is part of the error of a call that outlasted the operator's patience.
+var ErrGaveUp = errors.New("gave up")
+
+// An Operator calls a cluster's leader, wherever that is. It is safe for concurrent use.
+type Operator struct {
+	// Each call through these is retried for as long as the operator's patience lasts.
+	Cluster tenurev1.ClusterServiceClient
+	Leases  tenurev1.LeaseServiceClient
+	Nodes   tenurev1.NodeServiceClient
+	Meta    tenurev1.MetaServiceClient
+	// Conn is for streams, and for calls to one particular server.
+	Conn *client.Conn
+
+	addresses []string
+	patience  time.Duration
+	// heardOf has the servers in the latest answer. They are the way back to a cluster whose every
+	// known server has been replaced and switched off.
+	heardOf atomic.Pointer[[]string]
+}
+
+// Dial returns an Operator, which connects when it is first used.
+func Dial(cluster client.Cluster, patience time.Duration) (*Operator, error) {
+	o := &Operator{addresses: cluster.Servers, patience: patience}
+	o.heardOf.Store(&cluster.Servers)
+	sources := []client.Source{client.SourceFunc(func(context.Context) ([]string, error) { return *o.heardOf.Load(), nil })}
+	if cluster.Discovery != nil {
+		sources = append(sources, cluster.Discovery)
+	}
+	cluster.Discovery = client.Sources(sources...)
+	var err error
+	if o.Conn, err = client.Dial(cluster); err != nil {
+		return nil, err
+	}
+	c := patientConn{o.Conn, o}
+	o.Cluster, o.Leases = tenurev1.NewClusterServiceClient(c), tenurev1.NewLeaseServiceClient(c)
+	o.Nodes, o.Meta = tenurev1.NewNodeServiceClient(c), tenurev1.NewMetaServiceClient(c)
+	return o, nil
+}
+
+// Close ends every call and connection.
+func (o *Operator) Close() error { return o.Conn.Close() }
+
+// A patientConn gives each call a deadline, and notes the servers that the answers name.
+type patientConn struct {
+	*client.Conn
+	operator *Operator
+}
+
+func (c patientConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	ctx, cancel := c.operator.withPatience(ctx)
+	defer cancel()
+	if err := c.Conn.Invoke(ctx, method, request, reply, options...); err != nil {
+		return err
+	}
+	switch r := reply.(type) {
+	case *tenurev1.StatusResponse:
+		c.operator.heardOf.Store(new(Addresses(r.Servers)))
+	case *tenurev1.ReshapeResponse:
+		c.operator.heardOf.Store(new(Addresses(slices.Concat(r.Change.GetFrom(), r.Change.GetTo()))))
+	}
+	return nil
+}
+
+func (o *Operator) withPatience(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, o.patience, fmt.Errorf("%w after %v", ErrGaveUp, o.patience))
+}
+
+// A Finding is what the server at an address says of itself, or why it says nothing.
+type Finding struct {
+	Address string
+	*tenurev1.Description
+	Err error
+}
+
+// Survey asks the servers at the operator's addresses, and then any more that those know of.
+func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
+	found := o.describe(ctx, o.addresses, within)
+	var more []string
+	for _, f := range found {
+		for _, s := range f.GetConfiguration().GetServers() {
+			asked := func(f Finding) bool { return f.Address == s.Address || f.GetServer().GetId() == s.Id }
+			if !slices.ContainsFunc(found, asked) && !slices.Contains(more, s.Address) {
+				more = append(more, s.Address)
+			}
+		}
+	}
+	return append(found, o.describe(ctx, more, within)...)
+}
+
+// describe asks side by side, and waits for servers that are still starting.
+func (o *Operator) describe(ctx context.Context, addresses []string, within time.Duration) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	found := make([]Finding, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		asking.Go(func() {
+			d, err := callAt(ctx, o, address, tenurev1.ClusterServiceClient.Describe, &tenurev1.DescribeRequest{})
+			found[i] = Finding{address, d, err}
+		})
+	}
+	asking.Wait()
+	return found
+}
+
+// callAt makes a call that one server answers for itself.
+func callAt[Request, Response any](ctx context.Context, o *Operator, address string,
+	method func(tenurev1.ClusterServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) (*Response, error) {
+	server, err := o.Conn.Server(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := o.withPatience(ctx)
+	defer cancel()
+	response, err := method(tenurev1.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
+	if refusal := tenurev1.RefusalOf(err); refusal != nil {
+		return nil, refusal
+	}
+	return response, err
+}
+
+// Addresses returns each address of the servers once. Two share one while the first is being repaired.
+func Addresses(servers []*tenurev1.Server) []string {
+	addresses := make([]string, len(servers))
+	for i, s := range servers {
+		addresses[i] = s.Address
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// Pause waits between two looks at something that is expected to change, unless ctx ends first.
+func Pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,102 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+// server returns the nth server, named sn, at the address 10.0.0.n:7400.
+func server(n uint64) *tenurev1.Server {
+	return &tenurev1.Server{Id: n, Name: fmt.Sprint("s", n), Address: fmt.Sprintf("10.0.0.%d:7400", n), Role: tenurev1.Voter}
+}
+
+func servers(ns ...uint64) (all []*tenurev1.Server) {
+	for _, n := range ns {
+		all = append(all, server(n))
+	}
+	return all
+}
+
+func found(n uint64, stage tenurev1.Description_Stage, config *tenurev1.Configuration) Finding {
+	return Finding{Address: server(n).Address, Description: &tenurev1.Description{Server: server(n), Stage: stage, Configuration: config}}
+}
+
+func spare(n uint64) Finding { return found(n, tenurev1.Description_SPARE, nil) }
+
+func TestPlanFounding(t *testing.T) {
+	first, _, _ := planFounding([]Finding{spare(1), spare(2), spare(3)})
+	other, _, _ := planFounding([]Finding{spare(3), spare(4), spare(5)})
+	later := &tenurev1.Configuration{ClusterId: first.ClusterId, Number: 4, Servers: servers(1, 2, 4)}
+	reserved := func(n uint64) Finding { return found(n, tenurev1.Description_JOINING, first) }
+	member := func(n uint64, c *tenurev1.Configuration) Finding { return found(n, tenurev1.Description_MEMBER, c) }
+	but := func(f Finding, change func(*Finding)) Finding { change(&f); return f }
+	wiped := func(n uint64) Finding { return but(spare(n), func(f *Finding) { f.Server.Id += 100 }) }
+
+	for name, c := range map[string]struct {
+		found []Finding
+		want  string // The ids to start, or part of the refusal.
+	}{
+		"spares in any order":       {[]Finding{spare(3), spare(1), spare(2)}, "[3 1 2]"},
+		"interrupted in reserving":  {[]Finding{reserved(1), spare(2), spare(3)}, "[1 2 3]"},
+		"interrupted in founding":   {[]Finding{member(1, first), reserved(2), reserved(3)}, "[2 3]"},
+		"repeated":                  {[]Finding{member(1, first), member(2, first), member(3, first)}, "[]"},
+		"repeated after a reshape":  {[]Finding{member(1, later), member(2, first), member(4, later)}, "[]"},
+		"one wiped since":           {[]Finding{reserved(1), wiped(2), spare(3)}, "[1 3]"},
+		"two wiped since":           {[]Finding{reserved(1), wiped(2), wiped(3)}, "only 1 of the 3 founders"},
+		"a different list":          {[]Finding{reserved(1), spare(2), spare(4)}, "already belongs to cluster"},
+		"a longer list":             {[]Finding{reserved(1), spare(2), spare(3), spare(4)}, "already belongs to cluster"},
+		"one that has been removed": {[]Finding{member(1, later), member(2, later), member(3, first)}, "already belongs to cluster"},
+		"two clusters":              {[]Finding{reserved(1), spare(2), member(3, other)}, "to cluster " + other.ClusterId},
+		"one server twice":          {[]Finding{spare(1), spare(2), but(spare(1), func(f *Finding) { f.Address = "alias:7400" })}, "the same server"},
+		"one name twice":            {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Server.Name = "s1" })}, "both named s1"},
+		"one restored":              {[]Finding{spare(1), spare(2), but(spare(3), func(f *Finding) { f.Backup = "b" })}, "different states"},
+		"one silent":                {[]Finding{spare(1), spare(2), {Address: "far:7400", Err: errors.New("refused")}}, "far:7400 does not answer"},
+	} {
+		config, founders, err := planFounding(c.found)
+		got := fmt.Sprint(err)
+		if err == nil {
+			var ids []uint64
+			for _, f := range founders {
+				ids = append(ids, f.Server.Id)
+			}
+			if got = fmt.Sprint(ids); config.ClusterId != first.ClusterId {
+				t.Errorf("%s: a second cluster, %s", name, config.ClusterId)
+			}
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+// Replacing s1 with s4 comes to the same voters before, during and after the change, so it can be repeated.
+func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
+	edit, want := Edit{Remove: []string{"s1"}, Add: []string{server(4).Address}}, Addresses(servers(2, 3, 4))
+	history := func(change *tenurev1.Change, configs ...[]*tenurev1.Server) *tenurev1.HistoryResponse {
+		h := &tenurev1.HistoryResponse{Changes: []*tenurev1.Change{change}}
+		for i, c := range configs {
+			h.Configurations = append(h.Configurations, &tenurev1.Configuration{Number: uint64(i + 1), Servers: c})
+		}
+		return h
+	}
+	before, reborn := servers(1, 2, 3), server(2)
+	reborn.Id, reborn.Role = 102, tenurev1.Learner
+	for when, h := range map[string]*tenurev1.HistoryResponse{
+		"before":          history(nil, before),
+		"during a repair": history(&tenurev1.Change{Phase: tenurev1.Change_CATCHING_UP, From: before, Repair: true}, before, append(servers(1, 2, 3), reborn)),
+		"while joint":     history(&tenurev1.Change{Phase: tenurev1.Change_JOINT, From: before}, before, servers(1, 2, 3, 4)),
+		"after":           history(&tenurev1.Change{Phase: tenurev1.Change_DONE, From: before}, before, servers(2, 3, 4)),
+	} {
+		if got, from, err := edit.apply(h); !slices.Equal(got, want) || from != uint64(len(h.Configurations)) {
+			t.Errorf("%s: %v from configuration %d: %v", when, got, from, err)
+		}
+	}
+	if _, _, err := (Edit{Remove: []string{"s9"}}).apply(history(nil, before)); err == nil {
+		t.Error("removing a server that there never was counted as done")
+	}
+}

@@ -1,0 +1,132 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+// pollEvery is how late Await can be in noticing that a change is over.
+const pollEvery = 50 * time.Millisecond
+
+// Await returns the change once it is over, with an error if it was cancelled. It outlasts leaders,
+// outages and the servers that it first knew: only ctx makes it give up.
+//
+// Meanwhile it calls progress with each status, or with the reason why there is none.
+func (o *Operator) Await(ctx context.Context, change *tenurev1.Change, progress func(*tenurev1.StatusResponse, error)) (*tenurev1.Change, error) {
+	for change.InFlight() {
+		status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+		if err == nil && status.Change.GetId() != change.Id {
+			change, err = o.outcome(ctx, change)
+		} else if ctx.Err() == nil {
+			progress(status, err)
+		}
+		if r := tenurev1.RefusalOf(err); r != nil && !r.Reason.Transient() {
+			return nil, err
+		}
+		if change.InFlight() && Pause(ctx, pollEvery) != nil {
+			return nil, fmt.Errorf("change %d goes on without this command; repeat it to wait again: %w", change.Id, context.Cause(ctx))
+		}
+	}
+	if change.GetPhase() == tenurev1.Change_CANCELLED {
+		return change, fmt.Errorf("change %d was cancelled, and the voters are as they were", change.Id)
+	}
+	return change, nil
+}
+
+// outcome looks up a change that is no longer in flight. With an error, it returns its argument.
+func (o *Operator) outcome(ctx context.Context, change *tenurev1.Change) (*tenurev1.Change, error) {
+	history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+	if err != nil {
+		return change, err
+	}
+	for _, c := range history.Changes {
+		if c.Id == change.Id {
+			return c, nil
+		}
+	}
+	return change, tenurev1.Refuse(tenurev1.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
+}
+
+// An Edit describes the voters that are wanted by how they differ from the present ones.
+type Edit struct {
+	Remove []string // Names or addresses.
+	Add    []string // Addresses.
+}
+
+// Amend begins the reshape that an edit comes to, as Cluster.Reshape would. An edit that is in flight
+// or already made comes to the same voters again, so repeating one is harmless.
+//
+// The voters are worked out from one configuration and asked for only from that one. Otherwise a
+// change that slipped in between would be undone.
+func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig uint64) (*tenurev1.ReshapeResponse, error) {
+	for {
+		history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+		if err != nil {
+			return nil, err
+		}
+		voters, from, err := edit.apply(history)
+		if err != nil {
+			return nil, err
+		}
+		if ifConfig > from {
+			return nil, tenurev1.Refuse(tenurev1.Reason_CONFLICT, "the configuration is %d, not %d", from, ifConfig)
+		}
+		response, err := o.Cluster.Reshape(ctx, &tenurev1.ReshapeRequest{Voters: voters, DryRun: dryRun, IfConfig: cmp.Or(ifConfig, from)})
+		if tenurev1.RefusalOf(err).GetReason() != tenurev1.Reason_CONFLICT || ifConfig != 0 {
+			return response, err
+		}
+	}
+}
+
+// apply returns the addresses of the voters that are wanted, and the configuration that they are
+// worked out from.
+func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from uint64, err error) {
+	if len(history.Configurations) == 0 {
+		return nil, 0, errors.New("the cluster reports no configuration")
+	}
+	config := history.Configurations[len(history.Configurations)-1]
+	voters := config.Servers
+	if n := len(history.Changes); n > 0 && history.Changes[n-1].InFlight() {
+		voters = history.Changes[n-1].From
+	}
+	for _, old := range e.Remove {
+		is := func(s *tenurev1.Server) bool { return s.Name == old || samePlace(s.Address, old) }
+		had := func(c *tenurev1.Configuration) bool {
+			return slices.ContainsFunc(c.Servers, func(s *tenurev1.Server) bool { return s.Role == tenurev1.Voter && is(s) })
+		}
+		if !slices.ContainsFunc(history.Configurations, had) {
+			return nil, 0, fmt.Errorf("no voter is named %s or has that address; `tenure cluster status` lists them", old)
+		}
+		voters = slices.DeleteFunc(slices.Clone(voters), is)
+	}
+	addresses = Addresses(voters)
+	kept := len(addresses)
+	for _, added := range e.Add {
+		if !slices.ContainsFunc(addresses[:kept], func(a string) bool { return samePlace(a, added) }) {
+			addresses = append(addresses, added)
+		}
+	}
+	return addresses, config.Number, nil
+}
+
+// samePlace reports whether two addresses lead to one port, as a host's name and its IP do.
+func samePlace(a, b string) bool {
+	if a == b {
+		return true
+	}
+	hostA, portA, errA := net.SplitHostPort(a)
+	hostB, portB, errB := net.SplitHostPort(b)
+	if errA != nil || errB != nil || portA != portB {
+		return false
+	}
+	ipsA, _ := net.LookupHost(hostA)
+	ipsB, _ := net.LookupHost(hostB)
+	return slices.ContainsFunc(ipsA, func(ip string) bool { return slices.Contains(ipsB, ip) })
+}

@@ -9,7 +9,11 @@
 // Every time in a record is a [Time] on the run's clock. Nodes, shards and keys are numbered from 0.
 package history
 
-import "time"
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
 
 // A Time is how long after the run's origin something happened. All journals of a run share the
 // origin: exactly on one machine, which has one monotonic clock, and to within [Origin.ClockError]
@@ -18,6 +22,9 @@ type Time = time.Duration
 
 // Never is later than any time, and is the length of an infinite wait.
 const Never Time = 1<<63 - 1
+
+// Late is the delay beyond which the tool counts as not having sent a request when it was due.
+const Late = 50 * time.Millisecond
 
 // A Kind says what a request asked for.
 type Kind uint8
@@ -41,6 +48,9 @@ const (
 var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe"}
 
 func (k Kind) String() string { return kindNames[k] }
+
+// Reads reports whether the request reads a key.
+func (k Kind) Reads() bool { return k == Read || k == Probe }
 
 // An Outcome is the final answer to a request, after any redirects and retries.
 type Outcome uint8
@@ -107,6 +117,52 @@ type Op struct {
 	// Ended is read after the answer arrives or the request is given up, and before the node acts on
 	// it. It is zero for a request that never ended.
 	Ended Time
+}
+
+// Attempted is when the copy that was answered was sent.
+func (op *Op) Attempted() Time { return cmp.Or(op.Attempt, op.Sent) }
+
+// InDoubt reports whether the request may have had an effect that its answer does not tell of.
+func (op *Op) InDoubt() bool { return op.Outcome == Unknown || op.Flags&Doubt != 0 }
+
+// Server is the name of the server that a probe was sent to.
+func (op *Op) Server() string { return fmt.Sprint("s", op.Node) }
+
+// Describe tells the request in one line, with times in seconds after origin.
+func (op *Op) Describe(origin Time) string {
+	who, asked, answer := fmt.Sprint("node ", op.Node), fmt.Sprint(" shard ", op.Shard), op.Outcome.String()
+	switch op.Kind {
+	case Heartbeat:
+		asked = ""
+	case Renew, Release:
+		asked += fmt.Sprintf(" token %d", op.Token)
+	case Write:
+		asked += fmt.Sprintf(" token %d key %d = %v", op.Token, op.Key, op.Value)
+	case Read, Probe:
+		asked += fmt.Sprintf(" key %d", op.Key)
+	}
+	switch {
+	case op.Outcome != OK:
+	case op.Kind == Acquire:
+		answer = fmt.Sprint("token ", op.Token)
+	case op.Kind.Reads():
+		answer = op.Value.String()
+	case op.Kind == Lookup && op.Token == 0:
+		answer = "vacant"
+	case op.Kind == Lookup:
+		answer = fmt.Sprintf("node %d token %d", op.Holder, op.Token)
+	}
+	switch {
+	case op.Kind == Probe:
+		who = "at " + op.Server()
+	case op.Flags&Final != 0:
+		who = "final"
+	}
+	ended := "never"
+	if op.Ended != 0 {
+		ended = fmt.Sprintf("%.6f", (op.Ended - origin).Seconds())
+	}
+	return fmt.Sprintf("%.6f .. %s  %s: %v%s -> %s", (op.Sent - origin).Seconds(), ended, who, op.Kind, asked, answer)
 }
 
 // A Record is all that is known of a run. [Load] reads one from journals; a simulation or a test

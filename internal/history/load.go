@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A part is what one journal holds.
@@ -20,7 +23,7 @@ type part struct {
 	// Closed is whether its writer closed it.
 	Closed bool
 	// Damage says what is wrong with its files, if anything is.
-	Damage string
+	Damage string `json:",omitempty"`
 	ops    []Op
 }
 
@@ -70,14 +73,13 @@ func (r *Record) killExplains(p *part) bool {
 	return len(last) == 0 && len(p.Steps) == 0
 }
 
+// readParts reads journals in either form. One that is there in both counts once, as it was written.
 func readParts(paths []string) ([]*part, error) {
-	var parts []*part
+	var files []string
 	for _, root := range paths {
 		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
-			if base, ok := strings.CutSuffix(path, notesSuffix); ok && err == nil {
-				var p *part
-				p, err = readJournal(base)
-				parts = append(parts, p)
+			if ext := filepath.Ext(path); ext == notesSuffix || ext == packSuffix {
+				files = append(files, path)
 			}
 			return err
 		})
@@ -85,10 +87,32 @@ func readParts(paths []string) ([]*part, error) {
 			return nil, err
 		}
 	}
-	if len(parts) == 0 {
+	if len(files) == 0 {
 		return nil, fmt.Errorf("no journal in %s", strings.Join(paths, ", "))
 	}
-	return parts, nil
+	slices.Sort(files)
+	files = slices.CompactFunc(files, func(a, b string) bool { return withoutSuffix(a) == withoutSuffix(b) })
+	parts := make([]*part, len(files))
+	return parts, each(len(files), func(i int) (err error) {
+		if filepath.Ext(files[i]) == packSuffix {
+			parts[i], err = readPack(files[i])
+		} else {
+			parts[i], err = readJournal(withoutSuffix(files[i]))
+		}
+		return err
+	})
+}
+
+func withoutSuffix(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }
+
+// each calls f for 0 to n-1, on all cores.
+func each(n int, f func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error { return f(i) })
+	}
+	return group.Wait()
 }
 
 func readJournal(base string) (*part, error) {
@@ -131,7 +155,10 @@ func (p *part) readOps(path string, used int64) error {
 	for slots := int64(0); ; slots += segmentSlots {
 		n, err := io.ReadFull(f, unsafe.Slice((*byte)(unsafe.Pointer(seg)), unsafe.Sizeof(*seg)))
 		for i := range n / slotBytes {
-			if op, ok := seg[i].read(); ok {
+			switch op, ok := seg[i].read(); {
+			case ok && !op.valid():
+				return fmt.Errorf("request %d makes no sense", len(p.ops))
+			case ok:
 				p.ops = append(p.ops, op)
 			}
 		}
@@ -150,4 +177,11 @@ func (s *slot) read() (Op, bool) {
 		op.Outcome, op.Attempt, op.Ended = Unknown, 0, 0
 	}
 	return op, s.stage.Load() != slotEmpty
+}
+
+// maxShards keeps a damaged number from being taken for a shard: it is 50 times the largest workload.
+const maxShards = 1 << 26
+
+func (op *Op) valid() bool {
+	return op.Kind > 0 && op.Kind < Kinds && op.Outcome < outcomes && op.Shard >= 0 && op.Shard < maxShards
 }

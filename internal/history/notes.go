@@ -22,6 +22,9 @@ type Notes struct {
 	Usages         []Usage         `json:",omitempty"`
 	Skips          []Skip          `json:",omitempty"`
 	Remarks        []Remark        `json:",omitempty"`
+	// Only [Pack] makes these.
+	Thinnings []Thinning `json:",omitempty"`
+	Folds     []Fold     `json:",omitempty"`
 }
 
 func (n Origin) only() Notes        { return Notes{Origins: []Origin{n}} }
@@ -57,6 +60,8 @@ func (n *Notes) merge(m Notes) {
 	n.Usages = append(n.Usages, m.Usages...)
 	n.Skips = append(n.Skips, m.Skips...)
 	n.Remarks = append(n.Remarks, m.Remarks...)
+	n.Thinnings = append(n.Thinnings, m.Thinnings...)
+	n.Folds = append(n.Folds, m.Folds...)
 }
 
 // ClockError is how far apart two clocks of the run may be: the two largest errors that different

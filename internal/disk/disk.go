@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,7 +56,7 @@ func Real(log *slog.Logger) Disk { return Disk{FS: vfs.Default, Log: log} }
 // OpenPebble opens a database with the given tuning, and with the format and the handling of
 // failures that all of ours share.
 func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
-	o.FS = d.FS
+	o.FS = orderedFS{d.FS}
 	o.Logger = pebbleLogger{d}
 	o.FormatMajorVersion = pebble.FormatValueSeparation
 	o.BytesPerSync = WritebackBytes
@@ -100,6 +101,20 @@ func (d Disk) fatal(err error) {
 	}
 	d.Log.Error("stopping: the disk failed", "err", err)
 	os.Exit(1)
+}
+
+// An orderedFS syncs a directory before Pebble creates a marker in it. A marker names the current
+// manifest, which Pebble has just created, and it syncs the two names together. A file system that
+// kept only the second would leave a database that cannot be opened.
+type orderedFS struct{ vfs.FS }
+
+func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(path), "marker.") {
+		if err := (Disk{FS: o.FS}).SyncDir(o.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(path, category)
 }
 
 type pebbleLogger struct{ Disk }

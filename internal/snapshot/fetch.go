@@ -184,7 +184,7 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 		} else if uint64(len(chunk)) != min(chunkSize, t.staged.missing) {
 			return frame.ErrDamaged
 		}
-		if err := t.pace.WaitN(ctx, len(chunk)); err != nil {
+		if err := t.await(ctx, len(chunk)); err != nil {
 			return err
 		}
 		if t.failed = t.staged.write(chunk); t.failed != nil {
@@ -194,6 +194,21 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 		at, total := t.staged.position, progress.TotalBytes
 		left := float64(t.heardAt.Sub(start)) * float64(total-at) / float64(at-from)
 		t.report(&tenurev1.Download{Index: progress.Index, Bytes: at, TotalBytes: total, TimeLeft: durationpb.New(time.Duration(left))})
+	}
+	return nil
+}
+
+// await waits until the pace allows so many bytes. It takes them a twentieth of a second's worth at a
+// time, so that a new rate applies at once however slow the old one was.
+func (f *Fetcher) await(ctx context.Context, bytes int) error {
+	for bytes > 0 {
+		n := int(max(1, min(float64(bytes), float64(f.pace.Limit())/20)))
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(f.pace.ReserveN(time.Now(), n).Delay()):
+			bytes -= n
+		}
 	}
 	return nil
 }

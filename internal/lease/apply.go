@@ -40,7 +40,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Unmark:
 		t.editNode(t.NodeNamed(k.Unmark.Node)).MarkRemainingNs = 0
 	case *wire.Command_LiftEmbargo:
-		t.embargo = false
+		t.embargo, t.revision = false, max(t.revision, k.LiftEmbargo.Revision)
 	}
 	return nil
 }

@@ -204,9 +204,13 @@ func (o *Office) Sweep(now mono.Instant) {
 			o.proposeMark(now, n)
 		}
 	}
+}
+
+// LiftEmbargo proposes to end a restored cluster's embargo, if it has lasted for the longest ttl.
+func (o *Office) LiftEmbargo(now mono.Instant, wall time.Time) {
 	if o.embargo && !o.lifting && now > o.embargoEnd {
 		o.lifting = true
-		o.Propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{}}})
+		o.Propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{Revision: uint64(max(0, wall.UnixMicro()))}}})
 	}
 }
 

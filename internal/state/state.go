@@ -16,7 +16,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -177,11 +176,10 @@ func Found(w Writer, first *pb.Configuration) error {
 func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
 
 // Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have
-// granted leases that its backup does not show, so the new one starts under embargo, and its revision
-// jumps to the wall clock in microseconds: above every token of a cluster that started below that
-// clock and took fewer than a million commands a second. Every founder must be given the same time.
-func Seed(w Writer, revision uint64, wall time.Time) {
-	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: max(revision, uint64(wall.UnixMicro())), Embargo: true}))
+// granted leases that its backup does not show, so the new one starts under embargo; see
+// wire.LiftEmbargo for how it ends.
+func Seed(w Writer, revision uint64) {
+	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true}))
 }
 
 // Replay applies entries straight to a store, as a recovery does with the tail of a survivor's log.

@@ -437,9 +437,12 @@ func (x *Unmark) GetNode() string {
 	return ""
 }
 
-// LiftEmbargo lets a restored cluster grant again.
+// LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed. Its revision jumps
+// to the leader's wall clock in microseconds: above every token of any earlier cluster whose own wall
+// clock was not ahead, and which took fewer than a million commands a second.
 type LiftEmbargo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +475,13 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LiftEmbargo) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -1248,8 +1258,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
 	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1c\n" +
 	"\x06Unmark\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\r\n" +
-	"\vLiftEmbargo\"\xc2\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\")\n" +
+	"\vLiftEmbargo\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\xc2\x02\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +

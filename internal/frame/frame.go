@@ -1,4 +1,4 @@
-// Package frame cuts a stream of bytes into checksummed pieces, for snapshots, backups and small files.
+// Package frame cuts a stream of bytes into checksummed pieces, for links, snapshots, backups and small files.
 //
 //	+------------+-------------------------------+---------+
 //	| length (4) | CRC-32C of length, payload (4) | payload |
@@ -21,9 +21,9 @@ import (
 const (
 	headerSize = 8
 
-	// MaxPayload bounds what a damaged or hostile length can make a reader allocate. It is twice the
-	// largest log entry, and so more than any record of the state.
-	MaxPayload = 8 << 20
+	// MaxPayload bounds what a damaged or hostile length can make a reader allocate. It is four times
+	// the largest log entry, and so more than any record of the state or message between servers.
+	MaxPayload = 16 << 20
 )
 
 // ErrDamaged means that a frame is not as it was written.
@@ -50,13 +50,16 @@ func Write(w io.Writer, payload []byte) error {
 }
 
 // Read returns the next frame's payload, in buf if it fits.
-func Read(r io.Reader, buf []byte) ([]byte, error) {
+func Read(r io.Reader, buf []byte) ([]byte, error) { return ReadAtMost(r, buf, MaxPayload) }
+
+// ReadAtMost is Read with a lower limit, for a sender that is not yet trusted with much memory.
+func ReadAtMost(r io.Reader, buf []byte, limit uint32) ([]byte, error) {
 	var header [headerSize]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
 	length := binary.BigEndian.Uint32(header[:4])
-	if length > MaxPayload {
+	if length > limit {
 		return nil, ErrDamaged
 	}
 	payload := slices.Grow(buf[:0], int(length))[:length]

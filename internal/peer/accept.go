@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tenure/internal/certs"
+	"tenure/internal/frame"
 	"tenure/internal/wire"
 )
 
@@ -24,8 +25,6 @@ const (
 	// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
 	// job, so this only has to free it in the end.
 	abandonAfter = 5 * maxSilence
-
-	readBytes = 64 << 10
 )
 
 func (l *Links) accept() {
@@ -103,7 +102,7 @@ func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
 	case !identityOf(own).answersTo(g):
 		w.Stranger, refused = own, fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
 	}
-	return conn, g, errors.Join(refused, writeFrame(conn, welcomeFrame, w))
+	return conn, g, errors.Join(refused, writeOne(conn, welcomeFrame, w))
 }
 
 func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {
@@ -128,7 +127,7 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 	tick := time.NewTicker(pulseEvery)
 	defer tick.Stop()
 	for identityOf(l.opts.Describe()).answersTo(g) {
-		if writeFrame(conn, pulseFrame, nil) != nil {
+		if writeOne(conn, pulseFrame, nil) != nil {
 			return false
 		}
 		select {
@@ -143,7 +142,7 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
 // the sender's death.
 func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
-	frames := &frameReader{from: bufio.NewReaderSize(patientReader{conn, abandonAfter}, readBytes), limit: MaxEnvelopeBytes}
+	frames := &decoder{from: bufio.NewReaderSize(patientReader{conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
 	if k, _, err := frames.next(); err != nil || k != pulseFrame {
 		return // Another dial overtook this one.
 	}
@@ -170,7 +169,7 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 }
 
 // deliver returns nil after a goodbye.
-func (l *Links) deliver(frames *frameReader) error {
+func (l *Links) deliver(frames *decoder) error {
 	for {
 		k, message, err := frames.next()
 		if err != nil {
@@ -182,7 +181,7 @@ func (l *Links) deliver(frames *frameReader) error {
 			return nil
 		case envelopeFrame:
 			envelope := new(wire.Envelope)
-			if err := decode(message, envelope); err != nil {
+			if err := unmarshal(message, envelope); err != nil {
 				return err
 			}
 			l.opts.Deliver(envelope)

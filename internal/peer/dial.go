@@ -68,7 +68,7 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 }
 
 func greet(c net.Conn, g *wire.Greeting) error {
-	if err := writeFrame(c, greetingFrame, g); err != nil {
+	if err := writeOne(c, greetingFrame, g); err != nil {
 		return err
 	}
 	var w wire.Welcome

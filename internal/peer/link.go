@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"time"
@@ -19,8 +20,8 @@ const (
 	pulseEvery = 200 * time.Millisecond
 	maxSilence = time.Second
 
-	// writeBytes is how much is gathered before it is written.
-	writeBytes = 256 << 10
+	// bufferBytes is how much is gathered for one write, and asked for in one read.
+	bufferBytes = 64 << 10
 )
 
 // A link is the sending end of one lane to one server. Apart from the queue, its goroutine owns it.
@@ -31,7 +32,7 @@ type link struct {
 
 	dialledAt time.Time
 	batch     []parcel
-	buf       []byte
+	frames    encoder
 }
 
 func (k *link) run() {
@@ -106,11 +107,12 @@ func (k *link) carry(c *connection) error {
 		hangUp(err)
 	})
 
+	buffer := bufio.NewWriterSize(c, bufferBytes)
 	tick := time.NewTicker(maxSilence)
 	defer tick.Stop()
-	err := writeFrame(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
+	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
 	for err == nil {
-		if err = k.flush(c); err != nil {
+		if err = k.flush(buffer); err != nil {
 			break
 		}
 		select {
@@ -119,9 +121,9 @@ func (k *link) carry(c *connection) error {
 		case <-k.queue.added:
 		case <-tick.C:
 			if k.queue.idle() || identityOf(k.links.opts.Describe()) != c.as {
-				return writeFrame(c, goodbyeFrame, nil)
+				return writeOne(c, goodbyeFrame, nil)
 			}
-			err = writeFrame(c, pulseFrame, nil)
+			err = writeOne(c, pulseFrame, nil)
 		}
 	}
 	return err
@@ -129,7 +131,7 @@ func (k *link) carry(c *connection) error {
 
 // awaitSilence returns when the receiver's pulses stop.
 func awaitSilence(c *connection) error {
-	pulses := frameReader{from: patientReader{c, maxSilence}}
+	pulses := decoder{from: patientReader{c, maxSilence}, limit: 1}
 	for {
 		if _, _, err := pulses.next(); err != nil {
 			return err
@@ -137,31 +139,20 @@ func awaitSilence(c *connection) error {
 	}
 }
 
-// flush writes all that is queued, in as few writes as writeBytes allows.
-func (k *link) flush(c *connection) error {
+// flush writes all that is queued, in as few writes as the buffer allows.
+func (k *link) flush(buffer *bufio.Writer) error {
 	k.reportQueueDrops()
-	k.batch = k.queue.take(k.batch)
+	k.batch, k.frames.to = k.queue.take(k.batch), buffer
 	defer clear(k.batch)
-	buf := k.buf
-	for i, p := range k.batch {
-		var err error
+	for _, p := range k.batch {
 		if p.bytes > MaxEnvelopeBytes {
 			k.links.warn("dropped an envelope that is too large", "address", k.address, "lane", k.lane, "bytes", p.bytes)
 			k.reportDropped()
-		} else if buf, err = appendFrame(buf, envelopeFrame, p.envelope); err != nil {
+		} else if err := k.frames.write(envelopeFrame, p.envelope); err != nil {
 			return err
 		}
-		if len(buf) >= writeBytes || i == len(k.batch)-1 {
-			if _, err := c.Write(buf); err != nil {
-				return err
-			}
-			buf = buf[:0]
-		}
 	}
-	if cap(buf) <= maxKeptBytes {
-		k.buf = buf
-	}
-	return nil
+	return buffer.Flush()
 }
 
 func (k *link) reportFailure(err error) {

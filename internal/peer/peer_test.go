@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	tenurev1 "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/wire"
@@ -308,7 +310,7 @@ func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
 			t.Fatal(err)
 		}
 		greet(conn, &wire.Greeting{Version: c.version, ClusterId: "c", From: 1, To: 2})
-		_, _, err = (&frameReader{from: conn}).next()
+		_, _, err = (&decoder{from: conn, limit: 1}).next()
 		if pulsed := err == nil; pulsed != c.welcome {
 			t.Errorf("%s: the first pulse: %v", name, err)
 		}
@@ -355,36 +357,31 @@ func TestASnapshotConnectionCarriesOnlyItsOwnBytes(t *testing.T) {
 	}
 }
 
-func TestEveryFlippedBitIsNoticed(t *testing.T) {
-	frame, _ := appendFrame(nil, envelopeFrame, &wire.Envelope{ClusterId: "c", Raft: [][]byte{[]byte("vote")}})
-	for bit := range 8 * len(frame) {
-		damaged := bytes.Clone(frame)
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, _, err := (&frameReader{from: bytes.NewReader(damaged), limit: maxGreetingBytes}).next(); err == nil {
-			t.Errorf("bit %d was flipped unnoticed", bit)
-		}
-	}
-}
-
 // FuzzDecoders tries its input as a stream, and as the message in a sound frame, which the checksum
 // would otherwise keep the fuzzer from ever reaching.
 func FuzzDecoders(f *testing.F) {
-	frame, _ := appendFrame(nil, envelopeFrame, &wire.Envelope{From: 1, Gossip: &wire.Gossip{Removed: true}})
-	f.Add(frame)
-	f.Add(frame[headerBytes:])
+	framed := func(k kind, m proto.Message) []byte {
+		var stream bytes.Buffer
+		writeOne(&stream, k, m)
+		return stream.Bytes()
+	}
+	seed := &wire.Envelope{From: 1, Gossip: &wire.Gossip{Removed: true}}
+	message, _ := proto.Marshal(seed)
+	f.Add(message)
+	f.Add(framed(envelopeFrame, seed))
 	l := &Links{opts: Options{Deliver: func(*wire.Envelope) {}}}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		opaque := new(wire.Welcome)
 		opaque.ProtoReflect().SetUnknown(input)
 		for k := greetingFrame; k <= goodbyeFrame; k++ {
-			sound, _ := appendFrame(nil, k, opaque)
-			if got, message, err := (&frameReader{from: bytes.NewReader(sound), limit: MaxEnvelopeBytes}).next(); got != k || !bytes.Equal(message, input) {
+			sound := framed(k, opaque)
+			if got, message, err := (&decoder{from: bytes.NewReader(sound), limit: MaxEnvelopeBytes}).next(); got != k || !bytes.Equal(message, input) {
 				t.Fatalf("a frame of kind %d came back as kind %d with %x: %v", k, got, message, err)
 			}
 			for _, stream := range [][]byte{input, sound} {
 				readOpening(bytes.NewReader(stream), greetingFrame, new(wire.Greeting))
 				readOpening(bytes.NewReader(stream), welcomeFrame, new(wire.Welcome))
-				l.deliver(&frameReader{from: bytes.NewReader(stream), limit: maxGreetingBytes})
+				l.deliver(&decoder{from: bytes.NewReader(stream), limit: maxGreetingBytes})
 			}
 		}
 	})

@@ -10,7 +10,7 @@ import (
 const (
 	// maxQueuedBytes is over a second of the log at 20,000 writes of 1 KB a second, and two of the
 	// largest envelopes. Beyond it, new envelopes are dropped.
-	maxQueuedBytes = 2 * MaxEnvelopeBytes
+	maxQueuedBytes = 32 << 20
 	// staleAfter is how long an envelope waits for a connection. By then its sender has timed out.
 	staleAfter = 500 * time.Millisecond
 	// idleAfter is how long a link outlives its last envelope.

@@ -247,10 +247,9 @@ func (n *Node) send(now mono.Instant) {
 	for c := range classes {
 		q := &n.ready[c]
 		for q.len() > 0 {
-			// A session in doubt is used only for want of a better. A backlog would not help it.
 			op, s := q.first(), n.active
 			wanted := !op.done && !op.overtaken
-			if wanted && (s == nil || s.doubted && c != vital || !n.due(now, n.heldUntil[c])) {
+			if wanted && !n.maySend(now, s, c) {
 				break
 			}
 			q.pop().queued = false
@@ -259,6 +258,14 @@ func (n *Node) send(now mono.Instant) {
 			}
 		}
 	}
+}
+
+// maySend uses a session in doubt only for want of a better, and spares it the backlog.
+func (n *Node) maySend(now mono.Instant, s *session, c class) bool {
+	if s == nil || s.doubted && (c != vital || !n.due(now, s.restAt)) {
+		return false
+	}
+	return n.due(now, n.heldUntil[c])
 }
 
 func (n *Node) pack(p *parcel, s *session, call *pb.Call) {

@@ -156,15 +156,18 @@ func (n *Node) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		n.hangUp(s) // A second address of the same server.
 		return false
 	}
-	if view.Serving && !s.serving() {
-		s.doubted, s.probeAt = false, now.Add(n.between(probeEvery/2, probeEvery*3/2))
+	if first || view.Serving != s.serving() {
+		s.doubted, s.probeAt = false, n.nextProbe(now)
 	}
 	s.view, s.member = view, n.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= n.term {
 		n.leader, n.term = view.Leader, view.Term
 	}
-	if !view.Serving && n.need == needAny {
-		n.dialAt = now
+	if !view.Serving {
+		n.hedge(s)
+		if n.need == needAny {
+			n.dialAt = now
+		}
 	}
 	return true
 }
@@ -184,16 +187,16 @@ func (n *Node) backOff(now mono.Instant, p *place, why error) {
 	}
 	p.failures++
 	p.restAt = now.Add(n.between(rest/2, rest))
-	if n.need == needAny && n.count(func(s *session) bool { return s.view == nil }) <= 1 {
-		n.dialAt = now // There is no other dial to wait for.
+	if n.need == needAny {
+		n.dialAt = now
 	}
 	n.trouble("server %s: %w", p.address, why)
 }
 
 // Reached reports that the address of a Dial has accepted the connection.
 func (n *Node) Reached(now mono.Instant, id SessionID) {
-	if n.need == needAny && n.session(id) != nil {
-		n.dialAt = max(n.dialAt, now.Add(n.between(handshakeStagger*2/3, handshakeStagger)))
+	if s := n.session(id); s != nil {
+		s.aloneUntil = now.Add(n.between(handshakeStagger*2/3, handshakeStagger))
 	}
 }
 
@@ -235,6 +238,11 @@ func (n *Node) tendDials(now mono.Instant) {
 	}
 	if n.need == needNothing || !n.due(now, n.dialAt) {
 		return
+	}
+	for _, s := range n.open {
+		if s.view == nil && !n.due(now, s.aloneUntil) {
+			return
+		}
 	}
 	if p := n.pickPlace(now); p != nil && len(n.open) < maxSessions {
 		n.dial(now, p)

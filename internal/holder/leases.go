@@ -71,6 +71,8 @@ type acquisition struct {
 	spent uint64
 }
 
+func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
+
 type leases struct {
 	byToken   map[uint64]*lease
 	byShard   map[string]*lease
@@ -90,9 +92,22 @@ func newLeases() leases {
 }
 
 func (n *Node) tell(now mono.Instant, l *lease, c Change) {
-	a := n.acquiring[l.shard]
-	awaited := a != nil && a.call.done && len(a.waiters) > 0
-	n.out.Leases = append(n.out.Leases, LeaseEvent{c, l.shard, l.token, now, l.deadline, awaited})
+	n.out.Leases = append(n.out.Leases, LeaseEvent{Change: c, Shard: l.shard, Token: l.token, At: now, Deadline: l.deadline})
+}
+
+// begin lets the application act on a lease, and hands it to whoever waits for its shard.
+func (n *Node) begin(now mono.Instant, l *lease, c Change) {
+	l.lapsed = false
+	n.nextLapse = min(n.nextLapse, n.stopAt(l.deadline))
+	n.tell(now, l, c)
+	if a := n.acquiring[l.shard]; a != nil {
+		n.out.Leases[len(n.out.Leases)-1].Awaited = len(a.waiters) > 0
+		for _, w := range a.waiters {
+			w.Token = l.token
+			n.report(now, w, nil)
+		}
+		a.waiters, a.invited = nil, false
+	}
 }
 
 // stopAt is when the application is told to stop, so that it has done so by the deadline.
@@ -162,26 +177,25 @@ func (n *Node) acquired(now mono.Instant, call *Op) {
 	a := n.acquiring[call.Call.GetAcquire().Shard]
 	token, until := call.Answer.GetAcquire().GetToken(), deadline(call.Sent, n.cfg.TTL)
 	switch {
-	case call.Answer != nil && errors.Is(call.Err, errTooOld):
-		n.ask(now, a)
+	case errors.Is(call.Err, errTooOld):
 	case call.Err != nil:
-		n.conclude(now, a, 0)
+		for _, w := range a.waiters {
+			w.Unaccounted = call.Unaccounted
+			n.report(now, w, call.Err)
+		}
+		a.waiters, a.invited = nil, false
 	case token <= a.spent:
 		n.sendRelease(now, a.shard, token)
-		n.ask(now, a)
 	case now >= n.stopAt(until): // The process was frozen, and the answer is too old to act on.
-		n.ask(now, a)
-	default:
+	case a.wanted() || n.byToken[token] != nil:
 		n.take(now, a.shard, token, until)
-		n.conclude(now, a, token)
+	default:
+		n.sendRelease(now, a.shard, token)
 	}
-}
-
-func (n *Node) conclude(now mono.Instant, a *acquisition, token uint64) {
-	delete(n.acquiring, a.shard)
-	for _, w := range a.waiters {
-		w.Token, w.Unaccounted = token, a.call.Unaccounted
-		n.report(now, w, a.call.Err)
+	if a.wanted() {
+		n.ask(now, a)
+	} else {
+		delete(n.acquiring, a.shard)
 	}
 }
 
@@ -195,8 +209,7 @@ func (n *Node) take(now mono.Instant, shard string, token uint64, until mono.Ins
 	l := &lease{shard: shard, token: token, deadline: until, renewAt: n.firstRenewal(now, shard, until)}
 	n.byToken[token], n.byShard[shard] = l, l
 	heap.Push(&n.schedule, l)
-	n.nextLapse = min(n.nextLapse, n.stopAt(until))
-	n.tell(now, l, Granted)
+	n.begin(now, l, Granted)
 }
 
 // grantedLate gives back a grant that came after its call had ended. If the shard is being sought
@@ -217,9 +230,7 @@ func (n *Node) extend(now mono.Instant, l *lease, until mono.Instant) {
 		n.tell(now, l, Renewed)
 		return
 	}
-	l.lapsed = false
-	n.nextLapse = min(n.nextLapse, n.stopAt(until))
-	n.tell(now, l, Resumed)
+	n.begin(now, l, Resumed)
 	if l.yielding {
 		n.tell(now, l, Yield)
 	}

@@ -27,7 +27,7 @@ const (
 
 	// An idle session is tried this often on average: 800 reads a second from 4,000 nodes.
 	probeEvery = 5 * time.Second
-	// One in doubt is tried again this long after its last answer.
+	// One in doubt is tried as often as its hints allow, or this.
 	probeDoubted = 200 * time.Millisecond
 )
 
@@ -46,8 +46,10 @@ type session struct {
 	bit    sessionSet
 	place  *place
 	dialed mono.Instant
-	view   *pb.View   // Nil until it is established.
-	member *pb.Server // Its server in the newest configuration, if it is there.
+	// Its address has accepted the connection, and the handshake has until then to itself.
+	aloneUntil mono.Instant
+	view       *pb.View   // Nil until it is established.
+	member     *pb.Server // Its server in the newest configuration, if it is there.
 
 	// The copies sent on it, from the oldest unanswered one, which has the id retired+1.
 	copies  queue[sentCopy]
@@ -55,6 +57,7 @@ type session struct {
 
 	quietSince mono.Instant // Its last delivery, or when it came to owe one.
 	doubted    bool         // It fell silent or could not reach a leader, and has not served since.
+	restAt     mono.Instant // While in doubt, it is sent nothing before this.
 	probeAt    mono.Instant
 }
 
@@ -139,15 +142,9 @@ func (n *Node) judge(now mono.Instant, s *session, sent mono.Instant, refusal *p
 	case pb.Reason_OUTCOME_UNKNOWN:
 	case pb.Reason_NOT_LEADER, pb.Reason_NO_QUORUM:
 		n.doubt(s)
-		s.probeAt = now.Add(max(hint(refusal), probeDoubted))
-		if s == n.active && n.count((*session).healthy) == 0 {
-			n.hold(now, vital, refusal)
-		}
+		s.restAt = now.Add(hint(refusal))
 	default:
 		n.roundTrip += (min(now.Sub(sent), maxRoundTrip) - n.roundTrip) / 8
-		if s.doubted && n.count((*session).healthy) == 0 {
-			n.heldUntil[vital] = 0 // The outage that the hint spoke of is over.
-		}
 		s.doubted, s.place.failures = false, 0
 		if s == n.active {
 			n.proven = true
@@ -186,8 +183,8 @@ func (n *Node) hangUp(s *session) {
 }
 
 func (n *Node) doubt(s *session) {
-	if !s.doubted {
-		s.doubted, s.probeAt = true, 0
+	if s.serving() && !s.doubted {
+		s.doubted = true
 		n.hedge(s)
 	}
 }
@@ -212,7 +209,7 @@ func (n *Node) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 	deadAt = min(s.quietSince.Add(deadSilence), s.copies.first().sent.Add(deadCall))
 	patience := n.basePatience + 2*n.roundTrip
 	switch {
-	case s.doubted:
+	case s.doubted || !s.serving():
 		return mono.Never, deadAt
 	case s != n.active || !n.proven:
 		patience += electionPatience
@@ -238,7 +235,7 @@ func (n *Node) tendSessions(now mono.Instant) {
 	n.activate(n.best())
 	n.prune()
 	for _, s := range n.open {
-		if s != n.active && s.view != nil && s.idle() && n.due(now, s.probeAt) {
+		if s != n.active && s.view != nil && s.idle() && n.due(now, s.nextTrial()) {
 			n.probe(now, s)
 		}
 	}
@@ -289,7 +286,18 @@ func (n *Node) activate(s *session) {
 func (n *Node) probe(now mono.Instant, s *session) {
 	op := &Op{purpose: toProbe, Call: &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: n.cfg.Name}}}}
 	n.pack(&parcel{}, s, n.copyFor(now, s, op))
-	s.probeAt = now.Add(n.between(probeEvery/2, probeEvery*3/2))
+	s.probeAt, s.restAt = n.nextProbe(now), now.Add(probeDoubted)
+}
+
+func (s *session) nextTrial() mono.Instant {
+	if s.doubted {
+		return s.restAt
+	}
+	return s.probeAt
+}
+
+func (n *Node) nextProbe(now mono.Instant) mono.Instant {
+	return now.Add(n.between(probeEvery/2, probeEvery*3/2))
 }
 
 func (n *Node) count(matches func(*session) bool) (count int) {

@@ -42,9 +42,13 @@ func (l *Log) Load(applied uint64) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
+	return Contents{Hard: l.HardState(), Base: base.id(), Terms: terms, Entries: entries}, nil
+}
+
+// HardState returns the latest that was written.
+func (l *Log) HardState() *raftpb.HardState {
 	h := l.written().hard
-	hard := &raftpb.HardState{Term: new(h.term), Vote: new(h.vote), Commit: new(h.commit)}
-	return Contents{Hard: hard, Base: base.id(), Terms: terms, Entries: entries}, nil
+	return &raftpb.HardState{Term: new(h.term), Vote: new(h.vote), Commit: new(h.commit)}
 }
 
 // terms finds where each term starts with a binary search, about twenty reads for 2 GB of log.

@@ -99,3 +99,19 @@ func decodeMeta(key, record []byte) (value []byte, revision uint64, err error) {
 	}
 	return record[8:], binary.BigEndian.Uint64(record), nil
 }
+
+// ClusterID reads which cluster a stored state is of.
+func ClusterID(r Reader) (string, error) {
+	members := &wire.Membership{}
+	if err := get(r, membershipKey, members); err != nil {
+		return "", err
+	} else if len(members.Configurations) == 0 {
+		return "", fmt.Errorf("%w: it has no configuration", ErrCorrupt)
+	}
+	return members.Configurations[0].ClusterId, nil
+}
+
+// ScanMetadata visits every record for which IsMetadata holds, in order, until visit returns false.
+func ScanMetadata(r Reader, visit func(key, record []byte) bool) error {
+	return scanKeys(r, metaPrefix, "", visit)
+}

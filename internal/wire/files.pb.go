@@ -279,6 +279,69 @@ func (x *Checkpoint) GetSource() string {
 	return ""
 }
 
+// A BackupHeader says what a backup is of.
+type BackupHeader struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// It holds every write up to this revision, and none after.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// By the wall clock, for people to read.
+	TakenAtUnix   int64 `protobuf:"varint,3,opt,name=taken_at_unix,json=takenAtUnix,proto3" json:"taken_at_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupHeader) Reset() {
+	*x = BackupHeader{}
+	mi := &file_wire_files_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupHeader) ProtoMessage() {}
+
+func (x *BackupHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_files_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
+func (*BackupHeader) Descriptor() ([]byte, []int) {
+	return file_wire_files_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BackupHeader) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *BackupHeader) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BackupHeader) GetTakenAtUnix() int64 {
+	if x != nil {
+		return x.TakenAtUnix
+	}
+	return 0
+}
+
 type Checkpoint_File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -289,7 +352,7 @@ type Checkpoint_File struct {
 
 func (x *Checkpoint_File) Reset() {
 	*x = Checkpoint_File{}
-	mi := &file_wire_files_proto_msgTypes[4]
+	mi := &file_wire_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +364,7 @@ func (x *Checkpoint_File) String() string {
 func (*Checkpoint_File) ProtoMessage() {}
 
 func (x *Checkpoint_File) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[4]
+	mi := &file_wire_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +424,12 @@ const file_wire_files_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\tR\x06source\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04sizeB\x16Z\x14tenure/internal/wireb\x06proto3"
+	"\x04size\x18\x02 \x01(\x04R\x04size\"m\n" +
+	"\fBackupHeader\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
+	"\rtaken_at_unix\x18\x03 \x01(\x03R\vtakenAtUnixB\x16Z\x14tenure/internal/wireb\x06proto3"
 
 var (
 	file_wire_files_proto_rawDescOnce sync.Once
@@ -375,19 +443,20 @@ func file_wire_files_proto_rawDescGZIP() []byte {
 	return file_wire_files_proto_rawDescData
 }
 
-var file_wire_files_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_wire_files_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_files_proto_goTypes = []any{
 	(*IdentityFile)(nil),    // 0: tenure.wire.IdentityFile
 	(*SnapshotRequest)(nil), // 1: tenure.wire.SnapshotRequest
 	(*SnapshotReply)(nil),   // 2: tenure.wire.SnapshotReply
 	(*Checkpoint)(nil),      // 3: tenure.wire.Checkpoint
-	(*Checkpoint_File)(nil), // 4: tenure.wire.Checkpoint.File
-	(*Identity)(nil),        // 5: tenure.wire.Identity
+	(*BackupHeader)(nil),    // 4: tenure.wire.BackupHeader
+	(*Checkpoint_File)(nil), // 5: tenure.wire.Checkpoint.File
+	(*Identity)(nil),        // 6: tenure.wire.Identity
 }
 var file_wire_files_proto_depIdxs = []int32{
-	5, // 0: tenure.wire.IdentityFile.identity:type_name -> tenure.wire.Identity
+	6, // 0: tenure.wire.IdentityFile.identity:type_name -> tenure.wire.Identity
 	3, // 1: tenure.wire.SnapshotReply.checkpoint:type_name -> tenure.wire.Checkpoint
-	4, // 2: tenure.wire.Checkpoint.files:type_name -> tenure.wire.Checkpoint.File
+	5, // 2: tenure.wire.Checkpoint.files:type_name -> tenure.wire.Checkpoint.File
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -407,7 +476,7 @@ func file_wire_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_files_proto_rawDesc), len(file_wire_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

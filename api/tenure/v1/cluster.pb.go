@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Server struct {
@@ -1188,6 +1188,87 @@ func (x *TransferResponse) GetLeader() string {
 	return ""
 }
 
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+// A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
+type BackupChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChunk) Reset() {
+	*x = BackupChunk{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChunk) ProtoMessage() {}
+
+func (x *BackupChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
+func (*BackupChunk) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BackupChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Include the configurations that this server has applied.
@@ -1198,7 +1279,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1291,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1304,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -1258,7 +1339,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1351,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1364,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Description) GetServer() *Server {
@@ -1379,7 +1460,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1472,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1485,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1422,7 +1503,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1515,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1528,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type FoundRequest struct {
@@ -1459,7 +1540,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1552,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1565,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1502,7 +1583,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1595,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1608,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 // What a set of voters can lose, given those that are down now.
@@ -1542,7 +1623,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1635,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1759,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x10TransferResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"+\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x0f\n" +
+	"\rBackupRequest\"!\n" +
+	"\vBackupChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xb1\x04\n" +
 	"\vDescription\x12)\n" +
@@ -1709,13 +1793,14 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\x95\x04\n" +
+	"\rFoundResponse2\xd3\x04\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
 	"\x06Cancel\x12\x18.tenure.v1.CancelRequest\x1a\x19.tenure.v1.CancelResponse\x12@\n" +
 	"\aHistory\x12\x19.tenure.v1.HistoryRequest\x1a\x1a.tenure.v1.HistoryResponse\x12C\n" +
-	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12>\n" +
+	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12<\n" +
+	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x12>\n" +
 	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12@\n" +
 	"\aReserve\x12\x19.tenure.v1.ReserveRequest\x1a\x1a.tenure.v1.ReserveResponse\x12:\n" +
 	"\x05Found\x12\x17.tenure.v1.FoundRequest\x1a\x18.tenure.v1.FoundResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
@@ -1733,7 +1818,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -1752,30 +1837,32 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*HistoryResponse)(nil),           // 14: tenure.v1.HistoryResponse
 	(*TransferRequest)(nil),           // 15: tenure.v1.TransferRequest
 	(*TransferResponse)(nil),          // 16: tenure.v1.TransferResponse
-	(*DescribeRequest)(nil),           // 17: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 18: tenure.v1.Description
-	(*ReserveRequest)(nil),            // 19: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 20: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 21: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 22: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 23: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
+	(*BackupRequest)(nil),             // 17: tenure.v1.BackupRequest
+	(*BackupChunk)(nil),               // 18: tenure.v1.BackupChunk
+	(*DescribeRequest)(nil),           // 19: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 20: tenure.v1.Description
+	(*ReserveRequest)(nil),            // 21: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 22: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 23: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 24: tenure.v1.FoundResponse
+	(*ReshapeResponse_Tolerance)(nil), // 25: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	24, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	26, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	24, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	26, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
 	4,  // 10: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	23, // 11: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	23, // 12: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	23, // 13: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	25, // 11: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	25, // 12: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	25, // 13: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 14: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 15: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 16: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
@@ -1790,19 +1877,21 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	11, // 25: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
 	13, // 26: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
 	15, // 27: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	17, // 28: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	19, // 29: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	21, // 30: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 31: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	10, // 32: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	12, // 33: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	14, // 34: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	16, // 35: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	18, // 36: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	20, // 37: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	22, // 38: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	31, // [31:39] is the sub-list for method output_type
-	23, // [23:31] is the sub-list for method input_type
+	17, // 28: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	19, // 29: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	21, // 30: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	23, // 31: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 32: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	10, // 33: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	12, // 34: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	14, // 35: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	16, // 36: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	18, // 37: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	20, // 38: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	22, // 39: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	24, // 40: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -1819,7 +1908,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

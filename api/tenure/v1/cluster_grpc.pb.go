@@ -24,6 +24,7 @@ const (
 	ClusterService_Cancel_FullMethodName   = "/tenure.v1.ClusterService/Cancel"
 	ClusterService_History_FullMethodName  = "/tenure.v1.ClusterService/History"
 	ClusterService_Transfer_FullMethodName = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_Backup_FullMethodName   = "/tenure.v1.ClusterService/Backup"
 	ClusterService_Describe_FullMethodName = "/tenure.v1.ClusterService/Describe"
 	ClusterService_Reserve_FullMethodName  = "/tenure.v1.ClusterService/Reserve"
 	ClusterService_Found_FullMethodName    = "/tenure.v1.ClusterService/Found"
@@ -44,6 +45,8 @@ type ClusterServiceClient interface {
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
+	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
+	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
@@ -111,6 +114,25 @@ func (c *clusterServiceClient) Transfer(ctx context.Context, in *TransferRequest
 	return out, nil
 }
 
+func (c *clusterServiceClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &ClusterService_ServiceDesc.Streams[0], ClusterService_Backup_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[BackupRequest, BackupChunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ClusterService_BackupClient = grpc.ServerStreamingClient[BackupChunk]
+
 func (c *clusterServiceClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Description)
@@ -156,6 +178,8 @@ type ClusterServiceServer interface {
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
+	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
+	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
@@ -187,6 +211,9 @@ func (UnimplementedClusterServiceServer) History(context.Context, *HistoryReques
 }
 func (UnimplementedClusterServiceServer) Transfer(context.Context, *TransferRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error {
+	return status.Error(codes.Unimplemented, "method Backup not implemented")
 }
 func (UnimplementedClusterServiceServer) Describe(context.Context, *DescribeRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
@@ -308,6 +335,17 @@ func _ClusterService_Transfer_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(BackupRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ClusterServiceServer).Backup(m, &grpc.GenericServerStream[BackupRequest, BackupChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ClusterService_BackupServer = grpc.ServerStreamingServer[BackupChunk]
+
 func _ClusterService_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
@@ -402,6 +440,12 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClusterService_Found_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Backup",
+			Handler:       _ClusterService_Backup_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "tenure/v1/cluster.proto",
 }

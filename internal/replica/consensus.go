@@ -1,0 +1,294 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/membership"
+	"tenure/internal/mono"
+	"tenure/internal/wire"
+)
+
+const (
+	heartbeatTicks = 4 // 20 ms: ten heartbeats to the default election timeout.
+
+	maxMessageBytes  = 512 << 10
+	maxInflightBytes = 8 << 20 // 400 MB/s to a follower 20 ms away.
+	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
+	// still answers its heartbeats.
+	maxApplyBytes = 1 << 20
+	// Applying stops while this much waits for the store, and appending while this much is in memory.
+	// The leader sends again what was dropped.
+	maxUnstoredBytes = 32 << 20
+	maxTailBytes     = 128 << 20
+
+	// A write that has taken this long means a stalled disk. Waiting it out could break the 2 s promise.
+	stallTime = 500 * time.Millisecond
+)
+
+// disks follows the writes that the host has not finished.
+type disks struct {
+	appends []pendingAppend
+	updates []pendingUpdate
+
+	synced        *raftpb.HardState
+	requested     *raftpb.HardState // The newest handed to the host.
+	stored        uint64            // The index that queries can see.
+	unstoredBytes int
+	appliedBytes  int               // In this flush.
+	applyAcks     []*raftpb.Message // Held back to pause applying.
+}
+
+type pendingAppend struct {
+	since     mono.Instant
+	hard      *raftpb.HardState
+	responses []*raftpb.Message // Not to be delivered before it is on disk.
+}
+
+type pendingUpdate struct {
+	since  mono.Instant
+	head   *wire.Head
+	bytes  int
+	writes []*call // The awaited ones.
+}
+
+func (r *Replica) startRaft(disk Disk) {
+	r.log = newMemoryLog(disk)
+	r.synced, r.requested, r.stored = r.log.hard, r.log.hard, r.state.Applied.Index
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: r.log, Applied: r.state.Applied.Index, AsyncStorageWrites: true,
+		// Only leaders are ticked, so this is how often one checks its quorum; see election.go.
+		ElectionTick: int(2 * r.opts.ElectionTimeout / TickEvery), HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
+		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		ReadOnlyOption: raft.ReadOnlySafe,
+		Logger:         &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start Raft: %v", err))
+	}
+	r.raft = node
+}
+
+// step hands Raft a message from another server, unless the message shows that our disk has forgotten.
+func (r *Replica) step(p *peer, encoded []byte) {
+	m := &raftpb.Message{}
+	if !r.member() || proto.Unmarshal(encoded, m) != nil || m.GetFrom() != p.id || m.GetTo() != r.id || !r.wellFormed(m) {
+		return
+	}
+	if reason := r.contradiction(m); reason != "" {
+		r.condemn(p, reason)
+		return
+	}
+	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.log.tailBytes > maxTailBytes {
+		return
+	}
+	p.witness(m)
+	_ = r.raft.Step(m) // It fails only for a response from a server that is no longer a member.
+	r.watchElection(m)
+}
+
+// wellFormed keeps out what no replica sends, some of which would panic the library.
+func (r *Replica) wellFormed(m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		for i, e := range m.Entries {
+			if e.GetIndex() != m.GetIndex()+1+uint64(i) {
+				return false
+			}
+		}
+	case raftpb.MsgHeartbeatResp:
+		if len(m.Context) > 0 && (len(m.Context) != 8 || r.lead != nil && binary.LittleEndian.Uint64(m.Context) > r.lead.roundsBegun) {
+			return false
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	default:
+		return false
+	}
+	return m.GetTerm() != 0
+}
+
+func (r *Replica) handleReady(rd raft.Ready) {
+	r.followLeader()
+	var write, apply *raftpb.Message
+	var ballots []*raftpb.Message
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			write = m
+		case raftpb.MsgStorageApply:
+			apply = m
+		case raftpb.MsgVote:
+			// The library would ask for votes at once, and could win on the others' alone. After a crash it
+			// could then win the same term again, and write different entries under it.
+			ballots = append(ballots, m)
+		default:
+			r.deliver(m)
+		}
+	}
+	if rd.HardState != nil {
+		r.log.hard = rd.HardState
+	}
+	r.write(write.GetEntries(), append(ballots, write.GetResponses()...))
+	if apply != nil {
+		r.apply(apply.Entries)
+		// Only now that ApplyConfChange has been called, or Raft could campaign by the old configuration.
+		r.applyAcks = append(r.applyAcks, apply.Responses...)
+		r.acknowledgeApplied()
+	}
+	if r.lead != nil {
+		r.confirmRounds(rd.ReadStates)
+	}
+}
+
+// write stores entries with the latest hard state, and holds the responses until they are synced. A
+// commit index alone is not worth a sync: it goes with the next entries.
+func (r *Replica) write(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	switch last := len(r.appends) - 1; {
+	case raft.MustSync(r.log.hard, r.requested, len(entries)):
+		r.log.append(entries)
+		r.requested = r.log.hard
+		r.appends = append(r.appends, pendingAppend{r.now, r.log.hard, responses})
+		r.out.Appends = append(r.out.Appends, Append{r.log.hard, entries})
+	case last >= 0:
+		r.appends[last].responses = appendMerged(r.appends[last].responses, responses)
+	default:
+		r.deliver(responses...)
+	}
+}
+
+// appendMerged adds responses to those that wait for a write. A leader repeats its probes for as long as
+// a stalled disk leaves them unanswered, so an acknowledgement replaces an equal one.
+func appendMerged(waiting, responses []*raftpb.Message) []*raftpb.Message {
+	for _, m := range responses {
+		if n := len(waiting); n >= 2 && (proto.Equal(waiting[n-1], m) || proto.Equal(waiting[n-2], m)) {
+			continue
+		}
+		waiting = append(waiting, m)
+	}
+	return waiting
+}
+
+// Appended notes that the oldest n Appends are synced.
+func (r *Replica) Appended(now mono.Instant, n int) {
+	r.now = now
+	for _, a := range r.appends[:n] {
+		r.synced = a.hard
+		if r.member() {
+			r.deliver(a.responses...)
+		}
+	}
+	r.appends = r.appends[n:]
+}
+
+func (r *Replica) deliver(messages ...*raftpb.Message) {
+	for _, m := range messages {
+		switch m.GetTo() {
+		case raft.None: // The reply to a commit hint.
+		case r.id:
+			_ = r.raft.Step(m) // It fails only if we are no longer a member.
+		default:
+			lane := wire.Control
+			if m.GetType() == raftpb.MsgApp {
+				lane = wire.Entries
+			}
+			e := r.envelope(r.peer(m.GetTo()), lane, sizeOf(m.Entries...))
+			e.Raft = append(e.Raft, wire.Encode(m))
+		}
+	}
+}
+
+func (r *Replica) apply(entries []*raftpb.Entry) {
+	update := pendingUpdate{since: r.now, bytes: sizeOf(entries...)}
+	for _, e := range entries {
+		before, waiting := r.state.Members, r.lead.proposedAt(e)
+		answers, err := r.state.Apply(r.leaseTime(), e, waiting != nil)
+		if err != nil {
+			panic(fmt.Sprintf("apply entry %d: %v", e.GetIndex(), err))
+		}
+		if r.state.Members != before {
+			r.reconfigure(before)
+		}
+		if r.lead != nil {
+			update.writes = r.applied(e, waiting, answers, update.writes)
+		}
+	}
+	u := r.state.TakeUpdate()
+	update.head = u.Head
+	r.updates, r.out.Updates = append(r.updates, update), append(r.out.Updates, u)
+	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+update.bytes
+	r.log.evict(r.state.Applied.Index, cmp.Or(r.opts.LogCache, defaultLogCache))
+	if r.lead.inOffice() {
+		r.lead.chooser.Changed(r.leaseTime(), u.Changes)
+	}
+}
+
+func (r *Replica) acknowledgeApplied() {
+	if r.unstoredBytes < maxUnstoredBytes && r.appliedBytes < maxApplyBytes {
+		r.deliver(r.applyAcks...)
+		r.applyAcks = nil
+	}
+}
+
+// reconfigure puts in force what an entry has done to the membership.
+func (r *Replica) reconfigure(before membership.State) {
+	r.gossipNow = true
+	config := r.state.Members.Config()
+	if config == before.Config() {
+		return
+	}
+	for _, change := range membership.ConfChanges(before.Config(), config) {
+		r.raft.ApplyConfChange(change)
+	}
+	r.learn(config)
+	r.note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
+}
+
+// Stored notes that the oldest Update is in the store, and takes the answers to its writes.
+func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
+	r.now = now
+	u := r.updates[0]
+	r.updates[0], r.updates = pendingUpdate{}, r.updates[1:]
+	r.stored, r.unstoredBytes = u.head.Applied.Index, r.unstoredBytes-u.bytes
+	for i, c := range u.writes {
+		r.answer(c, answers[i])
+	}
+}
+
+func (r *Replica) stalled() bool {
+	return len(r.appends) > 0 && r.now.Sub(r.appends[0].since) > stallTime ||
+		len(r.updates) > 0 && r.now.Sub(r.updates[0].since) > stallTime
+}
+
+// ailing reports whether this server should not lead.
+func (r *Replica) ailing() bool { return r.stopping || r.stalled() }
+
+// useCommitHint raises the commit index to a configuration entry that another server knows to be
+// committed. Without it, voters that disagree about which configuration is in force can each be unable
+// to win, with a majority up. It runs after a Ready, when the log in memory is the one that Raft has.
+func (r *Replica) useCommitHint() {
+	if r.member() && r.lead == nil && r.hint.GetIndex() > r.log.hard.GetCommit() && !r.raft.HasReady() && r.log.holds(r.hint) {
+		_ = r.raft.Step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), To: new(r.id), Term: new(r.log.hard.GetTerm()), Commit: new(r.hint.Index),
+		})
+	}
+}
+
+// Unreachable notes that entries for a server were dropped, so that Raft probes instead of sending more.
+func (r *Replica) Unreachable(id uint64) {
+	if r.lead != nil {
+		r.raft.ReportUnreachable(id)
+	}
+}

@@ -13,8 +13,6 @@ type Load struct {
 	workload.Load
 	From time.Duration
 	Shed bool
-	// Number counts the loads before this one.
-	Number int
 	// Shuffle picks the ranks of shards and keys.
 	Shuffle int
 }
@@ -61,12 +59,15 @@ type Request struct {
 	Who float64
 }
 
-// Arrivals are the whole fleet's requests under one load: a Poisson process.
+// Arrivals are the whole fleet's requests under one load: a Poisson process. Each second of it is drawn
+// from a seed of its own, so that a process which starts late need not draw what it missed.
 type Arrivals struct {
 	Load Load
-	// Next is the first request that has not been taken. If no rate is above zero, it is never due.
+	// Next is the first request that has not been taken. If there is none, it is never due.
 	Next Request
 
+	plan         *Plan
+	second       time.Duration // The start of the one that rng draws.
 	rng          *rand.Rand
 	kinds        weights
 	shards, keys zipf
@@ -78,27 +79,46 @@ func (p *Plan) Arrivals(l Load) *Arrivals {
 	ranks := p.random(ranking, uint64(l.Shuffle))
 	a := &Arrivals{
 		Load:   l,
-		Next:   Request{Due: l.From},
-		rng:    p.random(arriving, uint64(l.Number)),
+		plan:   p,
 		kinds:  weigh(len(rates), func(i int) float64 { return rates[i] }),
 		shards: newZipf(p.Shards, l.KeySkew, ranks),
 		keys:   newZipf(p.Keys, l.KeySkew, ranks),
 	}
-	a.Take()
+	a.SkipTo(l.From)
 	return a
+}
+
+// SkipTo makes Next the first request that is due at or after t.
+func (a *Arrivals) SkipTo(t time.Duration) {
+	t = max(t, a.Load.From)
+	a.enter(t.Truncate(time.Second))
+	for a.Take(); a.Next.Due < t; {
+		a.Take()
+	}
+}
+
+func (a *Arrivals) enter(second time.Duration) {
+	a.second, a.rng, a.Next = second, a.plan.random(arriving, uint64(second/time.Second)), Request{Due: second}
 }
 
 // Take returns Next, and draws the one after it.
 func (a *Arrivals) Take() Request {
 	taken := a.Next
-	due := float64(taken.Due) + a.rng.ExpFloat64()/a.kinds[Stale]*float64(time.Second)
-	if due >= math.MaxInt64 {
-		a.Next = Request{Due: math.MaxInt64}
-		return taken
+	for a.second <= a.Load.From+a.plan.Duration {
+		gap := a.rng.ExpFloat64() / a.kinds.total()
+		if gap < (a.second + time.Second - a.Next.Due).Seconds() {
+			a.draw(a.Next.Due + time.Duration(gap*float64(time.Second)))
+			return taken
+		}
+		a.enter(a.second + time.Second)
 	}
-	a.Next = Request{Due: time.Duration(due), Kind: Kind(a.kinds.draw(a.rng.Float64())), Who: a.rng.Float64()}
-	a.Next.Shard, a.Next.Key = a.ranked(a.shards.draw(a.rng.Float64()), a.keys.draw(a.rng.Float64()))
+	a.Next = Request{Due: math.MaxInt64}
 	return taken
+}
+
+func (a *Arrivals) draw(due time.Duration) {
+	a.Next = Request{Due: due, Kind: Kind(a.kinds.draw(a.rng.Float64())), Who: a.rng.Float64()}
+	a.Next.Shard, a.Next.Key = a.ranked(a.shards.draw(a.rng.Float64()), a.keys.draw(a.rng.Float64()))
 }
 
 // Busiest returns the key that this load writes most.

@@ -134,9 +134,11 @@ func weigh(n int, weight func(int) float64) weights {
 	return w
 }
 
+func (w weights) total() float64 { return w[len(w)-1] }
+
 // draw turns an even fraction into an index that is as likely as its weight.
 func (w weights) draw(fraction float64) int {
-	x := fraction * w[len(w)-1]
+	x := fraction * w.total()
 	return sort.Search(len(w)-1, func(i int) bool { return w[i] > x })
 }
 

@@ -41,6 +41,9 @@ func TestRatesAndSkewAreOffered(t *testing.T) {
 			onBusiest++
 		}
 	}
+	if twin.SkipTo(seconds * time.Second); twin.Next != a.Next {
+		t.Errorf("a process that started late drew %+v, not %+v", twin.Next, a.Next)
+	}
 	near(t, "writes a second", kinds[Write]/seconds, 20_000)
 	near(t, "reads of keys a second", kinds[Read]/seconds, 1000)
 	near(t, "the busiest shard's share", onBusiest/kinds[Write], 0.077) // 1 / the sum of n^-0.99.

@@ -93,18 +93,28 @@ func (p *Process) Wait() *os.ProcessState {
 // Signal sends sig, unless the process has ended.
 func (p *Process) Signal(sig os.Signal) { _ = p.cmd.Process.Signal(sig) }
 
-// Terminate sends SIGTERM, and SIGKILL if the process is still there after grace.
-func (p *Process) Terminate(grace time.Duration) {
+// Grace is how long a process has to end after SIGTERM.
+const Grace = 5 * time.Second
+
+// Terminate sends SIGTERM, and SIGKILL if the process is still there after Grace.
+func (p *Process) Terminate() {
 	p.Signal(syscall.SIGTERM)
-	time.AfterFunc(grace, func() { p.Signal(syscall.SIGKILL) })
+	time.AfterFunc(Grace, func() { p.Signal(syscall.SIGKILL) })
 }
 
-// AwaitStopped returns when, after a SIGSTOP, no thread runs any more. A thread that is blocked on a
-// stalled disk cannot stop, so the wait is bounded.
-func (p *Process) AwaitStopped() {
-	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline) && !p.stopped(); {
+// AwaitStopped returns when no thread of the process runs any more, or when patience has run out.
+func (p *Process) AwaitStopped(patience time.Duration) {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && p.Running() && !p.stopped(); {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// StopSelf sends SIGSTOP to the calling process, and returns after SIGCONT.
+func StopSelf() {
+	// A signal to the process as a whole could let this thread run on for a moment.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Tgkill(unix.Getpid(), unix.Gettid(), unix.SIGSTOP)
 }
 
 func (p *Process) stopped() bool {

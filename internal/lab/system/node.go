@@ -49,8 +49,8 @@ type Host interface {
 	Now() history.Time
 	Journal() *history.Journal
 
-	// Wants reports whether the node would take the shard now. It does not want one that it has just
-	// handed over, so that another replica gets it.
+	// Wants reports whether the node would take a shard that has fallen vacant. It says no once to
+	// one that it has just handed over, so that another replica gets it.
 	Wants(shard int32) bool
 	// Holds tells of a grant or a renewal, which lets the node act until the given time.
 	Holds(l Lease, until history.Time)

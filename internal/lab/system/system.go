@@ -120,4 +120,6 @@ type Description struct {
 	// Configurations are those that it has applied, oldest first. Any that this contact has returned
 	// before may be left out.
 	Configurations []history.Configuration
+	// Members has the address of each member that it knows, by name. Only `tenure-lab fleet` needs it.
+	Members map[string]string
 }

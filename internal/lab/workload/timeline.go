@@ -105,7 +105,7 @@ func (p *parser) checkWord(w *Workload, e *Event, word string) {
 func (p *parser) checkAction(w *Workload, e *Event) {
 	undone := w.Event(e.Undoes)
 	switch {
-	case e.Disk == DiskCopy && !w.Any(func(o *Event) bool { return o.Do == CopyDisk }):
+	case e.Disk == DiskCopy && !w.Does(CopyDisk):
 		p.fail(e.Line, "disk: copy needs an earlier copy_disk")
 	case e.Do != Undo:
 	case undone == nil:

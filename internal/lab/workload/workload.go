@@ -92,6 +92,9 @@ const (
 	StallDisk   Action = "stall_disk"
 	SetLoad     Action = "set_load"
 	Undo        Action = "undo"
+
+	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
+	Elsewhere Action = "elsewhere"
 )
 
 // A Stage is a moment in an event's life for which another event can wait.
@@ -182,6 +185,9 @@ func (w *Workload) Event(id string) *Event {
 
 // Any reports whether the timeline has an event for which f is true.
 func (w *Workload) Any(f func(*Event) bool) bool { return slices.ContainsFunc(w.Timeline, f) }
+
+// Does reports whether some event has that action.
+func (w *Workload) Does(a Action) bool { return w.Any(func(e *Event) bool { return e.Do == a }) }
 
 // ServerNames lists the first voters, and then every server that the timeline adds.
 func (w *Workload) ServerNames() []string {

@@ -38,6 +38,7 @@ const (
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
+	stop    context.CancelFunc
 
 	mu       sync.Mutex
 	channels map[string]*grpc.ClientConn // Nil once closed.
@@ -59,11 +60,15 @@ func Dial(cluster Cluster) (*Conn, error) {
 	if known != nil {
 		c.id = known.ClusterId
 	}
+	var life context.Context
+	life, c.stop = context.WithCancel(context.Background())
+	go c.followReshapes(life)
 	return c, nil
 }
 
 // Close ends every call and connection.
 func (c *Conn) Close() error {
+	c.stop()
 	c.mu.Lock()
 	channels := c.channels
 	c.channels = nil

@@ -26,6 +26,29 @@ func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
 	return address, c.id, nil
 }
 
+// refreshEvery is less than the seconds for which any reshape shows its newcomers as learners.
+const refreshEvery = time.Second
+
+// followReshapes keeps the configuration current. Answers do not carry it, so a Conn could otherwise
+// talk to one leader while every other server that it knows is replaced.
+func (c *Conn) followReshapes(ctx context.Context) {
+	for ticks := time.Tick(refreshEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		c.mu.Lock()
+		leader := c.leader
+		c.mu.Unlock()
+		if leader != "" {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			c.visit(ctx, leader)
+			cancel()
+		}
+	}
+}
+
 // A sighting is what one address, or the outside source, had to say.
 type sighting struct {
 	member string   // The address, if a member of the cluster is there.

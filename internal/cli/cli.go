@@ -37,9 +37,14 @@ type program struct {
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
 	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
+	Backup       backupCommand   `cmd:"" help:"Write a verified backup of a running cluster's metadata."`
+	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
+	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`
+	Vouch        vouchCommand    `cmd:"" help:"Let a stopped server keep its id after its data directory was moved."`
 	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS."`
 	Version      version         `cmd:"" help:"Print the version of this program and of its formats."`
 
+	stdin          io.Reader
 	stdout, stderr io.Writer
 	operator       *operator.Operator
 }
@@ -55,7 +60,7 @@ func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal kills.
-	p := &program{stdout: os.Stdout, stderr: os.Stderr}
+	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
 	return p.run(ctx, args)
 }
 

@@ -263,7 +263,7 @@ func (d *Dir) DownloadDir() string { return d.path(dataDir, downloadDir) }
 // ScratchDir is for a snapshot.Source. It is emptied at each start.
 func (d *Dir) ScratchDir() string { return d.path(scratchDir) }
 
-// Checkpoint is a snapshot.Checkpointer of whichever state is installed.
+// Checkpoint, with Verify, makes a Dir the snapshot.State of whichever state is installed.
 func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 	s := d.Store()
 	if s == nil || d.Condemned() != "" {
@@ -277,6 +277,15 @@ func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 	}
 	id, err := s.Checkpoint(dir)
 	return id.GetIndex(), err
+}
+
+// Verify checks a file of a checkpoint. It is a link to one of the state's, so damage condemns both.
+func (d *Dir) Verify(path string) error {
+	err := d.disk.Verify(path)
+	if errors.Is(err, disk.ErrCorrupt) {
+		d.Condemn(err.Error())
+	}
+	return err
 }
 
 // remove makes a directory vanish at once, if it is there, and then deletes its files.

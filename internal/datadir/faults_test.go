@@ -180,3 +180,15 @@ func TestARefusalByTheSystemCondemnsNothing(t *testing.T) {
 		must(t, dir.Close())
 	}
 }
+
+func TestNoDamagedFileOfTheStateIsPassedOn(t *testing.T) {
+	mem, _ := worked(t)
+	for _, file := range disktest.Files(t, mem, "dir/data/state") {
+		must(t, disktest.On(mem).Verify(file))
+	}
+	for damage, d := range disktest.Rot(t, mem, "dir/data/state", 200) {
+		if file, _, _ := strings.Cut(damage, " "); disk.Immutable(file) && d.Verify(file) == nil {
+			t.Errorf("%s, and passed", damage)
+		}
+	}
+}

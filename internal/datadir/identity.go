@@ -47,17 +47,10 @@ func (d *Dir) checkSeal(file *wire.IdentityFile) error {
 		return err
 	}
 	if !(seal{file.Inode, file.BornNs}).matches(now) {
-		return errCopy{}
+		return disk.Corruptf("the directory is a copy, and may have forgotten what it promised")
 	}
 	return nil
 }
-
-type errCopy struct{}
-
-func (errCopy) Error() string {
-	return "the directory is a copy, and may have forgotten what it promised"
-}
-func (errCopy) Is(target error) bool { return target == disk.ErrCorrupt }
 
 // SaveIdentity durably replaces the identity. A running server calls it about once a second, even
 // with no change, because it also renews the seal: an older copy can then be told from the original.

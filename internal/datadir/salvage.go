@@ -3,7 +3,6 @@ package datadir
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,7 +71,7 @@ func (d *Dir) copyStore(from, to string) error {
 	}
 	for _, name := range names {
 		duplicate := vfs.Copy
-		if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+		if disk.Immutable(name) {
 			duplicate = vfs.LinkOrCopy
 		}
 		if err := duplicate(fs, fs.PathJoin(from, name), fs.PathJoin(to, name)); err != nil {

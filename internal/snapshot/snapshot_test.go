@@ -42,33 +42,43 @@ func content(name string, index uint64) []byte {
 // A server is a Source, and the faults of the connections to it.
 type server struct {
 	*Source
-	index uint64
-	delay time.Duration // Of making a checkpoint.
-	made  atomic.Int64
-	sent  atomic.Int64
+	index  uint64
+	rotten bool
+	delay  time.Duration // Of making a checkpoint.
+	made   atomic.Int64
+	sent   atomic.Int64
 	// tamper sees each write and how many bytes came before it, and may change it or fail.
 	tamper func(p []byte, sent int64) error
 }
 
 func newServer(t *testing.T, index uint64) *server {
-	s, d := &server{index: index}, disktest.On(vfs.NewMem())
-	s.Source = NewSource(d, "kept", func(dir string, minIndex uint64) (uint64, error) {
-		if s.index < minIndex {
-			return 0, errors.New("behind")
-		}
-		time.Sleep(s.delay)
-		s.made.Add(1)
-		err := d.MakeDir(dir)
-		for name := range sizes {
-			err = errors.Join(err, d.Replace(dir+"/"+name, func(f vfs.File) error {
-				_, err := f.Write(content(name, s.index))
-				return err
-			}))
-		}
-		return s.index, err
-	})
+	s := &server{index: index}
+	s.Source = NewSource(disktest.On(vfs.NewMem()), "kept", s)
 	t.Cleanup(s.Close)
 	return s
+}
+
+func (s *server) Checkpoint(dir string, minIndex uint64) (uint64, error) {
+	if s.index < minIndex {
+		return 0, errors.New("behind")
+	}
+	time.Sleep(s.delay)
+	s.made.Add(1)
+	err := s.disk.MakeDir(dir)
+	for name := range sizes {
+		err = errors.Join(err, s.disk.Replace(dir+"/"+name, func(f vfs.File) error {
+			_, err := f.Write(content(name, s.index))
+			return err
+		}))
+	}
+	return s.index, err
+}
+
+func (s *server) Verify(path string) error {
+	if s.rotten && strings.HasSuffix(path, "000003.sst") {
+		return disk.ErrCorrupt
+	}
+	return nil
 }
 
 type tamperedConn struct {
@@ -162,6 +172,14 @@ func TestSourcesThatAreGoneBehindSilentOrStalledArePassedOver(t *testing.T) {
 		if took, want := time.Since(start), 2*patience+maxPreparation+slow.delay+time.Second; took > want {
 			t.Errorf("it took %v, want at most %v", took, want)
 		}
+	})
+}
+
+func TestAFileThatHasRottedAtTheSourceIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newServer(t, 7)
+		a.rotten = true
+		fetches(t, fetcher(map[string]*server{"a": a, "b": newServer(t, 8)}, 0), 8, "a", "b")
 	})
 }
 

@@ -21,14 +21,20 @@ import (
 // a whole copy of the state on disk; beyond this, requests that cannot share one are refused.
 const maxCheckpoints = 8
 
-// A Checkpointer makes a new directory into a checkpoint at or after minIndex, and returns its index.
-type Checkpointer func(dir string, minIndex uint64) (index uint64, err error)
+// A State is what a Source serves.
+type State interface {
+	// Checkpoint makes a new directory into a checkpoint at or after minIndex, and returns its index.
+	Checkpoint(dir string, minIndex uint64) (index uint64, err error)
+	// Verify checks one of a checkpoint's files against its own checksums. Without that, a block that
+	// had rotted here would reach every newcomer of a reshape, and outlive the servers that had it whole.
+	Verify(path string) error
+}
 
 // A Source serves checkpoints, and deletes each when it has gone unused for a while.
 type Source struct {
-	disk       disk.Disk
-	dir        string
-	checkpoint Checkpointer
+	disk  disk.Disk
+	dir   string
+	state State
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -45,13 +51,14 @@ type Source struct {
 type kept struct {
 	*wire.Checkpoint
 	dir            string
+	verified       []func() error // For each file. It is verified once, by whoever first asks.
 	madeAt, usedAt time.Time
 	users          int
 }
 
 // NewSource returns a source that keeps its checkpoints under dir, on the state's file system.
-func NewSource(d disk.Disk, dir string, checkpoint Checkpointer) *Source {
-	s := &Source{disk: d, dir: dir, checkpoint: checkpoint, turn: make(chan struct{}, 1)}
+func NewSource(d disk.Disk, dir string, state State) *Source {
+	s := &Source{disk: d, dir: dir, state: state, turn: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.running.Go(s.sweep)
 	return s
@@ -178,12 +185,15 @@ func (s *Source) make(minIndex uint64) (*kept, error) {
 	k := &kept{Checkpoint: &wire.Checkpoint{Id: 1 + rand.Uint64N(math.MaxUint64)}}
 	k.dir = s.disk.FS.PathJoin(s.dir, fmt.Sprintf("checkpoint-%016x", k.Id))
 	var err error
-	if k.Index, err = s.checkpoint(k.dir, minIndex); err == nil {
+	if k.Index, err = s.state.Checkpoint(k.dir, minIndex); err == nil {
 		k.Files, err = s.list(k.dir)
 	}
 	if err != nil {
 		s.remove(k.dir)
 		return nil, err
+	}
+	for _, f := range k.Files {
+		k.verified = append(k.verified, sync.OnceValue(func() error { return s.state.Verify(s.disk.FS.PathJoin(k.dir, f.Name)) }))
 	}
 	k.madeAt = time.Now()
 	return k, nil
@@ -208,14 +218,24 @@ func (s *Source) list(dir string) ([]*wire.Checkpoint_File, error) {
 
 // send writes the checkpoint's bytes from a position on. No chunk spans two files.
 func (s *Source) send(w io.Writer, k *kept, position uint64) error {
+	var ahead sync.WaitGroup
+	defer ahead.Wait()
 	buf := make([]byte, chunkSize)
-	for _, f := range k.Files {
-		if position < f.Size {
-			if err := s.sendFile(w, s.disk.FS.PathJoin(k.dir, f.Name), position, f.Size, buf); err != nil {
-				return fmt.Errorf("send %s: %w", f.Name, err)
-			}
+	for i, f := range k.Files {
+		if position >= f.Size {
+			position -= f.Size
+			continue
 		}
-		position -= min(position, f.Size)
+		if i+1 < len(k.Files) {
+			ahead.Go(func() { _ = k.verified[i+1]() }) // The verdict keeps until it is wanted.
+		}
+		if err := k.verified[i](); err != nil {
+			return err
+		}
+		if err := s.sendFile(w, s.disk.FS.PathJoin(k.dir, f.Name), position, f.Size, buf); err != nil {
+			return fmt.Errorf("send %s: %w", f.Name, err)
+		}
+		position = 0
 	}
 	return nil
 }

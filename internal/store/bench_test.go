@@ -79,6 +79,9 @@ func BenchmarkState(b *testing.B) {
 	syncs.Report(b, "sync-")
 	b.ReportMetric(float64(len(updates)**benchRate/1000)/benchTime.Seconds(), "writes/s")
 	b.ReportMetric(float64(s.db.Metrics().DiskSpaceUsage())/(1<<20), "disk-MiB")
+	start = time.Now()
+	disktest.Must(b, s.Scan(nil, nil, func(_, _ []byte) bool { return true }))
+	b.ReportMetric(time.Since(start).Seconds(), "scan-s")
 	var u syscall.Rusage
 	disktest.Must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &u))
 	b.ReportMetric(float64(u.Maxrss)/1024, "peak-MiB")

@@ -57,6 +57,14 @@ func Create(d disk.Disk, dir string) (*Store, error) {
 
 // Open opens a store, or a checkpoint of one.
 func Open(d disk.Disk, dir string) (*Store, error) {
+	// Opening it first for reading is the only way to count its files while nothing changes them.
+	s, err := OpenReadOnly(d, dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Close(); err != nil {
+		return nil, err
+	}
 	o := options()
 	o.ErrorIfNotExists = true
 	return open(d, dir, o)

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tenure/internal/backup"
+	"tenure/internal/datadir"
+	"tenure/internal/disk"
+	"tenure/internal/operator"
+)
+
+type backupCommand struct {
+	File   string `arg:"" help:"Where to write it. A file that is there is replaced only by a whole backup."`
+	Verify bool   `help:"Only check the file, and say what it is a backup of."`
+}
+
+func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	var summary backup.Summary
+	var err error
+	if c.Verify {
+		err = readFile(c.File, func(f *os.File) error { summary, err = backup.Verify(f); return err })
+	} else {
+		summary, err = p.writeBackup(c.File, func(w io.Writer) error { return o.Backup(ctx, w) })
+	}
+	if err != nil {
+		return err
+	}
+	return p.print(summary, describeBackup(c.File, summary))
+}
+
+// writeBackup gives the path a backup that has been read back and found whole.
+func (p *program) writeBackup(path string, write func(io.Writer) error) (summary backup.Summary, err error) {
+	err = p.disk().Replace(path, func(f vfs.File) error {
+		if err := write(f); err != nil {
+			return err
+		}
+		info, err := f.Stat()
+		if err == nil {
+			summary, err = backup.Verify(io.NewSectionReader(f, 0, info.Size()))
+		}
+		return err
+	})
+	return summary, err
+}
+
+func readFile(path string, read func(*os.File) error) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return read(f)
+}
+
+func (p *program) disk() disk.Disk { return disk.Real(slog.New(slog.NewTextHandler(p.stderr, nil))) }
+
+func describeBackup(path string, s backup.Summary) string {
+	return fmt.Sprintf("%s holds %s of cluster %s, as of revision %d, written %s.\nIts digest is %s.",
+		path, count(s.Keys, "key"), s.ClusterID, s.Revision, s.TakenAt.Format(time.RFC3339), s.Digest)
+}
+
+// A disaster is the flags of a command after which the old cluster must never serve again.
+type disaster struct {
+	DataDir string `required:"" placeholder:"DIR" help:"The server's data directory."`
+	// Unlike other flags this is no variable, which could answer for a disaster other than the one meant.
+	OldServersStopped bool `env:"-" help:"Confirm that every server of the old cluster is stopped, and will stay so."`
+}
+
+// confirm has the operator say what no program can check.
+func (d *disaster) confirm(p *program) error {
+	if d.OldServersStopped {
+		return nil
+	}
+	p.say("This leads to a new cluster. If the old one can still form a majority, even behind a broken network,")
+	p.say("the two will give the same shard to different nodes.")
+	p.say("Is every old server stopped, and kept from starting again? Type \"stopped\" if so:")
+	if answer, _ := bufio.NewReader(p.stdin).ReadString('\n'); strings.TrimSpace(answer) != "stopped" {
+		return errors.New("nothing was done: stop the old servers, then confirm, or give --old-servers-stopped")
+	}
+	return nil
+}
+
+type restoreCommand struct {
+	File     string   `arg:"" help:"A file from 'tenure backup' or 'tenure recover'."`
+	Disaster disaster `embed:""`
+}
+
+func (c *restoreCommand) Run(p *program) error {
+	return readFile(c.File, func(f *os.File) error {
+		if err := c.Disaster.confirm(p); err != nil {
+			return err
+		}
+		summary, err := backup.Restore(p.disk(), f, c.Disaster.DataDir)
+		if err != nil {
+			return err
+		}
+		defer p.say("\nRestore the same file for each new server, start them with `tenure serve`, and run `tenure cluster init`.")
+		return p.print(summary, describeBackup(c.File, summary), c.Disaster.DataDir+" is now a spare that is seeded with it.")
+	})
+}
+
+type recoverCommand struct {
+	File     string   `arg:"" help:"Where to write the backup."`
+	Disaster disaster `embed:""`
+}
+
+func (c *recoverCommand) Run(p *program) error {
+	if err := c.Disaster.confirm(p); err != nil {
+		return err
+	}
+	var r backup.Recovery
+	_, err := p.writeBackup(c.File, func(w io.Writer) (err error) {
+		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, w, time.Now())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer p.say("\nRecover every survivor, and `tenure restore` the file with the highest term, and then the highest entry.")
+	return p.print(r, describeBackup(c.File, r.Summary), describeRecovery(r))
+}
+
+func describeRecovery(r backup.Recovery) string {
+	text := fmt.Sprintf("It reaches term %d, entry %d. Writes that the cluster acknowledged after that are lost.", r.Term, r.Index)
+	if r.Unconfirmed > 0 {
+		text += fmt.Sprintf("\nEntries from %d on were not known to be committed, and may hold writes that were never acknowledged.", r.Index-r.Unconfirmed+1)
+	}
+	if r.SetAside {
+		text += "\nIt comes from data that the server had set aside as damaged or out of date."
+	}
+	if r.LogDamage != "" {
+		text += "\nIt stops short of what this server once held, because " + r.LogDamage
+	}
+	return text
+}
+
+type vouchCommand struct {
+	DataDir string `required:"" placeholder:"DIR" help:"The directory, where it is now. It must have been copied after its server stopped, and the original must never run again."`
+}
+
+func (c *vouchCommand) Run(p *program) error {
+	identity, err := datadir.Vouch(p.disk(), c.DataDir)
+	if err != nil {
+		return err
+	}
+	return p.print(map[string]string{"id": fmt.Sprint(identity.Id)},
+		fmt.Sprintf("%s will start as the server that it was. Delete the original: two servers under one id can break every promise.", c.DataDir))
+}

@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// OpenPebble opens a database with the given tuning, and with the format and the handling of
+// failures that all of ours share.
+func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
+	o.FS = pebbleFS{d.FS, d}
+	o.Logger = pebbleLogger{d}
+	o.FormatMajorVersion = pebble.FormatValueSeparation
+	o.BytesPerSync = WritebackBytes
+	o.TargetByteDeletionRate = deletionRate
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.AddEventListener(pebble.EventListener{
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)) },
+		BackgroundError: d.backgroundError,
+	})
+	db, err := pebble.Open(dir, o)
+	if err != nil {
+		return nil, Judge(err)
+	}
+	if o.ReadOnly {
+		if err := d.countValues(db, dir); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+	}
+	return db, nil
+}
+
+// countValues notices that a file of values is missing. Pebble checks only for its tables, and panics
+// when it wants the file. Leftovers of a crash can hide the loss, but only until they are cleared away.
+func (d Disk) countValues(db *pebble.DB, dir string) error {
+	names, err := d.FS.List(dir)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != valuesExt })
+	if live := db.Metrics().BlobFiles.LiveCount; uint64(len(names)) < live {
+		return Corruptf("%s has %d of its %d files of values", dir, len(names), live)
+	}
+	return nil
+}
+
+const (
+	// WritebackBytes is how much of a large file may be dirty before the kernel is told to start
+	// writing it. What is left dirty goes out in a burst, with the log's next sync behind it.
+	WritebackBytes = 512 << 10
+
+	// deletionRate, in bytes a second, spreads out the freeing of blocks, which shares the file
+	// system's journal with the log. Pebble goes faster if it falls behind.
+	deletionRate = 256 << 20
+)
+
+// backgroundError stops the server where Pebble would try a failed flush again for ever.
+func (d Disk) backgroundError(err error) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt) {
+		d.corrupt(err)
+		return
+	}
+	d.fatal(err)
+}
+
+func (d Disk) corrupt(err error) {
+	if d.Corrupt != nil {
+		d.Corrupt(err)
+	}
+}
+
+func (d Disk) fatal(err error) {
+	if d.Fatal != nil {
+		d.Fatal(err)
+	}
+	d.Log.Error("stopping: the disk failed", "err", err)
+	os.Exit(1)
+}
+
+type pebbleLogger struct{ Disk }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.Log.Debug("pebble", "says", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.Log.Warn("pebble", "says", fmt.Sprintf(format, args...))
+}
+
+// Fatalf is how Pebble reports a failed sync. If it returned, the write would be acknowledged.
+func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
+
+// A pebbleFS is the file system as Pebble sees it. It makes up for two things that Pebble leaves out.
+type pebbleFS struct {
+	vfs.FS
+	disk Disk
+}
+
+// Create syncs the directory before it creates a marker. A marker names the manifest that Pebble has
+// just created, and Pebble syncs the two names together: a file system that kept only the second
+// would leave a database that cannot be opened.
+func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(p.PathBase(path), "marker.") {
+		if err := p.disk.SyncDir(p.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return p.FS.Create(path, category)
+}
+
+// Open checks that a file of values is there and has a whole footer. Pebble panics if it finds out for
+// itself, and the server would then die at every start, without ever setting its data aside.
+func (p pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := p.FS.Open(path, options...)
+	if filepath.Ext(path) != valuesExt {
+		return f, err
+	}
+	if err == nil {
+		if _, err = openValues(f); err == nil {
+			return f, nil
+		}
+		f.Close()
+	}
+	if errors.Is(Judge(err), ErrCorrupt) {
+		err = Corruptf("%s: %v", path, err) // Only the text: the cause is what would set off the panic.
+		p.disk.corrupt(err)
+	}
+	return nil, err
+}

@@ -1,0 +1,105 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	tableExt  = ".sst"
+	valuesExt = ".blob"
+)
+
+// Immutable reports whether a file of Pebble's is one of those that hold the data and never change.
+func Immutable(path string) bool {
+	return filepath.Ext(path) == tableExt || filepath.Ext(path) == valuesExt
+}
+
+// Verify checks every block of an Immutable file against its checksum. It passes any other file.
+func (d Disk) Verify(path string) error {
+	if !Immutable(path) {
+		return nil
+	}
+	f, err := d.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	verify := verifyTable
+	if filepath.Ext(path) == valuesExt {
+		verify = verifyValues
+	}
+	if err := verify(f); err != nil {
+		return Judge(fmt.Errorf("%s: %w", path, err))
+	}
+	return nil
+}
+
+// A borrowed file is one that Pebble's readers must not close.
+type borrowed struct{ vfs.File }
+
+func (borrowed) Close() error { return nil }
+
+func readable(f vfs.File) (objstorage.Readable, error) { return sstable.NewSimpleReadable(borrowed{f}) }
+
+func verifyTable(f vfs.File) error {
+	file, err := readable(f)
+	if err != nil {
+		return err
+	}
+	var o pebble.Options
+	o.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), file, o.MakeReaderOptions())
+	if err != nil {
+		return err
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+func openValues(f vfs.File) (*blob.FileReader, error) {
+	file, err := readable(f)
+	if err != nil {
+		return nil, err
+	}
+	return blob.NewFileReader(context.Background(), file, blob.FileReaderOptions{})
+}
+
+// verifyValues reads the index of a file of values for itself, since Pebble has no call that walks
+// one. After a header of four bytes, the index's second column has each block's offset, and the end.
+func verifyValues(f vfs.File) error {
+	const headerSize, offsetColumn = 4, 1
+	values, err := openValues(f)
+	if err != nil {
+		return err
+	}
+	var buffers block.BufferPool
+	buffers.Init(2)
+	defer buffers.Release()
+	ctx, env := context.Background(), block.ReadEnv{BufferPool: &buffers}
+	index, err := values.ReadIndexBlock(ctx, env, nil)
+	if err != nil {
+		return err
+	}
+	defer index.Release()
+	columns := colblk.DecodeBlock(index.BlockData(), headerSize)
+	offsets := colblk.DecodeColumn(&columns, offsetColumn, columns.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
+	for i := range columns.Rows() {
+		at := block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
+		b, err := values.ReadValueBlock(ctx, env, nil, at)
+		if err != nil {
+			return err
+		}
+		b.Release()
+	}
+	return nil
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/membership"
@@ -101,6 +102,15 @@ type Reply struct {
 	// Of an answer: its call's class, and how long that was open.
 	Class  Class
 	Waited time.Duration
+}
+
+// Size is at least about the bytes that the reply takes on the wire, and much cheaper to find.
+func (r Reply) Size() int {
+	a, n := r.Answer, r.Notice
+	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || n != nil {
+		return proto.Size(a) + proto.Size(n)
+	}
+	return 256 + len(a.GetGetMeta().GetValue()) + 10*len(a.GetHeartbeat().GetStale())
 }
 
 // An Append is written atomically: a commit index stored apart from its entries can be two

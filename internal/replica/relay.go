@@ -81,11 +81,7 @@ func (r *Replica) takeReply(reply *wire.RelayedReply) {
 }
 
 func (r *Replica) relayBack(to origin, a *pb.Answer) {
-	size := len(a.GetGetMeta().GetValue()) + 8*len(a.GetHeartbeat().GetStale()) + pb.MaxNameBytes*len(a.GetRenew().GetStale())
-	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil {
-		size = maxEnvelopeBytes
-	}
-	e := r.envelope(to.via, wire.Relay, 64+size)
+	e := r.envelope(to.via, wire.Relay, Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Ticket: to.id, Answer: a})
 }
 
@@ -94,6 +90,6 @@ func (r *Replica) notify(to origin, n *pb.Notice) {
 		r.out.Replies = append(r.out.Replies, Reply{Session: to.session, Notice: n})
 		return
 	}
-	e := r.envelope(to.via, wire.Relay, pb.MaxNameBytes*(len(n.Canvass)+len(n.Invite))+8*len(n.Yield))
+	e := r.envelope(to.via, wire.Relay, Reply{Notice: n}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Session: to.session, Notice: n})
 }

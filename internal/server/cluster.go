@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/membership"
+	"tenure/internal/mono"
+	"tenure/internal/replica"
+)
+
+// How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.
+const sightingTimeout = time.Second
+
+type clusterService struct {
+	pb.UnimplementedClusterServiceServer
+	*server
+}
+
+func (s clusterService) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Status{Status: r}}, (*pb.Answer).GetStatus)
+}
+
+func (s clusterService) History(ctx context.Context, r *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_History{History: r}}, (*pb.Answer).GetHistory)
+}
+
+func (s clusterService) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Cancel{Cancel: r}}, (*pb.Answer).GetCancel)
+}
+
+func (s clusterService) Transfer(ctx context.Context, r *pb.TransferRequest) (*pb.TransferResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Transfer{Transfer: r}}, (*pb.Answer).GetTransfer)
+}
+
+func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.ReshapeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, plainPatience)
+	defer cancel()
+	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
+		return nil, err
+	}
+	call := &pb.Call{Request: &pb.Call_Reshape{Reshape: r}}
+	if refusal := call.Validate(); refusal != nil {
+		return nil, refusal
+	}
+	// Only a leader has any use for sightings, so let any other server redirect first.
+	if _, err := s.Status(ctx, &pb.StatusRequest{}); err != nil {
+		return nil, err
+	}
+	sightings := make([]membership.Sighting, len(r.Voters))
+	var looking sync.WaitGroup
+	for i, address := range r.Voters {
+		looking.Go(func() { sightings[i] = s.sight(ctx, address) })
+	}
+	looking.Wait()
+	answer, err := s.ask(ctx, replica.Request{Call: call, Sightings: sightings})
+	return answer.GetReshape(), err
+}
+
+// sight asks whatever is at an address to describe itself.
+func (s *server) sight(ctx context.Context, address string) membership.Sighting {
+	ctx, cancel := context.WithTimeout(ctx, sightingTimeout)
+	defer cancel()
+	transport := insecure.NewCredentials()
+	if s.Certs != nil {
+		transport = credentials.NewTLS(s.Certs.ClientConfig())
+	}
+	seen := membership.Sighting{Address: address}
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithNoProxy())
+	if err == nil {
+		defer conn.Close()
+		seen.Found, err = pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
+	}
+	seen.Trouble = status.Convert(err).Message()
+	return seen
+}
+
+func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*pb.Description, error) {
+	if _, err := s.require(ctx, certs.Caller.MayRead); err != nil {
+		return nil, err
+	}
+	d := s.description()
+	if r.History {
+		d.History = s.status.Load().Description.History
+	}
+	return d, nil
+}
+
+func (s clusterService) Reserve(ctx context.Context, r *pb.ReserveRequest) (*pb.ReserveResponse, error) {
+	err := s.prepare(ctx, "reserve", func(_ *host, replica *replica.Replica) *pb.Refusal { return replica.Reserve(r.Configuration) },
+		func() bool { return s.dir.Identity().Configuration != nil })
+	return &pb.ReserveResponse{}, err
+}
+
+func (s clusterService) Found(ctx context.Context, r *pb.FoundRequest) (*pb.FoundResponse, error) {
+	err := s.prepare(ctx, "found", func(h *host, replica *replica.Replica) *pb.Refusal {
+		first, refusal := replica.Found(r.ClusterId)
+		if first != nil {
+			h.finish(&ending{founding: first})
+		}
+		return refusal
+	}, func() bool {
+		d := s.status.Load().Description
+		return d.Stage != pb.Description_JOINING || d.Configuration.Number > 1
+	})
+	return &pb.FoundResponse{}, err
+}
+
+// prepare takes one of the steps of founding a cluster on the loop, and waits until it is on disk.
+func (s *server) prepare(ctx context.Context, step string, take func(*host, *replica.Replica) *pb.Refusal, durable func() bool) error {
+	who, err := s.require(ctx, certs.Caller.MayOperate)
+	if err != nil {
+		return err
+	}
+	s.Log.Info("operator action", "by", who, "call", step)
+	h, taken, timeout := s.host.Load(), make(chan *pb.Refusal, 1), time.After(plainPatience)
+	h.post(func(r *replica.Replica, _ mono.Instant) { taken <- take(h, r) })
+	for poll := (<-chan time.Time)(nil); ; {
+		select {
+		case refusal := <-taken:
+			if refusal != nil {
+				return refusal
+			}
+			poll = time.Tick(2 * time.Millisecond)
+		case <-poll:
+			if durable() {
+				return nil
+			}
+		case <-timeout:
+			return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the server's disk has not finished; ask again").After(retryHint())
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/mono"
+	"tenure/internal/raftlog"
+	"tenure/internal/replica"
+	"tenure/internal/snapshot"
+	"tenure/internal/state"
+	"tenure/internal/store"
+	"tenure/internal/wire"
+)
+
+const (
+	keptLogBytes = 256 << 20 // A server that is away for half a minute needs no snapshot.
+	fetchBytes   = 2 << 20   // Read from the log at a time, for a follower that is behind.
+	queryWorkers = 8         // Enough reads at once to hide a disk's latency.
+)
+
+// A queue hands work from the loop to workers. It has no bound of its own, because the loop must never
+// wait: the replica bounds what it has outstanding.
+type queue[T any] struct {
+	mu    sync.Mutex
+	items []T
+	wake  chan struct{}
+}
+
+func (q *queue[T]) push(items ...T) {
+	if len(items) == 0 {
+		return
+	}
+	q.mu.Lock()
+	q.items = append(q.items, items...)
+	q.mu.Unlock()
+	signal(q.wake)
+}
+
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// start starts workers, which each take all that is waiting. They finish the queue before they stop.
+func (q *queue[T]) start(h *host, workers int, doing string, work func([]T) error) {
+	q.wake = make(chan struct{}, 1)
+	for range workers {
+		h.workers.Go(func() {
+			for last := false; !last; {
+				select {
+				case <-q.wake:
+				case <-h.ctx.Done():
+					last = true
+				}
+				q.mu.Lock()
+				items := q.items
+				q.items = nil
+				q.mu.Unlock()
+				if len(items) == 0 {
+					continue
+				}
+				if err := work(items); err != nil {
+					h.fail(doing, err)
+					return
+				}
+			}
+		})
+	}
+}
+
+func (h *host) startWorkers() {
+	h.identities.start(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
+	if h.store == nil {
+		return
+	}
+	storer := state.NewStorer()
+	h.appends.start(h, 1, "write the log", h.writeLog)
+	h.updates.start(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
+	h.queries.start(h, queryWorkers, "read the state", h.query)
+	h.workers.Go(h.tidy)
+}
+
+// writeLog is the group commit: all that came during one sync shares the next.
+func (h *host) writeLog(appends []replica.Append) error {
+	for i, a := range appends {
+		if err := h.log.Append(a.Hard, a.Entries, i == len(appends)-1); err != nil {
+			return err
+		}
+	}
+	h.post(func(r *replica.Replica, now mono.Instant) { r.Appended(now, len(appends)) })
+	return nil
+}
+
+func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
+	answers := make([][]*pb.Answer, len(updates))
+	err := h.store.Update(func(w state.Writer) (err error) {
+		for i := 0; i < len(updates) && err == nil; i++ {
+			answers[i], err = storer.Store(w, updates[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, u := range updates {
+		h.feed.Add(u.Head.Revision, u.Holders)
+	}
+	h.post(func(r *replica.Replica, now mono.Instant) {
+		for _, a := range answers {
+			r.Stored(now, a)
+		}
+	})
+	return nil
+}
+
+func (h *host) query(queries []replica.Query) (err error) {
+	answers := make([]*pb.Answer, len(queries))
+	for i, q := range queries {
+		if answers[i], err = state.Query(h.store, q.Call); err != nil {
+			return err
+		}
+	}
+	h.post(func(r *replica.Replica, now mono.Instant) {
+		for i, q := range queries {
+			r.Queried(now, q.Ticket, answers[i])
+		}
+	})
+	return nil
+}
+
+func (h *host) fetch(from uint64) {
+	entries, err := h.log.Read(from, fetchBytes)
+	if err != nil && !errors.Is(err, raftlog.ErrTrimmed) {
+		h.fail("read the log", err)
+		return
+	}
+	h.post(func(r *replica.Replica, _ mono.Instant) { r.Fetched(from, entries) })
+}
+
+// tidy trims the log, and deletes data that was set aside once this server votes again.
+func (h *host) tidy() {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for voting := false; ; {
+		select {
+		case <-tick.C:
+		case <-h.ctx.Done():
+			return
+		}
+		status, limit := h.status.Load(), cmp.Or(h.LogLimit, DefaultLogLimit)
+		base, err := h.log.Trim(h.store.Synced(), status.Needed, min(keptLogBytes, limit), limit)
+		if d := status.Description; err == nil && !voting && d.Server.Role == pb.Voter && !d.Configuration.Joint {
+			voting, err = true, h.dir.DropSetAside()
+		}
+		if err != nil {
+			h.fail("tidy the directory", err)
+			return
+		}
+		h.post(func(r *replica.Replica, _ mono.Instant) { r.Trimmed(base) })
+	}
+}
+
+// A download is a snapshot on its way.
+type download struct {
+	fetcher *snapshot.Fetcher
+	sources []*pb.Server
+	cancel  context.CancelFunc
+}
+
+func (d *download) progress() *pb.Download {
+	if d == nil {
+		return nil
+	}
+	return d.fetcher.Progress()
+}
+
+// order starts a download. One that is under way goes on, unless none of its sources is fit any more.
+func (h *host) order(order *replica.SnapshotOrder) {
+	if d := h.download; d != nil {
+		if !slices.ContainsFunc(order.Sources, func(s *pb.Server) bool { return sourceAt(d.sources, s.RaftAddress).GetId() == s.Id }) {
+			d.cancel()
+		}
+		return
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return h.links.DialSnapshot(ctx, sourceAt(order.Sources, address).Id, address)
+	}
+	ctx, cancel := context.WithCancel(h.ctx)
+	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), dial, cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
+	h.download = d
+	var addresses []string
+	for _, s := range order.Sources {
+		addresses = append(addresses, s.RaftAddress)
+	}
+	h.Log.Info("fetching a snapshot", "from", order.Sources[0].Name)
+	h.workers.Go(func() {
+		defer cancel()
+		staged, err := d.fetcher.Fetch(ctx, addresses, order.MinIndex)
+		if err != nil && ctx.Err() == nil {
+			h.fail("download a snapshot", err)
+			return
+		}
+		if staged != "" {
+			h.offer(staged)
+		}
+		h.post(func(*replica.Replica, mono.Instant) { h.download = nil })
+	})
+}
+
+// offer ends the replica in favour of a snapshot, if it is still wanted, and otherwise deletes that.
+func (h *host) offer(staged string) {
+	head, err := store.Inspect(h.disk, staged)
+	wanted := make(chan bool, 1)
+	h.post(func(r *replica.Replica, now mono.Instant) {
+		wants := err == nil && r.Wants(now, head.Applied.GetIndex())
+		if wanted <- wants; wants {
+			h.finish(&ending{snapshot: staged})
+		}
+	})
+	select {
+	case wants := <-wanted:
+		if !wants {
+			h.Log.Info("discarding a snapshot", "error", errors.Join(err, os.RemoveAll(staged)))
+		}
+	case <-h.ctx.Done():
+	}
+}
+
+func sourceAt(sources []*pb.Server, address string) *pb.Server {
+	for _, s := range sources {
+		if s.RaftAddress == address {
+			return s
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+)
+
+const (
+	// New connections come last. A handshake costs about half a millisecond of a core, so a storm of them
+	// gets under half of the machine; the rest wait in the kernel's backlog.
+	handshakesPerCore = 800
+	handshakeTimeout  = 5 * time.Second
+	// Callers may not have the open files that the disks and the other servers need.
+	reservedFiles = 2048
+	// Fixed windows and small buffers: sessions are many, and their messages small.
+	windowBytes = 1 << 20
+	bufferBytes = 4 << 10
+)
+
+type service struct {
+	desc *grpc.ServiceDesc
+	impl any
+}
+
+func (s *server) services() []service {
+	return []service{
+		{&pb.NodeService_ServiceDesc, nodeService{server: s}},
+		{&pb.LeaseService_ServiceDesc, leaseService{server: s}},
+		{&pb.MetaService_ServiceDesc, metaService{server: s}},
+		{&pb.ClusterService_ServiceDesc, clusterService{server: s}},
+		{&pb.SessionService_ServiceDesc, sessionService{server: s}},
+	}
+}
+
+func (s *server) startGRPC(listener net.Listener) (stop func()) {
+	options := []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+	if s.Certs != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(s.Certs.ServerConfig())))
+	}
+	g := grpc.NewServer(options...)
+	for _, service := range s.services() {
+		g.RegisterService(service.desc, service.impl)
+	}
+	reflection.Register(g)
+	checks := health.NewServer()
+	grpc_health_v1.RegisterHealthServer(g, checks)
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.reportHealth(ctx, checks)
+	cores := runtime.GOMAXPROCS(0)
+	go g.Serve(pacedListener{netutil.LimitListener(listener, maxConnections()), rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 32*cores)})
+	return func() { cancel(); g.Stop() }
+}
+
+func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
+	for tick := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-tick {
+		status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+		if s.ready() {
+			status = grpc_health_v1.HealthCheckResponse_SERVING
+		}
+		checks.SetServingStatus("", status)
+	}
+}
+
+// ready reports whether a call sent here would be served or redirected.
+func (s *server) ready() bool {
+	status := s.status.Load()
+	return status.View.Serving && status.Description.Stage == pb.Description_MEMBER && status.Description.Leader != ""
+}
+
+func maxConnections() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	files := int(min(limit.Cur, 1<<17))
+	return max(files/2, files-reservedFiles)
+}
+
+type pacedListener struct {
+	net.Listener
+	pace *rate.Limiter
+}
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	time.Sleep(l.pace.Reserve().Delay())
+	return l.Listener.Accept()
+}
+
+var errExpired = pb.Refuse(pb.Reason_UNAUTHENTICATED, "the caller's certificate has expired; renew it and connect again")
+
+// admit says who is calling; nil without TLS, where anybody may do anything.
+func (s *server) admit(ctx context.Context) (*certs.Caller, *pb.Refusal) {
+	cluster := s.status.Load().View.Configuration.GetClusterId()
+	if wanted := metadata.ValueFromIncomingContext(ctx, pb.ClusterHeader); len(wanted) > 0 && cluster != "" && wanted[0] != cluster {
+		return nil, pb.Refuse(pb.Reason_WRONG_CLUSTER, "this server belongs to cluster %s, not %q", cluster, wanted[0])
+	}
+	if s.Certs == nil {
+		return nil, nil
+	}
+	var info credentials.TLSInfo
+	if p, ok := grpcpeer.FromContext(ctx); ok {
+		info, _ = p.AuthInfo.(credentials.TLSInfo)
+	}
+	caller, err := certs.CallerOf(&info.State)
+	switch {
+	case err != nil:
+		return nil, pb.Refuse(pb.Reason_UNAUTHENTICATED, "%v", err)
+	case time.Now().After(caller.Expires):
+		return nil, errExpired
+	}
+	return &caller, nil
+}
+
+func may(caller *certs.Caller, call *pb.Call) *pb.Refusal {
+	if caller == nil {
+		return nil
+	}
+	return caller.May(call)
+}
+
+// require admits a caller to something that is not a Call, and returns its name.
+func (s *server) require(ctx context.Context, right func(certs.Caller) *pb.Refusal) (who string, err error) {
+	caller, refusal := s.admit(ctx)
+	if caller != nil {
+		refusal = right(*caller)
+	}
+	if refusal != nil {
+		return "", refusal
+	}
+	return name(ctx, caller), nil
+}
+
+func name(ctx context.Context, caller *certs.Caller) string {
+	if caller != nil {
+		return caller.String()
+	}
+	if p, ok := grpcpeer.FromContext(ctx); ok && p.Addr != nil {
+		return "anybody at " + p.Addr.String()
+	}
+	return "anybody"
+}

@@ -1,0 +1,257 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/datadir"
+	"tenure/internal/disk"
+	"tenure/internal/mono"
+	"tenure/internal/raftlog"
+	"tenure/internal/replica"
+	"tenure/internal/state"
+	"tenure/internal/store"
+	"tenure/internal/watch"
+	"tenure/internal/wire"
+)
+
+const (
+	// Callers' requests are taken in at most this often, so that under load many share a quorum round, an
+	// entry and a sync. One that finds the server idle does not wait.
+	intakeEvery = time.Millisecond
+	// The status that other goroutines read is at most this old.
+	publishEvery = 20 * time.Millisecond
+	// A stopping server stays at least the first for its sessions to move, and at most the second.
+	minStopTime, maxStopTime = 300 * time.Millisecond, 2 * time.Second
+	// When this many events wait, those who post more wait too.
+	maxEvents = 256
+)
+
+// An event is something for the replica to hear, on the loop.
+type event func(r *replica.Replica, now mono.Instant)
+
+// A host runs one replica.
+type host struct {
+	*server
+	replica *replica.Replica
+	log     *raftlog.Log
+	store   *store.Store // Nil, like feed, until there is a state.
+	feed    *watch.Feed
+
+	events chan event
+	ctx    context.Context // Ends with the loop.
+	end    context.CancelFunc
+	ending *ending
+
+	workers    sync.WaitGroup
+	appends    queue[replica.Append]
+	updates    queue[*state.Update]
+	queries    queue[replica.Query]
+	identities queue[*wire.Identity]
+	download   *download
+
+	publishedAt mono.Instant
+}
+
+// An ending is why a replica ended: at most one of these, or none if the server is stopping.
+type ending struct {
+	snapshot string // A directory to install.
+	founding *pb.Configuration
+	*replica.End
+	fault error
+}
+
+// nextHost starts a replica from whatever is in the directory, setting aside what cannot be trusted.
+func (s *server) nextHost() (*host, error) {
+	if reason := s.dir.Condemned(); reason != "" {
+		s.Log.Error("setting this server's data aside; it will rejoin under a new id", "reason", reason)
+		if err := s.dir.SetAside(reason); err != nil {
+			return nil, fmt.Errorf("set the data aside: %w", err)
+		}
+	}
+	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
+	image, err := h.load()
+	if corrupt(err) {
+		s.dir.Condemn(err.Error())
+		return s.nextHost()
+	} else if err != nil {
+		return nil, fmt.Errorf("load the state: %w", err)
+	}
+	h.ctx, h.end = context.WithCancel(context.Background())
+	h.replica = replica.New(s.now(), replica.Options{
+		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
+	}, image)
+	h.publish()
+	s.host.Store(h)
+	return h, nil
+}
+
+func (h *host) load() (image replica.Disk, err error) {
+	if image.Identity = h.dir.Identity(); h.store == nil {
+		return image, nil
+	}
+	if image.State, err = state.Load(h.store); err != nil {
+		return image, err
+	}
+	log, err := h.log.Load(image.State.Applied.Index)
+	image.Hard, image.Base, image.Terms, image.Entries = log.Hard, log.Base, log.Terms, log.Entries
+	h.feed = watch.NewFeed(image.State.Leases.Revision())
+	return image, err
+}
+
+// settle does to the directory what an ending calls for.
+func (s *server) settle(e *ending) error {
+	switch {
+	case corrupt(e.fault):
+		s.dir.Condemn(e.fault.Error())
+	case e.fault != nil:
+		return e.fault
+	case e.End != nil && e.Condemned:
+		s.dir.Condemn(e.Reason)
+	case e.End != nil:
+		s.Log.Info("becoming a spare again", "reason", e.Reason)
+		return s.dir.Discard()
+	case e.founding != nil:
+		s.Log.Info("founding a cluster", "cluster", e.founding.ClusterId)
+		return s.dir.Found(func(w state.Writer) error { return state.Found(w, e.founding) })
+	case e.snapshot != "":
+		s.Log.Info("installing a snapshot")
+		err := s.dir.Install(e.snapshot)
+		if !errors.Is(err, datadir.ErrUnusable) {
+			return err
+		}
+		s.Log.Warn("the snapshot will be fetched again", "error", err)
+	}
+	return nil
+}
+
+func corrupt(err error) bool {
+	return errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt)
+}
+
+// run is the loop. When it returns every call has been answered, and every write has finished.
+func (h *host) run(stop context.Context) *ending {
+	h.startWorkers()
+	h.inbox.open()
+	tick, intake := time.NewTicker(replica.TickEvery), time.NewTimer(0)
+	defer tick.Stop()
+	stopping, stoppingSince := stop.Done(), mono.Never
+	var arrivals <-chan struct{} // Nil while the next intake is being waited for.
+	for h.ending == nil {
+		select {
+		case event := <-h.events:
+			event(h.replica, h.now())
+		case <-arrivals:
+			h.takeIn()
+			arrivals = nil
+			intake.Reset(intakeEvery)
+		case <-intake.C:
+			arrivals = h.inbox.wake
+			continue
+		case <-tick.C:
+			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
+			h.tick(stoppingSince)
+		case <-stopping:
+			h.replica.Stop()
+			stopping, stoppingSince = nil, h.now()
+		case <-h.dir.Damaged():
+			h.finish(&ending{})
+		}
+		h.hearAll()
+		h.carryOut(h.replica.Flush(h.now()))
+	}
+	h.inbox.close()
+	h.takeIn()
+	h.carryOut(h.replica.Close(h.now()))
+	h.publish()
+	h.end()
+	h.workers.Wait()
+	return h.ending
+}
+
+func (h *host) hearAll() {
+	// Nothing may reach the replica once it is to end: it could acknowledge entries that a snapshot,
+	// judged a moment ago, is about to replace.
+	for n := len(h.events); n > 0 && h.ending == nil; n-- {
+		(<-h.events)(h.replica, h.now())
+	}
+}
+
+func (h *host) takeIn() {
+	now := h.now()
+	h.inbox.drain(func(r replica.Request) { h.replica.Submit(now, r) })
+}
+
+func (h *host) tick(stoppingSince mono.Instant) {
+	now := h.now()
+	h.replica.Downloading(h.download.progress())
+	h.replica.Tick(now)
+	if now.Sub(h.publishedAt) >= publishEvery {
+		h.publish()
+	}
+	if waited := now.Sub(min(stoppingSince, now)); waited > maxStopTime || waited > minStopTime && h.replica.Idle() {
+		h.finish(&ending{})
+	}
+}
+
+func (h *host) finish(e *ending) {
+	if h.ending == nil {
+		h.ending = e
+	}
+}
+
+// post hands an event to the loop. It reports false if the replica has ended, and may also be dropped.
+func (h *host) post(e event) bool {
+	select {
+	case h.events <- e:
+		return true
+	case <-h.ctx.Done():
+		return false
+	}
+}
+
+// fail ends the replica for a fault of its disk. Nothing that waited for the disk is acknowledged.
+func (h *host) fail(doing string, err error) {
+	h.post(func(*replica.Replica, mono.Instant) { h.finish(&ending{fault: fmt.Errorf("%s: %w", doing, err)}) })
+}
+
+func (h *host) carryOut(out replica.Effects) {
+	for _, send := range out.Sends {
+		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
+	}
+	h.appends.push(out.Appends...)
+	h.updates.push(out.Updates...)
+	h.queries.push(out.Queries...)
+	for _, from := range out.Fetches {
+		h.workers.Go(func() { h.fetch(from) })
+	}
+	if out.Identity != nil {
+		h.identities.push(out.Identity)
+	}
+	if out.Snapshot != nil && h.ending == nil {
+		h.order(out.Snapshot)
+	}
+	if out.End != nil {
+		h.ending = &ending{End: out.End} // It outranks any other.
+	}
+	if len(out.Notes) > 0 {
+		h.publish() // Whatever is worth a line is worth showing at once.
+	}
+	h.sessions.deliver(out.Replies)
+	for _, note := range out.Notes {
+		h.Log.Log(h.ctx, note.Level, note.Message, note.Args...)
+	}
+}
+
+func (h *host) publish() {
+	status := h.replica.Status()
+	h.status.Store(&status)
+	h.sessions.show(status.View)
+	h.publishedAt = h.now()
+}

@@ -1,0 +1,203 @@
+// Package server runs a replica: it owns the clock, the goroutines, the sockets and the disks that the
+// replica does without, and decides nothing that bears on a promise.
+//
+//	callers ──▶ inbox ──▶ ┌──────┐ ──▶ log writer, store writer, readers, downloader
+//	peers ──────────────▶ │ loop │ ◀── (they report back as events)
+//	callers ◀──────────── └──────┘ ──▶ peers
+//
+// Only the loop touches the replica, and it waits for nothing but events. A process outlives its
+// replicas: installing a snapshot, or giving up a disk, ends one and starts the next from the directory.
+// What lasts as long as the process is a server, and what lasts as long as a replica is a host.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/datadir"
+	"tenure/internal/disk"
+	"tenure/internal/mono"
+	"tenure/internal/peer"
+	"tenure/internal/replica"
+	"tenure/internal/snapshot"
+	"tenure/internal/wire"
+)
+
+// Options configure a server. Zero values mean the defaults.
+type Options struct {
+	Name, Zone string
+	DataDir    string
+	// Raft listens on the port after Listen's, and HTTP on the one after that.
+	Listen, RaftListen, HTTPListen          string
+	Advertise, RaftAdvertise, HTTPAdvertise string
+	// Nil for plain text.
+	Certs *certs.Store
+
+	StrictRestart   bool
+	ElectionTimeout time.Duration
+	// The most bytes a second at which to download a snapshot.
+	SnapshotRate int64
+	// The most bytes of log to keep for a server that is catching up.
+	LogLimit int64
+	Log      *slog.Logger
+	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
+	Linger time.Duration
+}
+
+const (
+	DefaultSnapshotRate = 300 << 20
+	DefaultLogLimit     = 2 << 30 // Five minutes of the brief's writes.
+)
+
+type server struct {
+	Options
+	self    *pb.Server
+	started time.Time
+	disk    disk.Disk
+	dir     *datadir.Dir
+	links   *peer.Links
+
+	host     atomic.Pointer[host] // The newest, which may have ended.
+	status   atomic.Pointer[replica.Status]
+	inbox    inbox
+	sessions sessions
+}
+
+// Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
+// go on, as when its disk fails.
+func Run(ctx context.Context, opts Options) error {
+	opts.Log = cmp.Or(opts.Log, slog.Default())
+	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
+		return fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
+	}
+	s := &server{Options: opts, started: time.Now(), disk: disk.Real(opts.Log)}
+	s.inbox.wake = make(chan struct{}, 1)
+	var err error
+	if s.dir, err = datadir.Open(s.disk, opts.DataDir); err != nil {
+		return err
+	}
+	return errors.Join(s.serve(ctx), s.dir.Close())
+}
+
+func (s *server) serve(ctx context.Context) error {
+	ports, err := s.listen()
+	if err != nil {
+		return err
+	}
+	defer ports.close()
+	h, err := s.nextHost()
+	if err != nil {
+		return err
+	}
+	source := snapshot.NewSource(s.disk, s.dir.ScratchDir(), s.dir.Checkpoint)
+	defer source.Close()
+	s.links = s.startLinks(ports.raft, source)
+	defer s.links.Close()
+	defer s.startGRPC(ports.grpc)()
+	defer s.startHTTP(ports.http)()
+	s.Log.Info("serving", "name", s.Name, "address", ports.grpc.Addr().String(), "stage", s.description().Stage.String())
+	for {
+		if err := s.settle(h.run(ctx)); err != nil || ctx.Err() != nil {
+			return err
+		}
+		if h, err = s.nextHost(); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *peer.Links {
+	post := func(event event) { s.host.Load().post(event) }
+	return peer.Start(peer.Options{
+		Listener: listener, Certs: s.Certs, Log: s.Log, Describe: s.description,
+		Deliver: func(e *wire.Envelope) { post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) }) },
+		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
+		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },
+		Stranger: func(id uint64, _ string, found *pb.Description) {
+			post(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, id, found) })
+		},
+		Snapshot: func(_ uint64, conn net.Conn) {
+			if err := source.Serve(conn); err != nil {
+				s.Log.Debug("a snapshot was not sent whole", "error", err)
+			}
+		},
+	})
+}
+
+// now never goes back. If the machine is suspended it stands still, which only makes leases last longer here.
+func (s *server) now() mono.Instant { return mono.Instant(time.Since(s.started)) }
+
+// description leaves out the history.
+func (s *server) description() *pb.Description {
+	d := s.status.Load().Description
+	return &pb.Description{
+		Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term,
+		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download,
+		Backup: s.dir.Backup(), Version: strconv.Itoa(wire.Version),
+	}
+}
+
+type ports struct{ grpc, raft, http net.Listener }
+
+// listen opens the three ports, and works out what to call them.
+func (s *server) listen() (p ports, err error) {
+	s.self = &pb.Server{Name: s.Name, Zone: s.Zone}
+	for offset, port := range []struct {
+		purpose, listen, advertise string
+		listener                   *net.Listener
+		address                    *string
+	}{
+		{"gRPC", s.Listen, s.Advertise, &p.grpc, &s.self.Address},
+		{"Raft", s.RaftListen, s.RaftAdvertise, &p.raft, &s.self.RaftAddress},
+		{"HTTP", s.HTTPListen, s.HTTPAdvertise, &p.http, &s.self.HttpAddress},
+	} {
+		listen := cmp.Or(port.listen, addToPort(s.Listen, offset))
+		if *port.listener, err = net.Listen("tcp", listen); err != nil {
+			p.close()
+			return p, fmt.Errorf("listen for %s: %w; stop what is there, or choose another address", port.purpose, err)
+		}
+		*port.address = cmp.Or(port.advertise, s.advertised(listen))
+	}
+	return p, nil
+}
+
+// advertised takes the host of --advertise, or of the address itself. If that is every interface, the
+// host is left for whoever reaches this server to fill in.
+func (s *server) advertised(listen string) string {
+	host, port, _ := net.SplitHostPort(listen)
+	if named, _, err := net.SplitHostPort(s.Advertise); err == nil {
+		host = named
+	} else if net.ParseIP(host).IsUnspecified() {
+		host = ""
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func addToPort(address string, offset int) string {
+	host, port, _ := net.SplitHostPort(address)
+	number, err := strconv.Atoi(port)
+	if err != nil {
+		return address // For net.Listen to complain about.
+	}
+	return net.JoinHostPort(host, strconv.Itoa(number+offset))
+}
+
+func (p ports) close() {
+	for _, listener := range []net.Listener{p.grpc, p.raft, p.http} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}

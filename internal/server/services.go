@@ -1,0 +1,152 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/replica"
+)
+
+// The replica answers sooner than this. It is the last word if the loop itself is held up.
+const plainPatience = 1900 * time.Millisecond
+
+// ask passes a plain call to the replica, and waits for the answer. An error is a refusal.
+func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, error) {
+	caller, refusal := s.admit(ctx)
+	if refusal == nil {
+		refusal = may(caller, request.Call)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	session := s.sessions.open()
+	defer s.sessions.close(session)
+	request.Session, request.Plain, request.By = session.id, true, name(ctx, caller)
+	if refusal := s.inbox.put(request); refusal != nil {
+		return nil, refusal
+	}
+	answer := await(ctx, session)
+	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
+		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
+	}
+	if refusal := answer.GetRefusal(); refusal != nil {
+		return nil, refusal
+	}
+	return answer, nil
+}
+
+func await(ctx context.Context, session *session) *pb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, plainPatience)
+	defer cancel()
+	for d := (&pb.Delivery{}); ; {
+		select {
+		case <-session.wake:
+			if session.take(d); len(d.Answers) > 0 {
+				return d.Answers[0]
+			}
+		case <-ctx.Done():
+			return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the server did not get to an answer in time").After(retryHint()).Answer()
+		}
+	}
+}
+
+func isOperatorAction(c *pb.Call) bool {
+	return c.GetMove() != nil || c.GetDrain() != nil || c.GetCancel() != nil || c.GetTransfer() != nil || c.GetReshape() != nil && !c.GetReshape().DryRun
+}
+
+// plain makes a call, and picks its response out of the answer.
+func plain[T any](ctx context.Context, s *server, call *pb.Call, response func(*pb.Answer) *T) (*T, error) {
+	answer, err := s.ask(ctx, replica.Request{Call: call})
+	if err != nil {
+		return nil, err
+	}
+	if r := response(answer); r != nil {
+		return r, nil
+	}
+	return new(T), nil
+}
+
+// empty picks the response that has nothing to tell.
+func empty[T any](*pb.Answer) *T { return nil }
+
+type nodeService struct {
+	pb.UnimplementedNodeServiceServer
+	*server
+}
+
+func (s nodeService) Register(ctx context.Context, r *pb.RegisterRequest) (*pb.RegisterResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Register{Register: r}}, (*pb.Answer).GetRegister)
+}
+
+func (s nodeService) Heartbeat(ctx context.Context, r *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}}, (*pb.Answer).GetHeartbeat)
+}
+
+func (s nodeService) Stand(ctx context.Context, r *pb.StandRequest) (*pb.StandResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Stand{Stand: r}}, empty[pb.StandResponse])
+}
+
+func (s nodeService) List(ctx context.Context, r *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
+}
+
+func (s nodeService) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.DrainResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Drain{Drain: r}}, (*pb.Answer).GetDrain)
+}
+
+type leaseService struct {
+	pb.UnimplementedLeaseServiceServer
+	*server
+}
+
+func (s leaseService) Acquire(ctx context.Context, r *pb.AcquireRequest) (*pb.AcquireResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Acquire{Acquire: r}}, (*pb.Answer).GetAcquire)
+}
+
+func (s leaseService) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Renew{Renew: r}}, (*pb.Answer).GetRenew)
+}
+
+func (s leaseService) Release(ctx context.Context, r *pb.ReleaseRequest) (*pb.ReleaseResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Release{Release: r}}, empty[pb.ReleaseResponse])
+}
+
+func (s leaseService) Get(ctx context.Context, r *pb.GetLeaseRequest) (*pb.Lease, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_GetLease{GetLease: r}}, (*pb.Answer).GetLease)
+}
+
+func (s leaseService) Check(ctx context.Context, r *pb.CheckRequest) (*pb.CheckResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Check{Check: r}}, empty[pb.CheckResponse])
+}
+
+func (s leaseService) List(ctx context.Context, r *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListLeases{ListLeases: r}}, (*pb.Answer).GetListLeases)
+}
+
+func (s leaseService) Move(ctx context.Context, r *pb.MoveRequest) (*pb.MoveResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Move{Move: r}}, empty[pb.MoveResponse])
+}
+
+type metaService struct {
+	pb.UnimplementedMetaServiceServer
+	*server
+}
+
+func (s metaService) Put(ctx context.Context, r *pb.PutRequest) (*pb.WriteResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Put{Put: r}}, (*pb.Answer).GetWrite)
+}
+
+func (s metaService) Delete(ctx context.Context, r *pb.DeleteRequest) (*pb.WriteResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Delete{Delete: r}}, (*pb.Answer).GetWrite)
+}
+
+func (s metaService) Get(ctx context.Context, r *pb.GetMetaRequest) (*pb.GetMetaResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: r}}, (*pb.Answer).GetGetMeta)
+}
+
+func (s metaService) List(ctx context.Context, r *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
+}

@@ -1,0 +1,190 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/replica"
+)
+
+const (
+	// A session whose caller has left this much unread is ended.
+	maxUnsentBytes = 16 << 20
+	// A delivery ends after this much. With one more answer of the largest size it is within a message.
+	maxDeliveryBytes = 1 << 20
+	// Idle sessions are told of a new view this many to the millisecond: 4,000 in a tenth of a second.
+	// Told all at once, they would compete with the calls that were held through the election.
+	viewsAtOnce = 40
+)
+
+// sessions are the callers who wait for replies. A plain call is a session of one answer.
+type sessions struct {
+	mu     sync.RWMutex
+	byID   map[uint64]*session
+	lastID uint64
+	view   atomic.Pointer[pb.View]
+}
+
+type session struct {
+	id   uint64
+	wake chan struct{}
+
+	mu          sync.Mutex
+	unsent      []replica.Reply
+	unsentBytes int
+}
+
+func (all *sessions) open() *session {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.lastID++; all.byID == nil {
+		all.byID = map[uint64]*session{}
+	}
+	s := &session{id: all.lastID, wake: make(chan struct{}, 1)}
+	all.byID[s.id] = s
+	return s
+}
+
+func (all *sessions) close(s *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.byID, s.id)
+}
+
+func (all *sessions) deliver(replies []replica.Reply) {
+	if len(replies) == 0 {
+		return
+	}
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	for _, reply := range replies {
+		if s := all.byID[reply.Session]; s != nil {
+			s.push(reply)
+		}
+	}
+}
+
+// show makes a view the current one, if it is news.
+func (all *sessions) show(v *pb.View) {
+	old := all.view.Load()
+	if old != nil && old.Configuration == v.Configuration && old.Server == v.Server && old.Leader == v.Leader && old.Serving == v.Serving {
+		return
+	}
+	all.view.Store(v)
+	go func() {
+		all.mu.RLock()
+		open := slices.Collect(maps.Values(all.byID))
+		all.mu.RUnlock()
+		for some := range slices.Chunk(open, viewsAtOnce) {
+			for _, s := range some {
+				signal(s.wake)
+			}
+			if time.Sleep(time.Millisecond); all.view.Load() != v {
+				return // A newer view is being shown to all.
+			}
+		}
+	}()
+}
+
+func (s *session) push(reply replica.Reply) {
+	s.mu.Lock()
+	if s.unsentBytes <= maxUnsentBytes {
+		s.unsent, s.unsentBytes = append(s.unsent, reply), s.unsentBytes+reply.Size()
+	}
+	s.mu.Unlock()
+	signal(s.wake)
+}
+
+// take fills a delivery. It reports false if replies have been dropped because the caller does not read.
+func (s *session) take(d *pb.Delivery) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsentBytes > maxUnsentBytes {
+		return false
+	}
+	taken := 0
+	for size := 0; taken < len(s.unsent) && size < maxDeliveryBytes; taken++ {
+		reply := s.unsent[taken]
+		if reply.Answer != nil {
+			d.Answers = append(d.Answers, reply.Answer)
+		} else {
+			d.Notices = append(d.Notices, reply.Notice)
+		}
+		size, s.unsentBytes = size+reply.Size(), s.unsentBytes-reply.Size()
+	}
+	if s.unsent = slices.Delete(s.unsent, 0, taken); len(s.unsent) > 0 {
+		signal(s.wake)
+	}
+	return true
+}
+
+type sessionService struct {
+	pb.UnimplementedSessionServiceServer
+	*server
+}
+
+func (s sessionService) Open(stream grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
+	caller, refusal := s.admit(stream.Context())
+	if refusal != nil {
+		return refusal
+	}
+	session := s.sessions.open()
+	defer s.sessions.close(session)
+	ended := make(chan error, 2)
+	go func() { ended <- s.receive(stream, session, caller) }()
+	if caller != nil {
+		defer time.AfterFunc(time.Until(caller.Expires), func() { ended <- errExpired }).Stop()
+	}
+	var shown *pb.View
+	for {
+		d := &pb.Delivery{}
+		if view := s.sessions.view.Load(); view != shown {
+			d.View, shown = view, view
+		}
+		if !session.take(d) {
+			return pb.Refuse(pb.Reason_OVERLOADED, "the session's answers are not being read").After(retryHint())
+		}
+		if d.View != nil || len(d.Answers)+len(d.Notices) > 0 {
+			if err := stream.Send(d); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-session.wake:
+		case err := <-ended:
+			return err
+		}
+	}
+}
+
+func (s sessionService) receive(stream grpc.BidiStreamingServer[pb.Calls, pb.Delivery], session *session, caller *certs.Caller) error {
+	for {
+		calls, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			time.Sleep(plainPatience) // The caller has said all, and still wants its answers.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, call := range calls.Calls {
+			refusal := may(caller, call)
+			if refusal == nil {
+				refusal = s.inbox.put(replica.Request{Session: session.id, Call: call})
+			}
+			if refusal != nil {
+				answer := refusal.Answer()
+				answer.Id = call.Id
+				session.push(replica.Reply{Answer: answer})
+			}
+		}
+	}
+}

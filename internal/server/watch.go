@@ -1,0 +1,107 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/replica"
+	"tenure/internal/state"
+)
+
+const (
+	watchPulse = 500 * time.Millisecond
+	// A watcher's opening list comes from one view of the store, which it may hold for this long.
+	maxListTime = time.Minute
+)
+
+// current confirms that this server leads, and returns a host whose store has all that was acknowledged
+// before the call, and the revision that it has reached.
+func (s *server) current(ctx context.Context) (*host, uint64, error) {
+	h := s.host.Load()
+	answer, err := s.ask(ctx, replica.Request{Call: &pb.Call{Request: &pb.Call_Status{Status: &pb.StatusRequest{}}}})
+	if err == nil && h != s.host.Load() {
+		err = errDeposed()
+	}
+	return h, answer.GetRevision(), err
+}
+
+func errDeposed() error {
+	return pb.Refuse(pb.Reason_NOT_LEADER, "this server no longer leads").After(retryHint())
+}
+
+func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+	if refusal := (&pb.Call{Request: &pb.Call_ListLeases{ListLeases: &pb.ListLeasesRequest{Prefix: r.Prefix}}}).Validate(); refusal != nil {
+		return refusal
+	}
+	h, latest, err := s.current(stream.Context())
+	revision := r.AfterRevision
+	switch {
+	case err != nil:
+		return err
+	case revision > latest:
+		return pb.Refuse(pb.Reason_INVALID, "revision %d is in the future; the cluster is at %d", revision, latest)
+	case revision == 0:
+		if revision, err = h.sendHolders(r.Prefix, stream); err != nil {
+			return err
+		}
+	}
+	pulse := time.NewTicker(watchPulse)
+	defer pulse.Stop()
+	for due := true; ; {
+		next, more, refusal := h.feed.After(revision, r.Prefix)
+		if refusal != nil {
+			return refusal
+		}
+		if revision = next.Revision; due || len(next.Changes) > 0 {
+			if err := stream.Send(next); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-more:
+			due = false
+		case <-pulse.C:
+			// A pulse says that the watcher has missed nothing, which only a confirmed leader can know.
+			if now, _, err := s.current(stream.Context()); err != nil {
+				return err
+			} else if now != h {
+				return errDeposed()
+			}
+			due = true
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
+
+// sendHolders sends the opening list, and returns the revision that it stands for.
+func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.WatchResponse]) (uint64, error) {
+	view := h.store.View()
+	expiry := time.AfterFunc(maxListTime, view.Close)
+	defer func() {
+		if expiry.Stop() {
+			view.Close()
+		}
+	}()
+	head, err := state.Head(view)
+	for request := (&pb.ListLeasesRequest{Prefix: prefix}); err == nil; {
+		var page *pb.ListLeasesResponse
+		if page, err = state.ListLeases(view, request); err != nil {
+			break
+		}
+		held := &pb.WatchResponse{}
+		for _, lease := range page.Leases {
+			if lease.Token != 0 {
+				held.Holders = append(held.Holders, lease)
+			}
+		}
+		if err := stream.Send(held); err != nil || page.Next == "" {
+			return head.Revision, err
+		}
+		request.After = page.Next
+	}
+	return 0, pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was cut short: %v", err).After(retryHint())
+}

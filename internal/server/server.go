@@ -101,7 +101,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	source := snapshot.NewSource(s.disk, s.dir.ScratchDir(), s.dir.Checkpoint)
+	source := snapshot.NewSource(s.disk, s.dir.ScratchDir(), s.dir)
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
 	defer s.links.Close()

@@ -22,6 +22,7 @@ import (
 	tenurev1 "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/operator"
+	"tenure/internal/server"
 )
 
 // A program is one run of tenure.
@@ -33,6 +34,8 @@ type program struct {
 	Timeout   time.Duration `default:"5s" help:"How long to keep trying each request."`
 	JSON      bool          `help:"Print the result as JSON."`
 
+	Dev          dev             `cmd:"" help:"Run three servers and some sample nodes on this machine."`
+	Serve        serve           `cmd:"" help:"Run a server."`
 	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
 	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
@@ -47,6 +50,7 @@ type program struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	operator       *operator.Operator
+	adjust         func(*server.Options)
 }
 
 // The exit codes besides 0.
@@ -55,12 +59,13 @@ const (
 	exitUsage   = 2
 )
 
-// Main runs the program with the arguments after its name, and returns its exit code.
-func Main(args []string) int {
+// Main runs the program with the arguments after its name, and returns its exit code. If adjust is
+// not nil it has the last word on a server's options, so that tests can set those that have no flag.
+func Main(args []string, adjust func(*server.Options)) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal kills.
-	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	p := &program{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, adjust: adjust}
 	return p.run(ctx, args)
 }
 

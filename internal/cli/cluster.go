@@ -58,6 +58,10 @@ func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) 
 }
 
 func (p *program) printStatus(s *tenurev1.StatusResponse) error {
+	return p.print(s, statusSummary(s), serverTable(s))
+}
+
+func serverTable(s *tenurev1.StatusResponse) *table {
 	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE")
 	for _, server := range s.Servers {
 		role := server.Role
@@ -69,13 +73,17 @@ func (p *program) printStatus(s *tenurev1.StatusResponse) error {
 		}
 		t.add(server.Name, server.Address, server.Zone, role, stateOf(s, server))
 	}
+	return t
+}
+
+func statusSummary(s *tenurev1.StatusResponse) string {
 	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
 		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
 		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}
-	return p.print(s, summary, t)
+	return summary
 }
 
 // stateOf puts the leader's view of a server into words.

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/server"
+)
+
+type serve struct {
+	Name    string `required:"" help:"What people call this server."`
+	DataDir string `required:"" placeholder:"DIR" help:"Where it keeps its data. On an empty one it starts as a spare."`
+	Zone    string `help:"Where it runs, for reshape to say which zones may fail."`
+
+	Listen        string `default:"127.0.0.1:7400" placeholder:"ADDR" help:"gRPC, for nodes and operators (default: ${default})."`
+	RaftListen    string `placeholder:"ADDR" help:"For the other servers (default: the port after --listen's)."`
+	HTTPListen    string `placeholder:"ADDR" help:"JSON, metrics and the status page (default: the port after that)."`
+	Advertise     string `placeholder:"ADDR" help:"How others reach --listen, if not as it is."`
+	RaftAdvertise string `placeholder:"ADDR" help:"How others reach --raft-listen."`
+	HTTPAdvertise string `placeholder:"ADDR" help:"How others reach --http-listen."`
+
+	Restart         string        `enum:"majority,strict" default:"majority" help:"After a restart, 'majority' takes part once a bare majority has nothing against this disk. 'strict' waits until it is confirmed."`
+	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
+	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
+	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
+
+	LogFormat string     `enum:"text,json" default:"text" help:"One of ${enum}."`
+	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn and error."`
+}
+
+func (c *serve) Validate() error {
+	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
+		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
+	}
+	return nil
+}
+
+func (c *serve) Run(ctx context.Context, p *program) (err error) {
+	if refusal := tenurev1.ValidName("server", c.Name); refusal != nil {
+		return refusal
+	}
+	options := server.Options{
+		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
+		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
+		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
+		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout,
+		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
+		Log: c.logger(p),
+	}
+	if options.Certs, err = c.security(p, options.Log); err != nil {
+		return err
+	}
+	if p.adjust != nil {
+		p.adjust(&options)
+	}
+	return server.Run(ctx, options)
+}
+
+func (c *serve) logger(p *program) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" || p.JSON {
+		return slog.New(slog.NewJSONHandler(p.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(p.stderr, options))
+}
+
+// security returns the server's certificates, or nil if it may serve plain text.
+func (c *serve) security(p *program, log *slog.Logger) (*certs.Store, error) {
+	switch {
+	case p.Certs != "" && p.Insecure:
+		return nil, errors.New("give --certs or --insecure, not both")
+	case p.Insecure:
+		return nil, nil
+	case p.Certs == "":
+		return nil, onlyLoopback(c.Listen, c.RaftListen, c.HTTPListen)
+	}
+	store, err := certs.Load(p.Certs)
+	if err != nil {
+		return nil, err
+	}
+	if owner := store.Owner(); owner.Role != certs.Server {
+		return nil, fmt.Errorf("%s has the certificate of %v; make a server's with `tenure certs issue server %s`", p.Certs, owner, c.Name)
+	}
+	store.Log = log
+	return store, nil
+}
+
+// onlyLoopback refuses any address that another machine could reach. Empty ones follow --listen.
+func onlyLoopback(addresses ...string) error {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return fmt.Errorf("%w; give HOST:PORT", err)
+		}
+		ips, _ := net.LookupIP(host)
+		if len(ips) == 0 || slices.ContainsFunc(ips, func(ip net.IP) bool { return !ip.IsLoopback() }) {
+			return fmt.Errorf("%s is not a loopback address, and in plain text whoever reaches it could take any lease; "+
+				"give --certs (see `tenure certs`), or --insecure", address)
+		}
+	}
+	return nil
+}

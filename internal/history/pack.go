@@ -71,7 +71,7 @@ func likelyValue(op, _ *Op) Value {
 	return Absent
 }
 
-// Pack writes each journal found in or below src to the directory dst, at about a sixth of its size,
+// Pack writes each journal found in or below src to the directory dst, at about a ninth of its size,
 // or at far less if thin is not nil. The journals' writers must have stopped.
 func Pack(src, dst string, thin *Thinning) error {
 	parts, err := readParts([]string{src})

@@ -222,6 +222,9 @@ func (h *host) fail(doing string, err error) {
 }
 
 func (h *host) carryOut(out replica.Effects) {
+	if len(out.Notes) > 0 {
+		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
+	}
 	for _, send := range out.Sends {
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
@@ -239,9 +242,6 @@ func (h *host) carryOut(out replica.Effects) {
 	}
 	if out.End != nil {
 		h.ending = &ending{End: out.End} // It outranks any other.
-	}
-	if len(out.Notes) > 0 {
-		h.publish() // Whatever is worth a line is worth showing at once.
 	}
 	h.sessions.deliver(out.Replies)
 	for _, note := range out.Notes {

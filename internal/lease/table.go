@@ -110,7 +110,7 @@ type Changes struct {
 // NewTable starts a table that LoadNode and then LoadShard fill from disk, at the Clock's zero.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
-		revision:   head.GetRevision(),
+		revision:   max(head.GetRevision(), 1), // To a watcher, zero means no revision.
 		embargo:    head.GetEmbargo(),
 		embargoEnd: mono.Instant(0).Add(mono.AtLeast(pb.MaxTTL)),
 		nodes:      make([]*Node, 1),

@@ -18,6 +18,8 @@ import (
 // watchSilence is four of the messages that even a quiet watch is sent twice a second.
 const watchSilence = 2 * time.Second
 
+var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silent")
+
 // Watch hands every change of holder among the shards with the prefix to each, in order and once,
 // through changes of leader and of servers. If after is zero, the first message has the whole list
 // of holders; otherwise the changes begin after that revision. Every message has a revision, and
@@ -37,10 +39,15 @@ type watch struct {
 
 // follow reads one stream to its end.
 func (w *watch) follow(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(watchSilence, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(watchSilence, func() { cancel(errWatchSilent) })
 	defer silence.Stop()
+	defer func() {
+		if again && context.Cause(ctx) == errWatchSilent {
+			err = errWatchSilent
+		}
+	}()
 
 	stream, err := pb.NewLeaseServiceClient(server).Watch(ctx, &pb.WatchRequest{Prefix: w.prefix, AfterRevision: w.after})
 	if err != nil {

@@ -1,0 +1,153 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A scriptedLeader gives the answers that a real one gives only at moments that are hard to hit.
+type scriptedLeader struct {
+	pb.UnimplementedClusterServiceServer
+	self *pb.Server
+
+	refusals []*pb.Refusal // For successive puts, after which they succeed.
+	watches  []func(*pb.WatchRequest, pb.LeaseService_WatchServer) error
+	calls    atomic.Int32
+}
+
+// The two services have methods of the same names, so each is served through a type of its own.
+type (
+	scriptedMeta struct {
+		pb.UnimplementedMetaServiceServer
+		*scriptedLeader
+	}
+	scriptedLeases struct {
+		pb.UnimplementedLeaseServiceServer
+		*scriptedLeader
+	}
+)
+
+func (s *scriptedLeader) dial(t *testing.T) *client.Conn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	s.self = &pb.Server{Id: 1, Name: "s1", Address: listener.Addr().String()}
+	server := grpc.NewServer()
+	pb.RegisterClusterServiceServer(server, s)
+	pb.RegisterMetaServiceServer(server, scriptedMeta{scriptedLeader: s})
+	pb.RegisterLeaseServiceServer(server, scriptedLeases{scriptedLeader: s})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	conn, err := client.Dial(client.Cluster{Servers: []string{s.self.Address}})
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func (s *scriptedLeader) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+	config := &pb.Configuration{ClusterId: "ours", Number: 1, Servers: []*pb.Server{s.self}}
+	return &pb.Description{Server: s.self, Stage: pb.Description_MEMBER, Configuration: config, Leader: "s1"}, nil
+}
+
+func (s scriptedMeta) Put(ctx context.Context, _ *pb.PutRequest) (*pb.WriteResponse, error) {
+	if id := metadata.ValueFromIncomingContext(ctx, pb.ClusterHeader); len(id) != 1 || id[0] != "ours" {
+		return nil, pb.Refuse(pb.Reason_INVALID, "the call names clusters %v", id)
+	}
+	if i := int(s.calls.Add(1)) - 1; i < len(s.refusals) {
+		return nil, s.refusals[i]
+	}
+	return &pb.WriteResponse{}, nil
+}
+
+func (s scriptedLeases) Watch(request *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
+	return s.watches[s.calls.Add(1)-1](request, stream)
+}
+
+func TestConnRepeatsOnlyWhatCannotTakeEffectTwice(t *testing.T) {
+	unknown, stale := pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, ""), pb.Refuse(pb.Reason_STALE_TOKEN, "")
+	busy := pb.Refuse(pb.Reason_OVERLOADED, "").After(200 * time.Millisecond)
+	for name, c := range map[string]struct {
+		requestID uint64
+		refusals  []*pb.Refusal
+		copies    int32
+		err       error
+		uncertain bool
+		atLeast   time.Duration
+	}{
+		"refused for now":        {0, []*pb.Refusal{busy}, 2, nil, false, 200 * time.Millisecond},
+		"refused for good":       {0, []*pb.Refusal{stale}, 1, stale, false, 0},
+		"unknown, without an id": {0, []*pb.Refusal{unknown}, 1, unknown, true, 0},
+		"unknown, with an id":    {1, []*pb.Refusal{unknown}, 2, nil, false, 0},
+		"unknown, then refused":  {1, []*pb.Refusal{unknown, stale}, 2, stale, true, 0},
+	} {
+		leader, began := &scriptedLeader{refusals: c.refusals}, time.Now()
+		_, err := pb.NewMetaServiceClient(leader.dial(t)).Put(patient(t), &pb.PutRequest{RequestId: c.requestID})
+		if took := time.Since(began); !errors.Is(err, c.err) || errors.Is(err, client.ErrOutcomeUnknown) != c.uncertain || leader.calls.Load() != c.copies || took < c.atLeast {
+			t.Errorf("%s: %d copies in %v ended with %v", name, leader.calls.Load(), took, err)
+		}
+	}
+}
+
+func TestRouterStartsOverResumesAndListsAgain(t *testing.T) {
+	t.Parallel()
+	held := func(shard string, token uint64) []*pb.Lease {
+		return []*pb.Lease{{Shard: shard, Holder: "n", Token: token}}
+	}
+	watch := func(after uint64, end error, messages ...*pb.WatchResponse) func(*pb.WatchRequest, pb.LeaseService_WatchServer) error {
+		return func(request *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
+			if request.AfterRevision != after {
+				t.Errorf("a watch began after %d; want %d", request.AfterRevision, after)
+			}
+			for _, m := range messages {
+				stream.Send(m)
+			}
+			if end == nil {
+				<-stream.Context().Done()
+			}
+			return end
+		}
+	}
+	leader := &scriptedLeader{}
+	leader.watches = append(leader.watches,
+		watch(0, pb.Refuse(pb.Reason_NO_QUORUM, ""), &pb.WatchResponse{Holders: held("half-listed", 1)}),
+		watch(0, nil, &pb.WatchResponse{Holders: held("a", 2)}, &pb.WatchResponse{Revision: 5}), // And then silence.
+		watch(5, pb.Refuse(pb.Reason_REVISION_GONE, "")),
+		watch(0, nil, &pb.WatchResponse{Holders: held("b", 8), Revision: 9}),
+	)
+	router, err := leader.dial(t).Router(patient(t), "")
+	check(t, err)
+	defer router.Close()
+	if routes, revision := router.Routes(); len(routes) != 1 || routes["a"].Token != 2 || revision != 5 {
+		t.Errorf("the first table is %v at %d", routes, revision)
+	}
+	_, err = router.Await(patient(t), "b", 0)
+	check(t, err)
+	if routes, revision := router.Routes(); len(routes) != 1 || revision != 9 {
+		t.Errorf("the second table is %v at %d", routes, revision)
+	}
+}
+
+func TestARouterStartsOnAClusterThatHasDoneNothing(t *testing.T) {
+	c := newCluster(t)
+	router, err := c.Conn.Router(patient(t), "orders/")
+	check(t, err)
+	defer router.Close()
+
+	node := c.join(t, client.Config{Name: "a"})
+	acquire(t, node, "users/1")
+	check(t, acquire(t, node, "orders/1").Release(patient(t)))
+	last := acquire(t, node, "orders/2")
+	_, err = router.Await(patient(t), "orders/2", 0)
+	if routes, _ := router.Routes(); err != nil || len(routes) != 1 || routes["orders/2"].Token != last.Token() {
+		t.Errorf("the table is %v, %v", routes, err)
+	}
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,7 +64,8 @@ func (p *program) printStatus(s *tenurev1.StatusResponse) error {
 
 func serverTable(s *tenurev1.StatusResponse) *table {
 	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE")
-	for _, server := range s.Servers {
+	byName := func(a, b *tenurev1.Server) int { return strings.Compare(a.Name, b.Name) }
+	for _, server := range slices.SortedStableFunc(slices.Values(s.Servers), byName) {
 		role := server.Role
 		switch {
 		case server.Joining:
@@ -146,7 +148,10 @@ func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) 
 	if err != nil {
 		return err
 	}
-	response, err := o.Cluster.Cancel(ctx, &tenurev1.CancelRequest{Change: status.Change.GetId()})
+	if status.Change == nil {
+		return errors.New("no change is in flight; `tenure cluster history` shows how the last one ended")
+	}
+	response, err := o.Cluster.Cancel(ctx, &tenurev1.CancelRequest{Change: status.Change.Id})
 	if err != nil {
 		return err
 	}

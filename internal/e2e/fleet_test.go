@@ -1,0 +1,106 @@
+//go:build linux
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// candidate starts a node that stands for the shards, and gives up any that it is asked to.
+func (c *cluster) candidate(name string, shards ...string) *client.Node {
+	c.t.Helper()
+	node := c.join(client.Config{Name: name, Address: name + ":5432", OnLease: func(lease *client.Lease) {
+		select {
+		case <-lease.Yield():
+			lease.Release(context.Background())
+		case <-lease.Context().Done():
+		}
+	}})
+	var candidacies []client.Candidacy
+	for _, shard := range shards {
+		candidacies = append(candidacies, client.Candidacy{Shard: shard})
+	}
+	check(c.t, node.Stand(within(c.t, patience), candidacies...))
+	eventually(c.t, "every shard to be led", func() bool { return c.status().Unled == 0 })
+	return node
+}
+
+func TestListingsSpanPages(t *testing.T) {
+	c := newCluster(t).founded()
+	var shards []string
+	for i := range tenurev1.MaxPage + 5 {
+		shards = append(shards, fmt.Sprintf("s/%04d", i))
+	}
+	c.candidate("a", shards...)
+	_, lease := c.holder("b", tenurev1.MaxTTL)
+	for _, key := range []string{"big/1", "big/2", "big/3"} {
+		_, err := lease.Put(t.Context(), key, make([]byte, tenurev1.MaxValueBytes))
+		check(t, err)
+	}
+	_, err := lease.Put(t.Context(), "small", []byte("\x1b[2J"))
+	check(t, err)
+
+	equal(t, len(result(c.tenure("lease", "list", "--prefix=s/", "--json"), &tenurev1.ListLeasesResponse{}).Leases), len(shards))
+	c.tenure("lease", "list").succeeds(`^SHARD +HOLDER +TOKEN`, `\ns/1004 +a +\d+ +10s +a:5432`)
+	c.tenure("lease", "get", "b", "--json").succeeds(fmt.Sprintf(`"holder":"b","token":"%d"`, lease.Token()))
+	c.tenure("lease", "get", "nobodys").succeeds(`nobodys +\(vacant\)`)
+	c.tenure("node", "list").succeeds(`\na +live +1005 +1005 `, `\nb +live +1 +0 `)
+	c.tenure("meta", "list", "b").succeeds(`"big/3" +\d+ +1048576 `, `"small" +\d+ +4 +"\\x1b\[2J"`)
+	equal(t, c.tenure("meta", "get", "b", "small").succeeds().stdout.String(), "\x1b[2J")
+	c.tenure("meta", "get", "b", "absent").fails("NOT_FOUND")
+	c.tenure("lease", "get", "two words").fails("INVALID")
+}
+
+func TestMoveAndDrain(t *testing.T) {
+	c := newCluster(t).founded()
+	c.candidate("a", "x", "y", "only-a")
+	c.candidate("b", "x", "y")
+	c.candidate("dead", "x").Drop()
+
+	c.tenure("lease", "move", "x", "b").succeeds(`x +b `)
+	c.tenure("lease", "move", "x", "b").succeeds(`x +b `)
+	c.tenure("lease", "move", "only-a", "b").fails("does not stand for")
+	c.tenure("lease", "move", "x", "nobody").fails("nobody")
+	c.tenure("node", "drain", "nobody").fails("nobody")
+
+	c.tenure("node", "drain", "a").fails("a keeps 1 stranded shard .*: only-a\n")
+	c.tenure("node", "list").succeeds(`\na +live,drained +1 `)
+	c.tenure("node", "drain", "a", "--undo").succeeds()
+	c.tenure("node", "drain", "b").succeeds("b holds no shard")
+	eventually(t, "a to hold all", func() bool { return c.status().Unled == 0 })
+	c.tenure("lease", "list").succeeds(`\nx +a `, `\ny +a `)
+
+	eventually(t, "the dead node to be missed", func() bool {
+		return strings.Contains(c.tenure("node", "list", "--prefix=dead").succeeds().stdout.String(), "silent")
+	})
+	c.tenure("lease", "move", "x", "dead").fails("dead")
+}
+
+func TestWatchFollowsTheLeader(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	c.candidate("a", "in/x", "out/x")
+	c.candidate("b", "in/x", "out/x")
+	watch := c.tenure("lease", "watch", "--prefix=in/")
+	watch.prints("as of revision")
+	start := c.status().Revision
+
+	c.tenure("lease", "move", "in/x", "b").succeeds()
+	leader, _ := c.roles()
+	leader.kill()
+	c.tenure("lease", "move", "out/x", "b").succeeds()
+	c.tenure("lease", "move", "in/x", "a").succeeds()
+	watch.prints("held by a")
+	watch.signal(syscall.SIGINT)
+	watch.succeeds(`^SHARD.*\nin/x +a .*\n\nas of .*\n.* vacant\n.* by b .*\n.* vacant\n.* by a .*\n$`)
+
+	c.tenure("lease", "watch", "--json", fmt.Sprint("--after=", start)).prints(`^\{"changes":\[\{"revision":"\d+","lease":\{"shard":"in/x"`)
+	c.tenure("lease", "watch", fmt.Sprint("--after=", start+1_000_000)).fails("INVALID")
+}

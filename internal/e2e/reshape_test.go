@@ -1,0 +1,155 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+func (c *cluster) reshape(voters []string, flags ...string) *process {
+	return c.tenure(append(append([]string{"cluster", "reshape"}, voters...), flags...)...)
+}
+
+// The command and the publisher know only the old servers, whose leader dies along the way.
+func TestEveryServerIsReplacedWhileALeaseIsHeld(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	c.settles(c.servers...)
+	old := c.servers
+	_, lease := c.holder("n", 10*time.Second)
+	verify := c.keepWriting(lease)
+	list, hosts, hook := filepath.Join(c.dir, "list"), filepath.Join(c.dir, "hosts"), filepath.Join(c.dir, "hook")
+	publisher := c.tenure("cluster", "publish", "--file", list, "--hosts-file", hosts, "--on-change", "echo $TENURE_SERVERS >"+hook)
+	publisher.prints("published configuration 1")
+
+	leader, _ := c.roles()
+	fresh := c.spares(3)
+	reshape := c.reshape(addresses(fresh), "--servers", leader.address())
+	reshape.prints(`catching up\n  s\d: `)
+	leader.kill()
+	reshape.succeeds("the voters are s4 s5 s6", "switch off now: s1 s2 s3")
+	for _, m := range old {
+		m.kill()
+	}
+	verify()
+	c.settles(fresh...)
+	c.tenure("cluster", "history").succeeds(`done +(operator )?ann +s1 s2 s3 -> s4 s5 s6`)
+
+	publisher.prints(`published configuration \d+: ` + strings.Join(addresses(fresh), " ") + "\n")
+	equal(t, must(client.File(list).Addresses(t.Context())), addresses(fresh))
+	equal(t, string(must(os.ReadFile(hosts))), fmt.Sprintf("%[1]s4 tenure.internal\n%[1]s5 tenure.internal\n%[1]s6 tenure.internal\n", c.subnet))
+	equal(t, string(must(os.ReadFile(hook))), strings.Join(addresses(fresh), ",")+"\n")
+}
+
+func TestShorthandsCanBeRepeated(t *testing.T) {
+	c := newCluster(t).founded()
+	c.spares(3)
+	s := c.servers
+	for _, step := range []struct {
+		args   []string
+		voters string
+	}{
+		{[]string{"add", s[3].address(), s[4].address()}, "s1 s2 s3 s4 s5"},
+		{[]string{"replace", "s1", s[5].address()}, "s2 s3 s4 s5 s6"},
+		{[]string{"remove", "s2", s[2].address()}, "s4 s5 s6"},
+	} {
+		args := append([]string{"cluster"}, step.args...)
+		c.tenure(append(args, "--no-wait")...).succeeds("has begun")
+		c.tenure(args...).succeeds("voters (already )?are " + step.voters + "\n")
+		c.tenure(args...).succeeds("voters already are " + step.voters + "\n")
+	}
+	equal(t, len(result(c.tenure("cluster", "history", "--json"), &tenurev1.HistoryResponse{}).Changes), 3)
+
+	// A removed server that still runs points the way, and cannot simply be added again.
+	eventually(t, "s1 to retire", func() bool { return s[0].describe().Stage == tenurev1.Description_RETIRED })
+	c.tenure("cluster", "status", "--servers", s[0].address()).succeeds(`led by s[456]`)
+	c.tenure("cluster", "add", s[0].address()).fails("empty directory")
+}
+
+func TestABadReshapeChangesNothing(t *testing.T) {
+	c, other := newCluster(t).founded(), anotherCluster(t).founded()
+	c.settles(c.servers...)
+	c.spares(1)
+	at := addresses(c.servers)
+	alias := "[::ffff:" + c.servers[3].host + "]:17400"
+
+	c.reshape(at[:2]).fails("3 to 7")
+	c.reshape(append(at[:4:4], "a:1", "b:1", "c:1", "d:1")).fails("3 to 7")
+	c.reshape([]string{at[0], at[1], at[1]}).fails("named twice")
+	c.reshape([]string{at[0], at[3], alias}).fails("named twice")
+	c.reshape([]string{at[0], at[1], c.subnet + "99:1"}).fails("no server answers at " + c.subnet + "99:1")
+	c.reshape([]string{at[0], at[1], "no port"}).fails("no port")
+	c.reshape([]string{at[0], at[1], other.servers[0].address()}).fails("another cluster")
+	c.reshape(at[1:], "--if-config=7").fails("CONFLICT")
+	c.tenure("cluster", "replace", "s1", at[3], "--if-config=7").fails("CONFLICT")
+	c.tenure("cluster", "remove", "s1").fails("3 to 7")
+	c.tenure("cluster", "remove", "s9").fails("no voter is named s9")
+	c.tenure("cluster", "cancel").fails("no change")
+	c.tenure("cluster", "transfer", "s4").fails("s4")
+
+	dry := c.reshape(at, "--dry-run").succeeds("would change s1 s2 s3 -> s1 s2 s3 s4", `before +1 +zone-s`, `during +1`, `after +1`)
+	matches(t, dry.stderr.String(), "warning: 4 voters")
+	equal(t, c.status().Config, uint64(1))
+	equal(t, c.servers[3].describe().Stage, tenurev1.Description_SPARE)
+}
+
+func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.init(addresses(c.spares(5))...).succeeds()
+	c.settles(c.servers...)
+	leader, others := c.roles()
+	others[0].kill()
+	others[1].kill()
+	eventually(t, "the leader to miss them", func() bool { return c.status().Tolerates == 0 })
+	c.reshape([]string{leader.address(), others[0].address(), others[1].address()}).fails("no majority")
+	equal(t, c.status().Config, uint64(1))
+}
+
+func TestAChangeInFlightExcludesOthersUntilItIsCancelled(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{lingerFor + "=1m"}
+	c.founded()
+	spares := c.spares(2)
+	waiting := c.tenure("cluster", "replace", "s1", spares[0].address())
+	waiting.prints("catching up")
+
+	c.tenure("cluster", "status").succeeds(`change 2, s1 s2 s3 -> s2 s3 s4: catching up`, `s4 .* learner`)
+	c.tenure("cluster", "replace", "s2", spares[1].address()).fails("CHANGE_IN_FLIGHT", "cancel")
+	curl{t: t}.ask(c, "cluster/reshape", object{"voters": addresses(c.servers)}).refused(409, "CHANGE_IN_FLIGHT")
+
+	c.tenure("cluster", "cancel").succeeds("cancelled change 2")
+	waiting.fails("change 2 was cancelled")
+	c.settles(c.servers[:3]...)
+	eventually(t, "the learner to be a spare again", func() bool { return spares[0].describe().Stage == tenurev1.Description_SPARE })
+}
+
+func TestAWipedServerVotesAgainWithNoOperator(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	_, lease := c.holder("n", 10*time.Second)
+	verify := c.keepWriting(lease)
+	leader, _ := c.roles()
+	leader.wipe()
+	c.settles(c.servers...)
+	verify()
+	c.tenure("cluster", "history").succeeds(`done .* s1 s2 s3 -> s1 s2 s3 \(a repair\)`)
+}
+
+func TestTransfer(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	_, others := c.roles()
+	c.tenure("cluster", "transfer", others[0].name).succeeds(others[0].name + " leads")
+	equal(t, c.status().Leader, others[0].name)
+	chosen := result(c.tenure("cluster", "transfer", "--json"), &tenurev1.TransferResponse{}).Leader
+	if now := c.status().Leader; now != chosen || now == others[0].name {
+		t.Fatalf("%s handed over to %s, and %s leads", others[0].name, chosen, now)
+	}
+}

@@ -62,8 +62,14 @@ func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 }
 
 // Submit is Do without the wait: only the [Observer] hears of the outcome. Set the Op's Call, and
-// if wanted its Due, Shed and Tag.
-func (n *Node) Submit(op *Op) { n.step(func(now Instant) { n.core.Submit(now, op) }) }
+// if wanted its Due, Shed and Tag. Ops that are submitted together share messages.
+func (n *Node) Submit(ops ...*Op) {
+	n.step(func(now Instant) {
+		for _, op := range ops {
+			n.core.Submit(now, op)
+		}
+	})
+}
 
 // A Route says who holds a shard. It is zero for a vacant one.
 type Route struct {

@@ -219,6 +219,8 @@ type Step struct {
 	Target []string `json:",omitempty"`
 	Add    []string `json:",omitempty"`
 	Remove []string `json:",omitempty"`
+	// During is the phase of the reshape that was in flight when it fired, if one was.
+	During string `json:",omitempty"`
 }
 
 // A Status is one server's account of itself. Ask each running server about ten times a second.

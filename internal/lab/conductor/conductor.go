@@ -23,7 +23,12 @@ import (
 	"tenure/internal/lab/workload"
 )
 
-const pollEvery = 20 * time.Millisecond
+const (
+	// Notice is how long before the timed period the workers are told of it.
+	Notice = 250 * time.Millisecond
+
+	pollEvery = 20 * time.Millisecond
+)
 
 // Config is what the timeline acts on.
 type Config struct {
@@ -125,6 +130,9 @@ func New(rig *system.Rig, cfg Config) *Conductor {
 // Play is the timed period, from the given time on. When it returns, every fault but a kill has been
 // lifted.
 func (c *Conductor) Play(ctx context.Context, began history.Time) {
+	if !c.rig.Sleep(ctx, began-Notice) {
+		return
+	}
 	c.began = began
 	end := began + c.rig.Plan.Duration
 	c.rig.Note(history.Mark{At: began, Phase: history.Began})
@@ -181,7 +189,7 @@ func (c *Conductor) fire(ctx context.Context, e *event, due history.Time, missed
 		return
 	}
 	now := c.rig.Now()
-	c.rig.Note(history.Step{At: now, Event: e.Index, Stage: history.Fired, Target: e.target.words, Add: e.Add, Remove: e.remove})
+	c.rig.Note(history.Step{At: now, Event: e.Index, Stage: history.Fired, Target: e.target.words, Add: e.Add, Remove: e.remove, During: c.phase()})
 	c.rig.Say("%s", e.describe())
 	if missed {
 		c.step(e, history.Missed)

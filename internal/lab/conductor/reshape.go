@@ -67,6 +67,27 @@ func (c *Conductor) tooLate(e *event) bool {
 	return p != nil && (e.Stage == workload.Catchup && p.entered.reached() || e.Stage == workload.Joint && p.left.reached())
 }
 
+// Phases are those of a reshape that the lab can tell apart, in order.
+var Phases = []string{"catching up", "joint", "leaving"}
+
+// phase returns that of the change in flight, if there is one.
+func (c *Conductor) phase() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.events {
+		switch {
+		case !e.inFlight || e.phases == nil:
+		case e.phases.left.reached():
+			return Phases[2]
+		case e.phases.entered.reached():
+			return Phases[1]
+		default:
+			return Phases[0]
+		}
+	}
+	return ""
+}
+
 // member reports whether a server is a voter, or is meant to become one by a change in flight.
 func (c *Conductor) member(name string) bool {
 	c.mu.Lock()

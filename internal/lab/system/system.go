@@ -42,8 +42,8 @@ type Settings struct {
 	Linger time.Duration
 	// Voters are the addresses with which nodes start.
 	Voters []string
-	// Discovery is the outside source that lists the voters: a file with an address on each line, a
-	// URL, or dns:NAME:PORT.
+	// Discovery is the outside source that lists the voters: file:PATH, with an address on each
+	// line, or anything else that client.ParseSource takes. It may be empty.
 	Discovery string
 }
 
@@ -71,6 +71,14 @@ type Server struct {
 	// port after Address. The two differ when the lab relays between them.
 	Peer, PeerListen netip.AddrPort
 	DataDir          string
+}
+
+// Addresses returns the address for nodes of each server.
+func Addresses(servers []Server) (all []netip.AddrPort) {
+	for _, s := range servers {
+		all = append(all, s.Address)
+	}
+	return all
 }
 
 // A Sign is what a line of a server's log gives away. The zero Sign is nothing.

@@ -144,8 +144,8 @@ func (w *Watcher) ask(ctx context.Context, name string, v *view) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	maps.Copy(w.members, d.Members)
-	w.hearOf(d.Leader, d.Term)
-	if d.Leader == name && d.Term == w.term {
+	if d.Leader == name && d.Term >= w.term {
+		w.hearOf(name, d.Term)
 		w.goal = goal{d.Commit, d.Term, asked}
 	}
 	for _, c := range d.Configurations {
@@ -174,7 +174,7 @@ func (w *Watcher) Hear(server string, line []byte) {
 }
 
 func (w *Watcher) hearOf(leader string, term uint64) {
-	if leader != "" && term > w.term {
+	if term > w.term {
 		if leader != w.leader {
 			w.rig.Say("%s leads in term %d", leader, term)
 		}

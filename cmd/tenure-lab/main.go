@@ -1,0 +1,11 @@
+// Tenure-lab puts Tenure under a fleet's load and real faults, and judges every answer.
+package main
+
+import (
+	"os"
+
+	"tenure/internal/lab"
+	"tenure/internal/lab/driver"
+)
+
+func main() { os.Exit(lab.Main(os.Args[1:], driver.Tenure)) }

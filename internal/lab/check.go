@@ -1,0 +1,36 @@
+package lab
+
+import (
+	"os"
+	"time"
+
+	"tenure/internal/history"
+	"tenure/internal/judge"
+	"tenure/internal/report"
+)
+
+type checkCommand struct {
+	Records    []string       `arg:"" name:"history" type:"path" help:"Directories that 'run' or 'fleet' wrote, or any above them."`
+	ClockError *time.Duration `help:"How far each machine's wall clock may have been from true, in place of what the records state."`
+	Out        string         `type:"path" placeholder:"DIR" help:"Write report.json and report.html here."`
+}
+
+func (c *checkCommand) Run() error {
+	record, err := history.Load(c.Records...)
+	if err != nil {
+		return err
+	}
+	for i := range record.Origins {
+		if c.ClockError != nil {
+			record.Origins[i].ClockError = *c.ClockError
+		}
+	}
+	result := judge.Run(record)
+	if c.Out != "" {
+		if err := report.Write(c.Out, result); err != nil {
+			return err
+		}
+	}
+	report.Print(os.Stdout, result)
+	return exitCode(report.ExitCode(result))
+}

@@ -148,7 +148,7 @@ func (d *draft) fault(at cue, kind, target string) harm {
 // victim draws a fault and its target. It first copies the disk, if the fault will restore one.
 func (d *draft) victim(others ...string) (kind, target string) {
 	if kind = pick(d, d.faults...); kind != "copy" {
-		return kind, pick(d, append(others, "leader", "leader", "follower")...)
+		return kind, pick(d, append([]string{"leader", "leader", "follower"}, others...)...)
 	}
 	target = pick(d, d.voters...)
 	d.last = d.event(d.next(), "copy_disk, target: [%s]", target) + ".done"

@@ -30,10 +30,7 @@ import (
 // Tenure is the driver.
 var Tenure = system.Driver{Name: "tenure", Open: open, Serve: serve}
 
-const (
-	lingerVariable = "TENURE_LAB_LINGER"
-	foundPatience  = 10 * time.Second
-)
+const foundPatience = 10 * time.Second
 
 type tenure struct {
 	system.Settings

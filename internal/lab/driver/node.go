@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -87,7 +88,7 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		}
 	}
 	if self == system.Reader {
-		cfg.Name = "reader-" + rand.Text()
+		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
 	}
 	lists := filepath.Join(t.Dir, "lists")
 	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)

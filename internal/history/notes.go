@@ -96,6 +96,8 @@ type Origin struct {
 type Setup struct {
 	Name   string
 	System string
+	// Hollow is set for a system that only echoes. Its waits are measured, and nothing is judged.
+	Hollow bool `json:",omitempty"`
 	Seed   uint64
 	Nodes  int
 	Shards int

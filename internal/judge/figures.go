@@ -72,7 +72,8 @@ type Tool struct {
 	Cores        float64
 }
 
-func (t Tool) void() bool { return t.Late*voidShare > t.Issued }
+// FellBehind reports whether the tool was late often enough to void the run.
+func (t Tool) FellBehind() bool { return t.Late*voidShare > t.Issued }
 
 // An Event is what became of one entry of the timeline. A time that never came is history.Never.
 type Event struct {

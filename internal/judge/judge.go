@@ -25,7 +25,8 @@ type Verdict string
 const (
 	Pass Verdict = "pass"
 	Fail Verdict = "fail"
-	// Void means that the tool could not keep up, so the waits say nothing about the system.
+	// Void means that the tool could not keep up, so the waits say nothing about the system, or that
+	// there was no system to judge.
 	Void Verdict = "void"
 )
 
@@ -117,9 +118,11 @@ func Run(record *history.Record) *Result {
 	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkTimeline(), r.checkFinalVoters(),
 		r.checkNewcomers(), r.checkProbes(), r.checkExits(), unsteady, res.exceeded(r.setup.Limits))
 	switch {
+	case r.setup.Hollow:
+		res.Verdict, res.Violations = Void, nil
 	case len(wrong) > 0:
 		res.Verdict = Fail // A slow tool cannot cause a wrong answer, so it does not void one.
-	case res.Tool.void():
+	case res.Tool.FellBehind():
 		res.Verdict = Void
 	case len(res.Violations) > 0:
 		res.Verdict = Fail

@@ -119,8 +119,11 @@ func findings(r *judge.Result) []finding {
 
 func remarks(r *judge.Result) []string {
 	all := append([]string{}, r.Remarks...)
-	if r.Verdict == judge.Void {
-		all = append(all, fmt.Sprintf("The run is void: the tool sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
+	if r.Setup.Hollow {
+		all = append(all, "The server only echoed, so nothing was judged. The waits are the floor under any coordinator's.")
+	}
+	if r.Tool.FellBehind() {
+		all = append(all, fmt.Sprintf("The tool fell behind, so the waits are void: it sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
 	}
 	return all
 }

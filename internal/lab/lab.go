@@ -54,6 +54,8 @@ func Main(args []string, driver system.Driver) int {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
+	// Run again through /proc/self/exe, the program would show as "exe" in top.
+	_ = os.WriteFile("/proc/self/comm", []byte("lab-"+args[0]), 0)
 	var err error
 	switch args[0] {
 	case "serve":
@@ -71,8 +73,8 @@ func Main(args []string, driver system.Driver) int {
 }
 
 func (p *program) run() error {
-	// SIGPIPE is among them so that `tenure-lab run | head` still clears up.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Or `tenure-lab run | head` would die without clearing up.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()
 	parser := kong.Must(new(commands),
 		kong.Name("tenure-lab"),

@@ -103,4 +103,10 @@ func TestWatchFollowsTheLeader(t *testing.T) {
 
 	c.tenure("lease", "watch", "--json", fmt.Sprint("--after=", start)).prints(`^\{"changes":\[\{"revision":"\d+","lease":\{"shard":"in/x"`)
 	c.tenure("lease", "watch", fmt.Sprint("--after=", start+1_000_000)).fails("INVALID")
+
+	// A newcomer knows no change from before its snapshot.
+	newcomer := c.spares(1)[0]
+	c.tenure("cluster", "replace", leader.name, newcomer.address()).succeeds()
+	c.tenure("cluster", "transfer", newcomer.name).succeeds()
+	c.tenure("lease", "watch", "--after=1").fails("REVISION_GONE", "without --after")
 }

@@ -241,6 +241,16 @@ func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
 		}
 	}
 	web.ask(c, "lease/steal", "{}").refused(404, "NOT_FOUND")
+
+	// Over gRPC: bytes that are no message, and a message that is too large.
+	leader, _ := c.roles()
+	for _, raw := range [][]byte{{0xff, 0xff, 0xff}, make([]byte, tenurev1.MaxMessageBytes+1)} {
+		request := new(tenurev1.PutRequest)
+		request.ProtoReflect().SetUnknown(raw)
+		if _, err := tenurev1.NewMetaServiceClient(leader.dial(nil)).Put(t.Context(), request); err == nil {
+			t.Errorf("%d bytes of nonsense were accepted", len(raw))
+		}
+	}
 	equal(t, len(web.ask(c, "lease/list", "{}").ok()["leases"].([]any)), 1)
 	equal(t, len(web.ask(c, "node/list", "{}").ok()["nodes"].([]any)), 1)
 	equal(t, web.ask(c, "meta/list", object{"shard": "x"}).ok(), object{})

@@ -18,7 +18,7 @@ func (c *cluster) reshape(voters []string, flags ...string) *process {
 	return c.tenure(append(append([]string{"cluster", "reshape"}, voters...), flags...)...)
 }
 
-// The command and the publisher know only the old servers, whose leader dies along the way.
+// The command and the publisher know only the old servers, whose leader dies while the new catch up.
 func TestEveryServerIsReplacedWhileALeaseIsHeld(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	c.settles(c.servers...)
@@ -130,16 +130,48 @@ func TestAChangeInFlightExcludesOthersUntilItIsCancelled(t *testing.T) {
 	eventually(t, "the learner to be a spare again", func() bool { return spares[0].describe().Stage == tenurev1.Description_SPARE })
 }
 
-func TestAWipedServerVotesAgainWithNoOperator(t *testing.T) {
+// The old servers are switched off the instant that the command returns.
+func TestAReshapeOutlivesItsLeaderPastThePointOfNoReturn(t *testing.T) {
+	t.Parallel()
+	for phase := tenurev1.Change_JOINT; phase <= tenurev1.Change_LEAVING; phase++ {
+		t.Run(phase.String(), func(t *testing.T) {
+			c := newCluster(t)
+			c.env = []string{lingerFor + "=500ms"}
+			c.founded()
+			c.settles(c.servers...)
+			_, lease := c.holder("n", 10*time.Second)
+			verify := c.keepWriting(lease)
+			fresh := c.spares(3)
+			reshape := c.reshape(addresses(fresh), "--servers", c.servers[0].address())
+
+			eventually(t, "the phase", func() bool {
+				status := c.status()
+				return status.Change.GetPhase() >= phase || status.Change == nil && status.Config > 1
+			})
+			leader, _ := c.roles()
+			leader.kill()
+			reshape.succeeds("the voters are s4 s5 s6")
+			for _, m := range c.servers[:3] {
+				m.kill()
+			}
+			verify()
+		})
+	}
+}
+
+// It is removed while it is down, and comes back believing that it still votes.
+func TestARemovedServerThatNeverHeardDisturbsNobody(t *testing.T) {
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
-	_, lease := c.holder("n", 10*time.Second)
-	verify := c.keepWriting(lease)
-	leader, _ := c.roles()
-	leader.wipe()
-	c.settles(c.servers...)
-	verify()
-	c.tenure("cluster", "history").succeeds(`done .* s1 s2 s3 -> s1 s2 s3 \(a repair\)`)
+	removed := c.servers[0]
+	removed.kill()
+	c.tenure("cluster", "replace", removed.name, c.spares(1)[0].address()).succeeds()
+	term := c.status().Term
+
+	removed.start()
+	eventually(t, "it to be told", func() bool { return removed.describe().Stage == tenurev1.Description_RETIRED })
+	status := result(c.tenure("cluster", "status", "--json", "--servers", removed.address()), &tenurev1.StatusResponse{})
+	equal(t, status.Term, term)
 }
 
 func TestTransfer(t *testing.T) {

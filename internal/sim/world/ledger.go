@@ -63,6 +63,7 @@ type Ledger struct {
 	committed []commitment      // By index.
 	digests   map[uint64]uint64 // Of the state, by index.
 	stores    map[uint64]uint64 // The highest index that each id has stored.
+	revision  uint64
 
 	configurations []*pb.Configuration // By number.
 	changes        []*pb.Change
@@ -199,6 +200,12 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 	case l.committed[min(last.Index, l.Committed())].term != h.disk.term(min(last.Index, l.Committed())):
 		l.world.Violate(oneValue, "%s applies a log that differs at entry %d from the one committed", h, min(last.Index, l.Committed()))
 	case last.Index > l.Committed():
+		for _, change := range u.Holders {
+			if change.Revision > l.revision {
+				l.world.changeHolder(change.Lease)
+			}
+		}
+		l.revision = u.Head.Revision
 		for index := l.Committed() + 1; index <= last.Index; index++ {
 			l.commit(h, h.disk.Entry(index), u.Membership)
 		}
@@ -280,9 +287,11 @@ func hasID(servers []*pb.Server, id uint64) bool {
 // advance takes the first update to reach its index.
 func (l *Ledger) advance(h *host, u *state.Update) {
 	if u.Membership != nil {
+		before := l.Change()
 		l.changes = u.Membership.Changes
-		if n := len(l.changes); n > 1 && l.changes[n-2].InFlight() {
-			l.world.Violate(oneSequence, "changes %d and %d are both in flight", l.changes[n-2].Id, l.changes[n-1].Id)
+		// Only a repair that is still catching up yields to another change.
+		if c := l.Change(); before != nil && c != nil && c.Id != before.Id && !(before.Repair && before.Phase == pb.Change_CATCHING_UP) {
+			l.world.Violate(oneSequence, "change %d begins while change %d is in flight", c.Id, before.Id)
 		}
 	}
 	// A configuration entry that is still ahead keeps the phase that its proposal began.

@@ -97,6 +97,12 @@ func (w *World) Leader() (leader *Server) {
 func (s *Server) ID() uint64 { return s.disk.Identity.Id }
 func (s *Server) Up() bool   { return s.host != nil }
 
+// Stopping reports whether the server has been asked to stop, and has not yet.
+func (s *Server) Stopping() bool { return s.Up() && s.host.stopBy != 0 }
+
+// InOffice reports whether the server believes that it leads.
+func (s *Server) InOffice() bool { return s.Up() && s.host.replica.InOffice() != 0 }
+
 // Status is the replica's own account. The server must be up.
 func (s *Server) Status() replica.Status { return s.host.replica.Status() }
 

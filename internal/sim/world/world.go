@@ -15,6 +15,7 @@
 //	node.go      carrying out a holder's effects, as package client does in earnest
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
+//	record.go    what callers sent and got back, for package judge
 //
 // The checks see only what a replica or a holder does to the world, and never ask it for its opinion.
 // The first broken promise stops time, and Err returns it.
@@ -78,7 +79,10 @@ type World struct {
 	OnPhase func(Phase, *Server)
 
 	Servers []*Server
+	Nodes   []*Node // Every process, ended or not.
 	Ledger
+	tenures
+	answers
 
 	now      Time
 	events   []event // A binary heap.
@@ -103,6 +107,7 @@ func (e *event) before(other *event) bool {
 func New(seed uint64) *World {
 	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0))}
 	w.Ledger = newLedger(w)
+	w.live, w.granted, w.lookups = map[string]uint64{}, map[uint64]string{}, map[int]string{}
 	return w
 }
 

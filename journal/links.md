@@ -36,7 +36,7 @@ Offered 80 Mbit/s for 15 s through a 20 Mbit/s token bucket, with 50 ms, 400 ms 
 36-38 MB, which is the bucket's rate, and was never dialled twice. Delay and loss were not tried with real packets, for
 want of `netem`; a test covers 600 ms of round trip through a relay.
 
-A round trip between two ends on loopback takes 38 µs, or 43 µs with TLS (`BenchmarkRoundTrip`).
+A round trip between two ends on loopback takes about 40 µs, with TLS or without (`BenchmarkRoundTrip`).
 
 ## What is left
 

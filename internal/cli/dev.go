@@ -49,7 +49,7 @@ func (dev) Run(ctx context.Context, p *program) error {
 	p.Servers, p.Discovery, p.Certs, p.Timeout = nil, "", "", devPatience
 	pids := map[string]int{}
 	for i, address := range devAddresses {
-		s := &devServer{name: fmt.Sprint("s", i+1), dir: dir, address: freeAddress(address)}
+		s := &devServer{name: fmt.Sprint("s", i+1), dir: dir, address: claimAddress(ctx, address)}
 		if err := s.start(ctx, p); err != nil {
 			return err
 		}
@@ -78,12 +78,18 @@ func (dev) Run(ctx context.Context, p *program) error {
 	return nil
 }
 
-// freeAddress returns the wanted address if a server's three ports are free there, or else another.
-func freeAddress(wanted string) string {
+// claimAddress returns the wanted address if a server's three ports are free there, or else another.
+// It holds the port after those until ctx ends, so that a second dev does not choose the same three
+// before the server has opened them.
+func claimAddress(ctx context.Context, wanted string) string {
 	address := netip.MustParseAddrPort(wanted)
 	for range 100 {
-		if portsFree(address) {
-			break
+		if claim, err := listenAfter(address, 3); err == nil {
+			if portsFree(address) {
+				context.AfterFunc(ctx, func() { claim.Close() })
+				break
+			}
+			claim.Close()
 		}
 		// Below the ports that the kernel gives to outgoing connections.
 		address = netip.AddrPortFrom(address.Addr(), 10_000+rand.N[uint16](20_000))
@@ -93,13 +99,17 @@ func freeAddress(wanted string) string {
 
 func portsFree(first netip.AddrPort) bool {
 	for i := range uint16(3) {
-		listener, err := net.Listen("tcp", netip.AddrPortFrom(first.Addr(), first.Port()+i).String())
+		listener, err := listenAfter(first, i)
 		if err != nil {
 			return false
 		}
 		listener.Close()
 	}
 	return true
+}
+
+func listenAfter(first netip.AddrPort, offset uint16) (net.Listener, error) {
+	return net.Listen("tcp", netip.AddrPortFrom(first.Addr(), first.Port()+offset).String())
 }
 
 // A devServer is this program, run again as `tenure serve`.
@@ -197,7 +207,7 @@ func welcome(ctx context.Context, p *program, o *operator.Operator, dir string, 
 		return err
 	}
 	i := slices.IndexFunc(status.Servers, func(s *tenurev1.Server) bool { return s.Name == status.Leader })
-	page, spare := "http://"+status.Servers[i].HttpAddress, freeAddress("127.0.0.1:7430")
+	page, spare := "http://"+status.Servers[i].HttpAddress, claimAddress(ctx, "127.0.0.1:7430")
 	export := ""
 	if !slices.Equal(p.Servers, devAddresses) {
 		export = "  export TENURE_SERVERS=" + strings.Join(p.Servers, ",") + "    # the usual ports were taken\n"

@@ -95,7 +95,7 @@ func stateOf(s *tenurev1.StatusResponse, server *tenurev1.Server) string {
 	case i < 0:
 		return ""
 	case !s.Progress[i].Live:
-		return "down"
+		return "not heard from"
 	case server.Name == s.Leader:
 		return "leader"
 	}

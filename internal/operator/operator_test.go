@@ -99,4 +99,8 @@ func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	if _, _, err := (Edit{Remove: []string{"s9"}}).apply(history(nil, before)); err == nil {
 		t.Error("removing a server that there never was counted as done")
 	}
+	edit.Add = []string{server(5).Address}
+	if got, _, err := edit.apply(history(nil, before, servers(2, 3, 4))); err == nil {
+		t.Errorf("replacing s1 a second time, with another server, came to %v", got)
+	}
 }

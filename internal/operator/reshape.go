@@ -96,6 +96,7 @@ func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from
 	if n := len(history.Changes); n > 0 && history.Changes[n-1].InFlight() {
 		voters = history.Changes[n-1].From
 	}
+	gone := "" // One that was removed before.
 	for _, old := range e.Remove {
 		is := func(s *tenurev1.Server) bool { return s.Name == old || samePlace(s.Address, old) }
 		had := func(c *tenurev1.Configuration) bool {
@@ -103,6 +104,9 @@ func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from
 		}
 		if !slices.ContainsFunc(history.Configurations, had) {
 			return nil, 0, fmt.Errorf("no voter is named %s or has that address; `tenure cluster status` lists them", old)
+		}
+		if !slices.ContainsFunc(voters, is) {
+			gone = old
 		}
 		voters = slices.DeleteFunc(slices.Clone(voters), is)
 	}
@@ -112,6 +116,9 @@ func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from
 		if !slices.ContainsFunc(addresses[:kept], func(a string) bool { return samePlace(a, added) }) {
 			addresses = append(addresses, added)
 		}
+	}
+	if gone != "" && len(addresses) > kept { // A replacement must not turn into an addition.
+		return nil, 0, fmt.Errorf("%s has been removed already; `tenure cluster status` lists the voters", gone)
 	}
 	return addresses, config.Number, nil
 }

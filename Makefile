@@ -1,10 +1,15 @@
 # Everything here needs only Go, except `acceptance`, which installs Debian packages.
 export CGO_ENABLED := 0
 
-.PHONY: build test race lint generate tools
+.PHONY: build drivers test race lint generate tools
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
+
+# The lab's programs for `--system etcd` and `--system echo`. etcd's modules stay out of go.mod.
+drivers:
+	go build -trimpath -o bin/tenure-lab-echo ./drivers/echo
+	go build -C drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
 test:

@@ -40,7 +40,7 @@ type trialFlags struct {
 // read reads the workload, unless it hands the whole command over to another system's program.
 func (f *trialFlags) read(p *program) (*workload.Workload, error) {
 	if f.System != p.driver.Name {
-		return nil, handOver("tenure-lab-"+f.System, p.args)
+		return nil, handOver(f.System, p.args)
 	}
 	w, err := workload.Read(f.Workload)
 	if err == nil && f.Seed != nil {
@@ -49,14 +49,24 @@ func (f *trialFlags) read(p *program) (*workload.Workload, error) {
 	return w, err
 }
 
-func handOver(program string, args []string) error {
+// handOver runs a system's program in place of this one. In a checkout it builds the program first, so
+// that both systems of a comparison are run by the same lab.
+func handOver(system string, args []string) error {
 	self, _ := os.Executable()
+	program, source := "tenure-lab-"+system, filepath.Join(filepath.Dir(self), "..", "drivers", system)
+	if _, err := os.Stat(source); err == nil {
+		build := exec.Command("go", "build", "-C", source, "-trimpath", "-o", filepath.Join(filepath.Dir(self), program))
+		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+		if err := build.Run(); err != nil {
+			fmt.Fprintf(os.Stderr, "tenure-lab: looking for an earlier %s, since it cannot be built: %v\n", program, err)
+		}
+	}
 	for _, candidate := range []string{filepath.Join(filepath.Dir(self), program), filepath.Join("bin", program), program} {
 		if path, err := exec.LookPath(candidate); err == nil {
 			return syscall.Exec(path, append([]string{path}, args...), os.Environ())
 		}
 	}
-	return fmt.Errorf("there is no %s beside this program, in bin/ or in PATH; docs/lab.md says how to build it", program)
+	return fmt.Errorf("there is no %s beside this program, in bin/ or in PATH; `make drivers` builds it", program)
 }
 
 // A trial is one machine's part in one run: its directories, its journal and its fleet.
@@ -120,7 +130,7 @@ func (t *trial) say(format string, args ...any) {
 func (t *trial) open(driver system.Driver, voters []string) (err error) {
 	w := t.Plan.Workload
 	setup := history.Setup{
-		Name: w.Name, System: driver.Name, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
+		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
 		TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration, Voters: voters,
 		Limits: history.Limits{
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),

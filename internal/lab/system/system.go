@@ -25,6 +25,8 @@ type Driver struct {
 	// Serve is what the program does when its first argument is "serve". It gets all the arguments,
 	// and returns the exit code. With process.Self, it lets a driver be its own server.
 	Serve func(args []string) int
+	// Hollow means that its server only echoes, so that there is nothing to judge.
+	Hollow bool
 }
 
 // Settings are what every process of a run is told.

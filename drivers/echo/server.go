@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+)
+
+// serve takes those flags of `tenure serve` that the lab gives, and runs until it is killed.
+func serve(args []string) int {
+	flags := flag.NewFlagSet("serve", flag.ExitOnError)
+	name := flags.String("name", "s1", "the server's name")
+	listen := flags.String("listen", "127.0.0.1:7400", "HOST:PORT, as the nodes will dial it")
+	certsDir := flags.String("certs", "", "the directory of its certificate, for mutual TLS")
+	flags.String("data-dir", "", "unused")
+	flags.String("log-format", "", "unused")
+	_ = flags.Parse(args[1:]) // It exits on an error.
+	fmt.Fprintln(os.Stderr, "echo:", run(&pb.Server{Name: *name, Address: *listen, Role: pb.Voter, Id: 1}, *certsDir))
+	return 1
+}
+
+func run(self *pb.Server, certsDir string) error {
+	const windowBytes, bufferBytes = 1 << 20, 4 << 10 // As in Tenure's own server.
+	options := []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+	}
+	if certsDir != "" {
+		store, err := certs.Load(certsDir)
+		if err != nil {
+			return err
+		}
+		options = append(options, grpc.Creds(credentials.NewTLS(store.ServerConfig())))
+	}
+	listener, err := net.Listen("tcp", self.Address)
+	if err != nil {
+		return err
+	}
+	e := &echo{self: self, config: &pb.Configuration{ClusterId: "echo", Number: 1, Servers: []*pb.Server{self}}}
+	g := grpc.NewServer(options...)
+	pb.RegisterClusterServiceServer(g, e)
+	pb.RegisterSessionServiceServer(g, e)
+	return g.Serve(listener)
+}
+
+// An echo claims to lead a cluster of one. All that it remembers is the last token that it gave.
+type echo struct {
+	pb.UnimplementedClusterServiceServer
+	pb.UnimplementedSessionServiceServer
+	self   *pb.Server
+	config *pb.Configuration
+	token  atomic.Uint64
+}
+
+func (e *echo) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+	return &pb.Description{Server: e.self, Stage: pb.Description_MEMBER, Configuration: e.config, Leader: e.self.Name, Term: 1}, nil
+}
+
+func (e *echo) Open(stream pb.SessionService_OpenServer) error {
+	delivery := &pb.Delivery{View: &pb.View{Configuration: e.config, Server: e.self.Id, Leader: e.self.Id, Term: 1, Serving: true}}
+	for {
+		if err := stream.Send(delivery); err != nil {
+			return err
+		}
+		calls, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		delivery = new(pb.Delivery)
+		for _, call := range calls.Calls {
+			delivery.Answers = append(delivery.Answers, e.answer(call))
+			if shards := vacated(call); len(shards) > 0 {
+				delivery.Notices = append(delivery.Notices, &pb.Notice{Invite: shards})
+			}
+		}
+	}
+}
+
+// readValue is as long as the brief's values.
+var readValue = make([]byte, 256)
+
+// answer says yes to everything.
+func (e *echo) answer(call *pb.Call) *pb.Answer {
+	answer := &pb.Answer{Id: call.Id, Revision: e.token.Load()}
+	switch call.Request.(type) {
+	case *pb.Call_Register:
+		answer.Response = &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: 1}}
+	case *pb.Call_Acquire:
+		answer.Response = &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: e.token.Add(1)}}
+	case *pb.Call_Put:
+		answer.Response = &pb.Answer_Write{Write: &pb.WriteResponse{Revision: answer.Revision}}
+	case *pb.Call_GetMeta:
+		answer.Response = &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: readValue}}
+	}
+	return answer
+}
+
+// vacated returns the shards to which a call's own sender is invited: any that it stands for or releases.
+func vacated(call *pb.Call) (shards []string) {
+	for _, candidacy := range call.GetStand().GetCandidacies() {
+		shards = append(shards, candidacy.Shard)
+	}
+	if release := call.GetRelease(); release != nil {
+		shards = append(shards, release.Shard)
+	}
+	return shards
+}

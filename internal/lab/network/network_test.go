@@ -1,0 +1,124 @@
+package network
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// A server receives both on connections that it accepts and on those that it makes.
+func TestShaperCapsAndDelaysEitherEnd(t *testing.T) {
+	const bytes, mbitS, delay = 200_000, 8, 100 * time.Millisecond // 0.2 s through the cap.
+	addresses, err := Servers(2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	front, caller := addresses[0], addresses[1].Addr()
+	back := netip.AddrPortFrom(front.Addr(), front.Port()+1)
+	var s Shaper
+	if err := s.Relay(t.Context(), front, back); err != nil {
+		t.Fatal(err)
+	}
+	made, accepted := connect(t, caller, front, back)
+	for _, c := range []struct {
+		receiver netip.Addr
+		from, to net.Conn
+	}{{front.Addr(), made, accepted}, {caller, accepted, made}} {
+		lift, began := s.Slow(c.receiver, mbitS, delay), time.Now()
+		go c.from.Write(make([]byte, bytes))
+		if _, err := io.ReadFull(c.to, make([]byte, bytes)); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(began); took < 290*time.Millisecond {
+			t.Errorf("%v received it all in %v", c.receiver, took)
+		}
+		lift()
+	}
+}
+
+func connect(t *testing.T, from netip.Addr, to, listen netip.AddrPort) (made, accepted net.Conn) {
+	l, err := net.Listen("tcp", listen.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(from, 0))}
+	if made, err = dialer.Dial("tcp", to.String()); err != nil {
+		t.Fatal(err)
+	}
+	if accepted, err = l.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { made.Close(); accepted.Close() })
+	return made, accepted
+}
+
+func TestFirewall(t *testing.T) {
+	if !Isolated() {
+		runIsolated(t)
+		return
+	}
+	if err := RaiseLoopback(); err != nil {
+		t.Fatal(err)
+	}
+	f, err := NewFirewall()
+	if err != nil {
+		t.Skip("no nftables:", err)
+	}
+	for _, c := range []struct {
+		name        string
+		from        []Span
+		oneWay      bool
+		in, out, by bool // What gets through: from 5 to 1, from 1 to 5, and from 6 to 1.
+	}{
+		{"a cut", []Span{Nodes(4, 5), Nodes(3, 4), Nodes(7, 9)}, false, false, false, true},
+		{"one way", []Span{Nodes(5, 5)}, true, false, true, true},
+		{"no power", []Span{Everywhere}, false, false, false, false},
+		{"from nobody", nil, false, true, true, true},
+	} {
+		lift, err := f.Drop([]Span{Nodes(0, 1)}, c.from, c.oneWay)
+		if err != nil {
+			t.Fatal(c.name, err)
+		}
+		if in, out, by := passes(t, 5, 1), passes(t, 1, 5), passes(t, 6, 1); in != c.in || out != c.out || by != c.by {
+			t.Errorf("%s: in %t, out %t, by %t", c.name, in, out, by)
+		}
+		if err := lift(); err != nil || !passes(t, 5, 1) {
+			t.Errorf("%s was not lifted: %v", c.name, err)
+		}
+	}
+}
+
+func runIsolated(t *testing.T) {
+	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	Isolate(cmd)
+	output, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil {
+		t.Skip("no namespaces:", err)
+	} else if err != nil {
+		t.Fatalf("%s", output)
+	}
+}
+
+// passes sends a datagram, which loopback delivers or drops before the write returns.
+func passes(t *testing.T, from, to int) bool {
+	open := func(node int) *net.UDPConn {
+		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(Node(node), 0)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	receiver := open(to)
+	if _, err := open(from).WriteTo([]byte{1}, receiver.LocalAddr()); err != nil {
+		t.Errorf("the drop was not silent: %v", err)
+	}
+	receiver.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+	_, err := receiver.Read(make([]byte, 1))
+	return err == nil
+}

@@ -100,10 +100,12 @@ func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
 
 func TestServersFrozenForLongerThanALeaseFail(t *testing.T) {
 	out := t.TempDir()
-	code, _ := run(t, "run", brief(t, 6, "{at_s: 1, do: pause, target: [servers], for_s: 3}"), "--out", out, "--tls")
+	// A lease that is handed over during the freeze is released and not lost, so there are no handovers.
+	workload := brief(t, 6, "{at_s: 0, do: set_load, handovers_per_s: 0}", "{at_s: 1, do: pause, target: [servers], for_s: 3}")
+	code, _ := run(t, "run", workload, "--out", out, "--tls")
 	_, result := judged(t, out)
-	// A shard may have been between holders. A machine so busy that the run is void has not passed it either.
-	if result.LostLeases < 55 || result.Verdict == judge.Pass || code == 0 {
+	// A machine so busy that the run is void has not passed it either.
+	if result.LostLeases < 60 || result.Verdict == judge.Pass || code == 0 {
 		t.Errorf("got %s and exit code %d, with %d of 60 leases lost", result.Verdict, code, result.LostLeases)
 	}
 }

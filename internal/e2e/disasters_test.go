@@ -1,0 +1,116 @@
+//go:build linux
+
+package e2e
+
+import (
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	tenurev1 "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/certs"
+)
+
+var waitOutEmbargo = flag.Bool("embargo", false, "wait the minute until a restored cluster grants again")
+
+// restoredFrom founds another cluster on a backup.
+func restoredFrom(t *testing.T, file string) *cluster {
+	c := anotherCluster(t)
+	for _, name := range []string{"s1", "s2", "s3"} {
+		c.tenure("restore", file, "--data-dir", filepath.Join(c.dir, name), "--old-servers-stopped").succeeds("is now a spare")
+	}
+	return c.founded()
+}
+
+func put(t *testing.T, lease *client.Lease, key, value string) {
+	t.Helper()
+	_, err := lease.Put(within(t, patience), key, []byte(value))
+	check(t, err)
+}
+
+func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
+	old := newCluster(t).secured().founded()
+	_, lease := old.holder("n", time.Minute)
+	put(t, lease, "before", "kept")
+	file := filepath.Join(old.dir, "backup")
+	old.tenure("backup", file).succeeds("holds 1 key of cluster " + old.status().ClusterId)
+	refusedWith(t, tenurev1.Reason_FORBIDDEN)(nil, old.as(certs.Reader, "rob").Backup(t.Context(), io.Discard))
+	put(t, lease, "after", "lost")
+	_, later := old.holder("m", time.Minute)
+	oldID := old.status().ClusterId
+	for _, m := range old.servers {
+		m.kill()
+	}
+
+	dir := filepath.Join(old.dir, "new")
+	old.tenure("restore", file, "--data-dir", dir).fails("nothing was done")
+	whole := must(os.ReadFile(file))
+	check(t, os.WriteFile(file+".short", whole[:len(whole)-1], 0o600))
+	old.tenure("backup", "--verify", file+".short").fails("truncated or altered")
+	old.tenure("restore", file+".short", "--data-dir", dir, "--old-servers-stopped").fails("truncated or altered")
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("a restore that was refused made its directory")
+	}
+	old.tenure("restore", file, "--data-dir", old.servers[0].dir, "--old-servers-stopped").fails("used before")
+
+	began := time.Now()
+	c := restoredFrom(t, file)
+	c.tenure("meta", "get", "n", "before").succeeds("kept")
+	c.tenure("meta", "get", "n", "after").fails("no key")
+	if c.status().ClusterId == oldID {
+		t.Fatal("the new cluster has the old one's id")
+	}
+	node := c.join(client.Config{Name: "n", TTL: time.Minute})
+	if _, err := node.Acquire(within(t, time.Second), "m"); err == nil {
+		t.Fatal("a shard was granted while its old lease could still be running")
+	}
+	if *waitOutEmbargo {
+		next, err := node.Acquire(within(t, tenurev1.MaxTTL+patience), "m")
+		check(t, err)
+		if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < tenurev1.MaxTTL {
+			t.Fatalf("token %d came after %v, and the old cluster had issued %d", next.Token(), time.Since(began), later.Token())
+		}
+	}
+}
+
+func TestALoneSurvivorGivesBackEveryWriteThatItHeld(t *testing.T) {
+	old := newCluster(t).founded()
+	old.settles(old.servers...)
+	_, lease := old.holder("n", time.Minute)
+	leader, others := old.roles()
+	survivor := others[0]
+	others[1].kill() // So that nothing is acknowledged without the survivor.
+	put(t, lease, "last", "words")
+	file := filepath.Join(old.dir, "recovered")
+	recovery := []string{"recover", file, "--data-dir", survivor.dir, "--old-servers-stopped"}
+	old.tenure(recovery...).fails("in use")
+	survivor.kill()
+	leader.kill()
+
+	old.tenure(recovery...).succeeds("holds 1 key", `It reaches term \d+, entry \d+`)
+	c := restoredFrom(t, file)
+	c.tenure("meta", "get", "n", "last").succeeds("words")
+
+	survivor.start()
+	c.tenure("cluster", "replace", "s3", survivor.address()).fails("cluster")
+	equal(t, c.status().Config, uint64(1))
+}
+
+func TestAMovedDirectoryKeepsItsIDIfTheOperatorVouches(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	m, moved := c.servers[0], filepath.Join(c.dir, "moved")
+	id := m.describe().Server.Id
+	m.kill()
+	check(t, os.CopyFS(moved, os.DirFS(m.dir)))
+	m.dir = moved
+	c.tenure("vouch", "--data-dir", moved).succeeds()
+	m.start()
+	c.settles(c.servers...)
+	equal(t, m.describe().Server.Id, id)
+	equal(t, c.status().Config, uint64(1))
+}

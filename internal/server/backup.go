@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/backup"
+	"tenure/internal/certs"
+)
+
+const (
+	backupChunkBytes = 512 << 10
+	// A backup comes from one view of the store, which a caller that has stopped reading may hold for this long.
+	maxBackupStall = time.Minute
+)
+
+func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingServer[pb.BackupChunk]) error {
+	who, err := s.require(stream.Context(), certs.Caller.MayOperate)
+	if err != nil {
+		return err
+	}
+	h, _, err := s.current(stream.Context())
+	if err != nil {
+		return err
+	}
+	s.Log.Info("operator action", "by", who, "call", "backup")
+
+	// The pipe lets go of the store even while Send is stuck, so a slow caller cannot hold up the next replica.
+	file, w := io.Pipe()
+	abandon := func() { file.Close() }
+	defer abandon()
+	defer context.AfterFunc(h.ctx, abandon)()
+	stall := time.AfterFunc(maxBackupStall, abandon)
+	defer stall.Stop()
+	go func() {
+		view := h.store.View()
+		defer view.Close()
+		_, err := backup.Write(w, view, time.Now())
+		w.CloseWithError(err)
+	}()
+	for chunk := make([]byte, backupChunkBytes); ; stall.Reset(maxBackupStall) {
+		n, err := file.Read(chunk)
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return pb.Refuse(pb.Reason_OVERLOADED, "the backup was cut short: %v", err).After(retryHint())
+		}
+		if err := stream.Send(&pb.BackupChunk{Data: chunk[:n]}); err != nil {
+			return err
+		}
+	}
+}

@@ -11,11 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
-	"tenure/internal/disk"
 	"tenure/internal/disk/disktest"
-	"tenure/internal/raftlog"
 	"tenure/internal/state"
 )
 
@@ -49,7 +46,7 @@ func BenchmarkState(b *testing.B) {
 		}))
 	}
 
-	var loads, updates, reads, syncs disktest.Waits
+	var loads, updates, reads disktest.Waits
 	report, start := disktest.Cost(b), time.Now()
 	for k := uint64(0); k < keys; {
 		loads.Time(func() { update(200, func() uint64 { k++; return k }) })
@@ -59,7 +56,7 @@ func BenchmarkState(b *testing.B) {
 	loads.Report(b, "load-")
 
 	var others sync.WaitGroup
-	others.Go(func() { syncs = syncLog(b, d, dir+"/log") })
+	stopProbe := disktest.ProbeSyncs(b, dir)
 	others.Go(func() {
 		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, keys-1)
 		eachMillisecond(func() {
@@ -73,10 +70,10 @@ func BenchmarkState(b *testing.B) {
 	report, zipf := disktest.Cost(b), rand.NewZipf(rand.New(rand.NewPCG(2, 2)), 1.01, 1, keys-1)
 	eachMillisecond(func() { updates.Time(func() { update(*benchRate/1000, zipf.Uint64) }) })
 	others.Wait()
+	stopProbe().Report(b, "sync-")
 	report("", int64(len(updates)**benchRate/1000*meanValue))
 	updates.Report(b, "update-")
 	reads.Report(b, "read-")
-	syncs.Report(b, "sync-")
 	b.ReportMetric(float64(len(updates)**benchRate/1000)/benchTime.Seconds(), "writes/s")
 	b.ReportMetric(float64(s.db.Metrics().DiskSpaceUsage())/(1<<20), "disk-MiB")
 	start = time.Now()
@@ -98,18 +95,4 @@ func eachMillisecond(f func()) {
 		time.Sleep(due - time.Since(start))
 		f()
 	}
-}
-
-// syncLog shows what the store's writes do to a sync. Its entries are small, to leave the costs alone.
-func syncLog(b *testing.B, d disk.Disk, dir string) disktest.Waits {
-	disktest.Must(b, raftlog.Create(d, dir))
-	log, err := raftlog.Open(d, dir)
-	disktest.Must(b, err)
-	defer log.Close()
-	var syncs disktest.Waits
-	for start := time.Now(); time.Since(start) < *benchTime; time.Sleep(5 * time.Millisecond) {
-		entry := &raftpb.Entry{Index: new(uint64(len(syncs) + 1))}
-		syncs.Time(func() { disktest.Must(b, log.Append(nil, []*raftpb.Entry{entry}, true)) })
-	}
-	return syncs
 }

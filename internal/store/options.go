@@ -26,19 +26,19 @@ func options() *pebble.Options {
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       200,
+		L0StopWritesThreshold:       200, // Slower reads are better than a stalled state.
 		MaxManifestFileSize:         4 << 20,
 		MaxOpenFiles:                4000,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 1 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.ReadSamplingMultiplier = -1 // Reads start no compactions.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           minSeparatedValue,
-			MaxBlobReferenceDepth: 100,
+			MaxBlobReferenceDepth: 1000, // Rewrite values to reclaim space, but hardly ever to keep them in order.
 			RewriteMinimumAge:     30 * time.Second,
 			TargetGarbageRatio:    0.2,
 		}

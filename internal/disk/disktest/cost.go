@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Cost starts to measure this process. The function returned reports, under a prefix, the cores that
@@ -40,4 +42,28 @@ func (w Waits) Report(b *testing.B, prefix string) {
 	for name, q := range map[string]float64{"p50": 0.5, "p99": 0.99, "p99.9": 0.999, "max": 1} {
 		b.ReportMetric(w[int(q*float64(len(w)-1))].Seconds()*1000, prefix+name+"-ms")
 	}
+}
+
+// ProbeSyncs shows what other work on a disk does to a log. It writes and syncs one block in dir every
+// few milliseconds, until stop is called.
+func ProbeSyncs(b *testing.B, dir string) (stop func() Waits) {
+	f, err := vfs.Default.Create(dir+"/probe", vfs.WriteCategoryUnspecified)
+	Must(b, err)
+	result := make(chan Waits)
+	go func() {
+		defer f.Close()
+		for waits, block := Waits(nil), make([]byte, 4096); ; {
+			waits.Time(func() {
+				if _, err := f.WriteAt(block, 0); err != nil || f.SyncData() != nil {
+					b.Error("the probe's disk failed")
+				}
+			})
+			select {
+			case result <- waits:
+				return
+			case <-time.After(5 * time.Millisecond):
+			}
+		}
+	}()
+	return func() Waits { return <-result }
 }

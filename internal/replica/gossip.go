@@ -203,17 +203,22 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	if own := cmp.Or(r.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > r.hint.GetIndex() {
 		g.CommitHint = own
 	}
-	if r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < r.opts.ElectionTimeout {
-		g.LeaderTerm = r.lead.term
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id != p.id {
-				return
-			}
-			if g.Matched = progress.Match; progress.Next <= r.log.base.Index {
-				g.Trimmed = r.log.base.Index
-			}
-		})
+	if r.lead == nil {
+		return g
 	}
+	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < r.opts.ElectionTimeout
+	if confirmed {
+		g.LeaderTerm = r.lead.term
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == p.id && confirmed {
+			g.Matched = progress.Match
+		}
+		// Even before taking office, which may itself be waiting for this server.
+		if id == p.id && progress.Next <= r.log.base.Index {
+			g.Trimmed = r.log.base.Index
+		}
+	})
 	return g
 }
 

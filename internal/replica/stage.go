@@ -78,7 +78,7 @@ func (r *Replica) hearAboutSelf(p *peer, e *wire.Envelope) {
 		if p.confirms && g.LeaderTerm >= r.log.hard.GetTerm() {
 			r.takePart()
 		}
-	case r.member() && g.Trimmed != 0 && p.id == r.leader && g.LeaderTerm == r.term:
+	case r.member() && g.Trimmed != 0 && p.id == r.leader:
 		r.catchUp(p, g.Trimmed)
 	}
 }

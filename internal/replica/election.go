@@ -137,7 +137,7 @@ func (r *Replica) successor(only uint64) uint64 {
 	config := r.state.Members.Config()
 	fit := func(id uint64) bool {
 		g := r.peer(id).gossip
-		return id != r.id && r.health(id).KeepingUp() && !g.GetAiling() && g.GetAppliedConfig() == config.Number
+		return id != r.id && r.health(id).KeepingUp() && !g.GetAiling() && g.GetAppliedConfig() >= config.Number
 	}
 	// A stalled leader cannot vote for its successor, and until it goes it can still answer renewals.
 	if r.stalled() && membership.Margin(fit, membership.Deciders(config)...) < 0 {

@@ -73,10 +73,9 @@ type call struct {
 	// A copy has been proposed or relayed, and might take effect without our hearing of it.
 	inDoubt bool
 	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
-	resent     bool
-	ticket     uint64   // While it is relayed.
-	request    *Request // Only for a reshape.
-	cancelling uint64   // Only for a cancel: the change that it has ended.
+	resent  bool
+	ticket  uint64   // While it is relayed.
+	request *Request // Only for a reshape.
 }
 
 // An origin is a session on this server or, with via, on one that relays.

@@ -113,9 +113,10 @@ func (r *Replica) stepped() {
 	case step.Kind == wire.Step_BEGIN && change.GetId() == step.Config+1:
 		answer.Change = change
 		r.answer(c, &pb.Answer{Response: &pb.Answer_Reshape{Reshape: answer}})
-	default:
-		c.inDoubt, l.blocked = false, append(l.blocked, c) // It is decided again, and a cancel finds its work done.
-		c.cancelling = step.Change
+	case step.Kind == wire.Step_CANCEL && change.GetPhase() == pb.Change_CANCELLED:
+		r.answer(c, &pb.Answer{Response: &pb.Answer_Cancel{Cancel: &pb.CancelResponse{Change: change}}})
+	default: // The step did nothing, so the call is decided again.
+		c.inDoubt, l.blocked = false, append(l.blocked, c)
 	}
 }
 
@@ -149,7 +150,7 @@ func (r *Replica) cancel(c *call) {
 	if r.stepPending(c) {
 		return
 	}
-	members, wanted := r.state.Members, max(c.GetCancel().Change, c.cancelling)
+	members, wanted := r.state.Members, c.GetCancel().Change
 	for _, change := range members.Changes {
 		if change.Id == wanted && change.Phase == pb.Change_CANCELLED {
 			r.answer(c, &pb.Answer{Response: &pb.Answer_Cancel{Cancel: &pb.CancelResponse{Change: change}}})

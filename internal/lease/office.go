@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -56,6 +57,17 @@ func (o *Office) Leave() { o.office = nil }
 func (o *Office) Propose(cmd *wire.Command) {
 	o.count(cmd, +1)
 	o.proposals = append(o.proposals, cmd)
+}
+
+// Withdraw drops the queued commands that are no longer wanted.
+func (o *Office) Withdraw(unwanted func(*wire.Command) bool) {
+	o.proposals = slices.DeleteFunc(o.proposals, func(cmd *wire.Command) bool {
+		if !unwanted(cmd) {
+			return false
+		}
+		o.count(cmd, -1)
+		return true
+	})
 }
 
 // TakeProposals returns the commands queued since the last call.

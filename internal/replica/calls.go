@@ -159,6 +159,9 @@ func (r *Replica) tickCalls() {
 	for len(r.parked) > 0 && r.parked[0].answered() {
 		r.parked[0], r.parked = nil, r.parked[1:]
 	}
+	if r.lead.inOffice() {
+		r.lead.withdrawRefused()
+	}
 	r.tickRelay()
 }
 

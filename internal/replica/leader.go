@@ -148,6 +148,21 @@ func (r *Replica) propose(c *call) {
 	r.lead.office.Propose(cmd)
 }
 
+// withdrawRefused drops what a step or a handover has kept out of the log until its call was refused.
+// The refusal said that the call had no effect.
+func (l *leadership) withdrawRefused() {
+	if l.stepCall != nil && l.stepCall.answered() && !l.stepping {
+		l.step, l.stepCall, l.stepAnswer = nil, nil, nil
+	}
+	l.office.Withdraw(func(cmd *wire.Command) bool {
+		refused := l.waiting[cmd] != nil && l.waiting[cmd].answered()
+		if refused {
+			delete(l.waiting, cmd)
+		}
+		return refused
+	})
+}
+
 func (r *Replica) tickLeader() {
 	r.raft.Tick()
 	if r.followLeader(); r.lead == nil {

@@ -115,7 +115,8 @@ func (r *Replica) followLeader() {
 		r.stepDown()
 	}
 	if leader == r.id {
-		r.lead, r.campaigns = newLeadership(term), 0
+		r.lead, r.ledTerm, r.campaigns = newLeadership(term), term, 0
+		clear(r.served)
 	}
 	if leader != raft.None {
 		r.lastLeader = leader

@@ -59,8 +59,7 @@ type peer struct {
 	// It has looked at our disk since we started, and found nothing forgotten.
 	confirms bool
 	// It is owed gossip, whether or not it is a member.
-	owed       bool
-	lastTicket uint64
+	owed bool
 
 	stranger   *pb.Server
 	strangerAt mono.Instant
@@ -96,7 +95,7 @@ func (r *Replica) involved() []*pb.Server {
 func (r *Replica) hear(e *wire.Envelope) *peer {
 	p := r.peer(e.From)
 	if e.Boot != p.boot {
-		p.boot, p.knows, p.lastTicket, p.gossip, p.owed = e.Boot, 0, 0, nil, true
+		p.boot, p.knows, p.gossip, p.owed = e.Boot, 0, nil, true
 		r.gossipNow = true // It is waiting to be confirmed.
 	}
 	p.heard, p.heardAt, p.knows = true, r.now, max(p.knows, e.Config)

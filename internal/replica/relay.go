@@ -20,6 +20,9 @@ type relay struct {
 	relayed     map[uint64]*call // By ticket.
 	relayedTerm uint64           // All of them went to the leader of this term.
 	retryAt     mono.Instant
+
+	ledTerm uint64            // The last term that this replica has led.
+	served  map[uint64]uint64 // The last ticket taken in that term, by the boot of its relay.
 }
 
 func (r *Replica) forward(c *call) {
@@ -50,13 +53,14 @@ func (r *Replica) tickRelay() {
 }
 
 func (r *Replica) takeRelayed(p *peer, relayed *wire.RelayedCall) {
-	// One ticket must not be served twice: the relay would take the second outcome for the only one.
-	if relayed.Ticket <= p.lastTicket || relayed.Call == nil {
+	// The relay would take a second answer to a ticket for the only one, even if that were NOT_LEADER. So
+	// only the replica that has led the term may answer, and only once.
+	if relayed.Term != r.ledTerm || relayed.Ticket <= r.served[p.boot] || relayed.Call == nil {
 		return
 	}
-	p.lastTicket = relayed.Ticket
+	r.served[p.boot] = relayed.Ticket
 	from := origin{session: relayed.Session, via: p, boot: p.boot, id: relayed.Ticket}
-	if r.lead == nil || relayed.Term != r.lead.term {
+	if r.lead == nil {
 		r.relayBack(from, r.notLeader().Answer())
 		return
 	}

@@ -91,7 +91,7 @@ func (r *Replica) step(p *peer, encoded []byte) {
 		r.condemn(p, reason)
 		return
 	}
-	if m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.log.tailBytes > maxTailBytes {
+	if r.acknowledgesUnsent(m) || m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.log.tailBytes > maxTailBytes {
 		return
 	}
 	p.witness(m)

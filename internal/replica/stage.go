@@ -103,10 +103,16 @@ func (r *Replica) contradiction(m *raftpb.Message) string {
 	switch t := m.GetType(); {
 	case t == raftpb.MsgHeartbeat && m.GetCommit() > r.log.last && m.GetTerm() >= r.raft.BasicStatus().GetTerm():
 		return fmt.Sprintf("it had acknowledged entry %d, and its log now ends at %d", m.GetCommit(), r.log.last)
-	case t == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() > r.log.last && r.lead != nil && m.GetTerm() == r.lead.term:
+	// Before it is in office a leader may lack entries that a later one has committed, and a follower that
+	// has heard of them in a hint answers with its commit index.
+	case r.acknowledgesUnsent(m) && r.lead.inOffice():
 		return fmt.Sprintf("it had sent entry %d, and its log now ends at %d", m.GetIndex(), r.log.last)
 	}
 	return ""
+}
+
+func (r *Replica) acknowledgesUnsent(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() > r.log.last && r.lead != nil && m.GetTerm() == r.lead.term
 }
 
 func (r *Replica) condemn(witness *peer, reason string) {

@@ -49,9 +49,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	var refusal *pb.Refusal
 	switch r := c.Request.(type) {
 	case *pb.Call_Put:
-		return refused(t.fence(r.Put))
+		return refused(t.Fence(r.Put))
 	case *pb.Call_Delete:
-		return refused(t.fence(r.Delete))
+		return refused(t.Fence(r.Delete))
 	case *pb.Call_Register:
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
 	case *pb.Call_Acquire:
@@ -169,7 +169,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 }
 
 func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
-	if refusal := t.fence(r); refusal != nil {
+	if refusal := t.Fence(r); refusal != nil {
 		return refusal
 	}
 	id := t.shardIDs[r.Shard]

@@ -224,8 +224,8 @@ type Claim interface {
 	GetIncarnation() uint64
 }
 
-// fence passes a claim only from the incarnation that was granted the shard's live token.
-func (t *Table) fence(c Claim) *pb.Refusal {
+// Fence passes a claim only from the incarnation that was granted the shard's live token.
+func (t *Table) Fence(c Claim) *pb.Refusal {
 	n, refusal := t.Current(c.GetNode(), c.GetIncarnation())
 	if refusal != nil {
 		return refusal

@@ -118,16 +118,30 @@ func (r *Replica) serve(c *call) {
 	if c.class == Renewals || c.GetStand() != nil {
 		r.noteRoute(c)
 	}
-	switch acquire := c.GetAcquire(); {
+	switch {
 	case c.SeenRevision > l.office.Revision():
 		l.nextRound = append(l.nextRound, c) // See decide.
 	case c.GetBid() != nil:
 		r.bid(c)
-	case acquire != nil && r.mayGrant(acquire), acquire == nil && c.GetMove() == nil && changes(c.Call):
+	case r.mayPropose(c):
 		r.propose(c)
 	default:
 		l.nextRound = append(l.nextRound, c)
 	}
+}
+
+// mayPropose reports whether a call goes straight to the log, which will judge it. The others may be
+// refused from the state, and so wait for a round.
+func (r *Replica) mayPropose(c *call) bool {
+	switch req := c.Request.(type) {
+	case *pb.Call_Acquire:
+		return r.mayGrant(req.Acquire)
+	case *pb.Call_Release: // Once proposed it holds up the lease's renewals, so it must come from the holder.
+		return r.lead.office.Fence(req.Release) == nil
+	case *pb.Call_Move:
+		return false
+	}
+	return changes(c.Call)
 }
 
 func (r *Replica) mayGrant(a *pb.AcquireRequest) bool {
@@ -346,13 +360,20 @@ func (r *Replica) decide(c *call) {
 		r.answerOrBlock(c, l.office.Renew(r.leaseTime(), c.Call))
 	case *pb.Call_Acquire:
 		r.acquire(c, req.Acquire)
+	case *pb.Call_Release:
+		if refusal := l.office.Fence(req.Release); refusal != nil {
+			r.refuse(c, refusal)
+		} else {
+			r.propose(c)
+		}
 	case *pb.Call_GetLease:
 		r.answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: l.office.Lease(req.GetLease.Shard)}})
 	case *pb.Call_Check:
 		if refusal := l.office.Check(req.Check.Shard, lease.Token(req.Check.Token)); refusal != nil {
 			r.refuse(c, refusal)
+		} else {
+			r.answer(c, &pb.Answer{})
 		}
-		r.answer(c, &pb.Answer{})
 	case *pb.Call_GetMeta, *pb.Call_ListMeta, *pb.Call_ListLeases:
 		r.tickets++
 		r.queries[r.tickets], r.out.Queries = c, append(r.out.Queries, Query{r.tickets, c.Call})

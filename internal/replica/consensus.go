@@ -91,12 +91,18 @@ func (r *Replica) step(p *peer, encoded []byte) {
 		r.condemn(p, reason)
 		return
 	}
-	if r.acknowledgesUnsent(m) || m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.log.tailBytes > maxTailBytes {
+	if r.acknowledgesUnsent(m) || m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.backlogged() {
 		return
 	}
 	p.witness(m)
 	_ = r.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 	r.watchElection(m)
+}
+
+// backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to
+// commit must go on taking entries, or it could neither commit nor be replaced.
+func (r *Replica) backlogged() bool {
+	return r.log.tailBytes > maxTailBytes && (len(r.appends) > 0 || r.state.Applied.Index < r.log.hard.GetCommit())
 }
 
 // wellFormed keeps out what no replica sends, some of which would panic the library.

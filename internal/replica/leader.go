@@ -157,6 +157,11 @@ func (r *Replica) bid(c *call) {
 }
 
 func (r *Replica) propose(c *call) {
+	// Calls that time out make room for more, but their entries stay. Half, so that followers take it all.
+	if r.log.tailBytes > maxTailBytes/2 {
+		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too much of the log is waiting to commit").After(r.retryHint()))
+		return
+	}
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: &pb.Call{Request: c.Request}}}
 	r.lead.waiting[cmd] = c
 	r.lead.office.Propose(cmd)

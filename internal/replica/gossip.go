@@ -180,7 +180,7 @@ func (r *Replica) flushGossip() {
 		}
 	}
 	if r.stage == pb.Description_JOINING && r.hint != nil {
-		r.orderSnapshot(0)
+		r.orderSnapshot(r.hint.Index) // Which has the configuration that lists this server.
 	}
 }
 

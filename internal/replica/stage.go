@@ -166,10 +166,10 @@ func (r *Replica) catchUp(leader *peer, trimmed uint64) {
 	_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(leader.id), To: new(r.id), Term: new(r.term)})
 }
 
-// orderSnapshot asks for a state that has reached trimmed, and the configuration that lists this server.
-// It spares the leader if it can, and then the links between zones.
-func (r *Replica) orderSnapshot(trimmed uint64) {
-	order, leader := &SnapshotOrder{MinIndex: max(trimmed, r.hint.GetIndex())}, r.believedLeader()
+// orderSnapshot asks for a state that has reached an index. It spares the leader if it can, and then the
+// links between zones.
+func (r *Replica) orderSnapshot(index uint64) {
+	order, leader := &SnapshotOrder{MinIndex: index}, r.believedLeader()
 	for _, s := range r.known.Servers {
 		if g := r.peer(s.Id).gossip; s.Id != r.id && r.live(s.Id) && g.GetStage() == pb.Description_MEMBER && g.Stored >= order.MinIndex {
 			order.Sources = append(order.Sources, s)

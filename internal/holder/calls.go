@@ -260,9 +260,10 @@ func (n *Node) send(now mono.Instant) {
 	}
 }
 
-// maySend uses a session in doubt only for want of a better, and spares it the backlog.
+// maySend gives a session only vital calls until it has shown that it serves. One in doubt is
+// active only for want of a better.
 func (n *Node) maySend(now mono.Instant, s *session, c class) bool {
-	if s == nil || s.doubted && (c != vital || !n.due(now, s.restAt)) {
+	if s == nil || c != vital && (s.doubted || !n.proven) || s.doubted && !n.due(now, s.restAt) {
 		return false
 	}
 	return n.due(now, n.heldUntil[c])

@@ -146,11 +146,11 @@ func (n *Node) judge(now mono.Instant, s *session, sent mono.Instant, refusal *p
 	default:
 		n.roundTrip += (min(now.Sub(sent), maxRoundTrip) - n.roundTrip) / 8
 		s.doubted, s.place.failures = false, 0
-		if s == n.active {
-			n.proven = true
-		} else if n.active != nil && !n.proven {
+		if s != n.active && n.active != nil && !n.proven && s.healthy() {
 			n.doubt(n.active) // Whichever answers first wins.
+			n.activate(s)
 		}
+		n.proven = n.proven || s == n.active
 	}
 }
 
@@ -229,16 +229,31 @@ func (n *Node) tendSessions(now mono.Instant) {
 		if doubtAt, deadAt := n.verdictAt(s); now >= deadAt {
 			n.fail(now, s, errSilent)
 		} else if now >= doubtAt {
-			n.doubt(s)
+			n.challenge(now, s)
 		}
 	}
-	n.activate(n.best())
+	if best := n.best(); best != n.active {
+		n.activate(best)
+		if best != nil && !n.proven && n.ready[vital].len() == 0 && n.incarnation != 0 {
+			n.beat(now, now, nil) // For it to prove itself with.
+		}
+	}
 	n.prune()
 	for _, s := range n.open {
 		if s != n.active && s.view != nil && s.idle() && n.due(now, s.nextTrial()) {
 			n.probe(now, s)
 		}
 	}
+}
+
+// challenge doubts a silent session. The active one races its successor for a heartbeat, which
+// waits for no disk: if it was only slow, it wins, and nothing heavier has been sent twice.
+func (n *Node) challenge(now mono.Instant, s *session) {
+	if s == n.active && n.incarnation != 0 {
+		n.beat(now, now, nil)
+		n.pack(&parcel{}, s, n.copyFor(now, s, n.lastBeat))
+	}
+	n.doubt(s)
 }
 
 // best returns the session that should carry the calls, or nil if none can.
@@ -268,16 +283,13 @@ func (n *Node) best() (best *session) {
 
 func (n *Node) leads(s *session) bool { return s.view != nil && s.view.Server == n.leader }
 
+// activate moves to s what any other session owes. Even one that seems healthy may be to a leader
+// that has just died: s can have news of the election before the silence has been noticed.
 func (n *Node) activate(s *session) {
-	if s == n.active {
-		return
-	}
 	n.proven = n.proven && n.active != nil && n.active.healthy()
 	n.active = s
 	for _, other := range n.open {
-		if other.doubted {
-			n.hedge(other)
-		}
+		n.hedge(other)
 	}
 }
 

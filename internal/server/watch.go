@@ -80,12 +80,8 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 // sendHolders sends the opening list, and returns the revision that it stands for.
 func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.WatchResponse]) (uint64, error) {
 	view := h.store.View()
-	expiry := time.AfterFunc(maxListTime, view.Close)
-	defer func() {
-		if expiry.Stop() {
-			view.Close()
-		}
-	}()
+	defer view.Close()
+	defer time.AfterFunc(maxListTime, view.Close).Stop()
 	head, err := state.Head(view)
 	for request := (&pb.ListLeasesRequest{Prefix: prefix}); err == nil; {
 		var page *pb.ListLeasesResponse

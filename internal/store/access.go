@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -56,6 +57,7 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 type View struct {
 	reader
 	snapshot *pebble.Snapshot
+	inUse    sync.RWMutex // Shared by its reads, because Pebble panics at one of a closed snapshot.
 }
 
 // View returns a view of the latest update.
@@ -71,8 +73,34 @@ func (s *Store) View() *View {
 	return v
 }
 
-// Close ends the view, once its reads have returned.
+func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	err = v.use(func() error {
+		value, found, err = v.reader.Get(key)
+		return err
+	})
+	return value, found, err
+}
+
+func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.use(func() error { return v.reader.Scan(from, to, visit) })
+}
+
+// use runs f unless the view is closing. Like Store.use it never waits, so calls may nest.
+func (v *View) use(f func() error) error {
+	if !v.inUse.TryRLock() {
+		return ErrClosed
+	}
+	defer v.inUse.RUnlock()
+	if _, open := v.store.views.Load(v); !open {
+		return ErrClosed
+	}
+	return f()
+}
+
+// Close ends the view, once its reads have returned. Later ones fail.
 func (v *View) Close() {
+	v.inUse.Lock()
+	defer v.inUse.Unlock()
 	// This fails only if the store is closed, and then the view is too.
 	_ = v.store.use(v.release)
 }

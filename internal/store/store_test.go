@@ -107,6 +107,19 @@ func TestAViewStaysStillAndOutlivesTheStoreHarmlessly(t *testing.T) {
 	}
 }
 
+// A watcher that is slow to take its opening list has its view closed under it.
+func TestAClosedViewRefusesReads(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	v := s.View()
+	v.Close()
+	_, _, got := v.Get(state.HeadKey)
+	scanned := v.Scan(nil, nil, func(_, _ []byte) bool { return true })
+	if !errors.Is(got, ErrClosed) || !errors.Is(scanned, ErrClosed) {
+		t.Errorf("a closed view gave %v and %v", got, scanned)
+	}
+}
+
 func TestAQuietStoreIsFlushedInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := create(t)

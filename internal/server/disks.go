@@ -23,6 +23,7 @@ import (
 const (
 	keptLogBytes = 256 << 20 // A server that is away for half a minute needs no snapshot.
 	fetchBytes   = 2 << 20   // Read from the log at a time, for a follower that is behind.
+	reportBytes  = 256 << 10 // Of answers read from the store, in one event.
 	queryWorkers = 8         // Enough reads at once to hide a disk's latency.
 )
 
@@ -123,18 +124,26 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	return nil
 }
 
-func (h *host) query(queries []replica.Query) (err error) {
-	answers := make([]*pb.Answer, len(queries))
-	for i, q := range queries {
-		if answers[i], err = state.Query(h.store, q.Call); err != nil {
-			return err
+// query reports as it goes. A call is weighed before its answer's size is known, so the open ones could
+// be gigabytes; this way no more are read than maxEvents can hold.
+func (h *host) query(queries []replica.Query) error {
+	for len(queries) > 0 {
+		var answers []*pb.Answer
+		for size := 0; len(answers) < len(queries) && size < reportBytes; {
+			answer, err := state.Query(h.store, queries[len(answers)].Call)
+			if err != nil {
+				return err
+			}
+			answers, size = append(answers, answer), size+replica.Reply{Answer: answer}.Size()
 		}
+		asked := queries[:len(answers)]
+		queries = queries[len(answers):]
+		h.post(func(r *replica.Replica, now mono.Instant) {
+			for i, q := range asked {
+				r.Queried(now, q.Ticket, answers[i])
+			}
+		})
 	}
-	h.post(func(r *replica.Replica, now mono.Instant) {
-		for i, q := range queries {
-			r.Queried(now, q.Ticket, answers[i])
-		}
-	})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -15,7 +16,19 @@ type checkCommand struct {
 	Out        string         `type:"path" placeholder:"DIR" help:"Write report.json and report.html here."`
 }
 
-func (c *checkCommand) Run() error {
+// Run gives up at once if it is interrupted, since the judge leaves nothing to clear up.
+func (c *checkCommand) Run(ctx context.Context) error {
+	judged := make(chan error, 1)
+	go func() { judged <- c.judge() }()
+	select {
+	case err := <-judged:
+		return err
+	case <-ctx.Done():
+		return errInterrupted
+	}
+}
+
+func (c *checkCommand) judge() error {
 	record, err := history.Load(c.Records...)
 	if err != nil {
 		return err

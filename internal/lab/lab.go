@@ -45,6 +45,8 @@ type exitCode int
 
 func (c exitCode) Error() string { return fmt.Sprint("exit code ", int(c)) }
 
+var errInterrupted = errors.New("interrupted")
+
 // noVerdict is the exit code of a void run, and of one that could not be made.
 const noVerdict = 2
 

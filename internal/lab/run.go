@@ -25,7 +25,6 @@ import (
 	"tenure/internal/lab/system"
 	"tenure/internal/lab/watch"
 	"tenure/internal/lab/workload"
-	"tenure/internal/report"
 )
 
 // linger is the longest that the schema lets the lab hold a phase.
@@ -72,11 +71,7 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 		return err
 	}
 	t.Say("judging")
-	result, err := report.Check(os.Stdout, t.out, record)
-	if err != nil {
-		return err
-	}
-	return exitCode(report.ExitCode(result))
+	return (&checkCommand{Records: []string{record}, Out: t.out}).Run(ctx)
 }
 
 func dropsPackets(w *workload.Workload) bool {
@@ -91,6 +86,11 @@ func aimsAtPhase(w *workload.Workload) bool {
 func (r *runCommand) checkMachine(w *workload.Workload) error {
 	if err := disk.CanStall(); err != nil && w.Does(workload.StallDisk) {
 		return fmt.Errorf("this machine cannot make a stall_disk: %w", err)
+	}
+	// The leader has a connection from every node, besides its files. Go raises its own limit to Max.
+	var files syscall.Rlimit
+	if need := uint64(w.Nodes) + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Max < need {
+		return fmt.Errorf("%d nodes need at least %d open files in a server, and the limit is %d; see ulimit -Hn", w.Nodes, need, files.Max)
 	}
 	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
 		return fmt.Errorf("this machine cannot serve DNS: %w", err)

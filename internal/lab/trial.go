@@ -92,7 +92,7 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 	if err = errors.Join(err, os.MkdirAll(t.Logs, 0o755)); err != nil {
 		return nil, err
 	}
-	if t.scratch, err = os.MkdirTemp(scratchRoot(w, cfg.Parts, out), "tenure-lab-"); err != nil {
+	if t.scratch, err = makeScratch(scratchRoot(w, cfg.Parts, out)); err != nil {
 		return nil, err
 	}
 	t.Journals = filepath.Join(t.scratch, "journals")
@@ -113,6 +113,19 @@ func scratchRoot(w *workload.Workload, parts int, fallback string) string {
 		return fallback
 	}
 	return memory
+}
+
+// makeScratch also removes what labs that were killed have left in root, since that may be memory.
+func makeScratch(root string) (string, error) {
+	const prefix = "tenure-lab-of-%d-"
+	entries, _ := os.ReadDir(root)
+	for _, e := range entries {
+		var pid int
+		if _, err := fmt.Sscanf(e.Name(), prefix, &pid); err == nil && syscall.Kill(pid, 0) == syscall.ESRCH {
+			_ = os.RemoveAll(filepath.Join(root, e.Name())) // It may be another user's.
+		}
+	}
+	return os.MkdirTemp(root, fmt.Sprintf(prefix, os.Getpid()))
 }
 
 func (t *trial) remove() error { return os.RemoveAll(t.scratch) }
@@ -171,7 +184,7 @@ func (t *trial) play(ctx context.Context, c *conductor.Conductor, began history.
 // pack closes the journal, and moves the record to the output. A run that broke off says why in it.
 func (t *trial) pack(ctx context.Context, broke error) (record string, err error) {
 	if ctx.Err() != nil {
-		return "", errors.New("interrupted")
+		return "", errInterrupted
 	}
 	if broke != nil {
 		t.Spoil("%v", broke)

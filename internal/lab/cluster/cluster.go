@@ -64,6 +64,9 @@ func New(rig *system.Rig, cfg Config, watcher *watch.Watcher) (*Cluster, error) 
 func (c *Cluster) add(ctx context.Context, name string, address netip.AddrPort) (err error) {
 	port := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(address.Addr(), address.Port()+offset) }
 	s := &Server{cluster: c, Server: system.Server{Name: name, Address: address, Peer: port(1), PeerListen: port(1)}}
+	if name != fmt.Sprint("s", watch.Number(name)) {
+		c.rig.Remark("The record knows a probed server only as sN, so the delays of %s's answers were not judged.", name)
+	}
 	if c.rig.Plan.Does(workload.SlowNet) {
 		s.PeerListen = port(network.PortsPerServer - 1)
 		if err := c.shaper.Relay(ctx, s.Peer, s.PeerListen); err != nil {

@@ -205,7 +205,7 @@ func (f *Fleet) broadcast() {
 		}
 	}
 	for _, b := range f.blocks {
-		// A paused worker does not read, and is brought up to date before it resumes.
+		// A paused worker does not read, and is brought up to date when it resumes.
 		if b.worker != nil && !b.killed && b.pauses == 0 {
 			b.worker.tell(f.orders)
 		}

@@ -50,6 +50,7 @@ type crew struct {
 
 	// These belong to the goroutine that issues the load.
 	arrivals *plan.Arrivals
+	upSince  history.Time // Nothing that fell due before it is this worker's to send.
 	stales   int
 
 	mu      sync.Mutex
@@ -120,10 +121,14 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 		}
 		c.nodes = append(c.nodes, n)
 	}
-	if c.arrivals != nil {
-		c.arrivals.SkipTo(c.Now())
-	}
+	c.comeUp()
 	return c, nil
+}
+
+func (c *crew) comeUp() {
+	if c.upSince = c.Now(); c.arrivals != nil {
+		c.arrivals.SkipTo(c.upSince)
+	}
 }
 
 func readOrders(input *json.Decoder) <-chan orders {
@@ -203,6 +208,7 @@ func (c *crew) follow(o orders) {
 	}
 	if o.Load != nil && (c.arrivals == nil || c.arrivals.Load != *o.Load) {
 		c.arrivals = c.Plan.Arrivals(*o.Load)
+		c.arrivals.SkipTo(c.upSince)
 		c.timed.Store(true)
 	}
 	c.Orders = o
@@ -222,5 +228,5 @@ func (c *crew) pause() {
 			n.send(history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token, Due: now})
 		}
 	}
-	c.arrivals.SkipTo(c.Now())
+	c.comeUp()
 }

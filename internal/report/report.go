@@ -24,21 +24,6 @@ const Endless = 1e12
 // shownPerCheck bounds the violations shown of each check. One bug can break every shard.
 const shownPerCheck = 5
 
-// Check judges the journals in or below the given paths, prints the outcome, and writes the report's
-// files to dir unless that is empty.
-func Check(w io.Writer, dir string, paths ...string) (*judge.Result, error) {
-	record, err := history.Load(paths...)
-	if err != nil {
-		return nil, err
-	}
-	result := judge.Run(record)
-	if dir != "" {
-		err = Write(dir, result)
-	}
-	Print(w, result)
-	return result, err
-}
-
 // ExitCode is 0 for a pass, 1 for a failure and 2 for a void run.
 func ExitCode(r *judge.Result) int {
 	return map[judge.Verdict]int{judge.Pass: 0, judge.Fail: 1, judge.Void: 2}[r.Verdict]

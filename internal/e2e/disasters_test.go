@@ -65,15 +65,17 @@ func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
 		t.Fatal("the new cluster has the old one's id")
 	}
 	node := c.join(client.Config{Name: "n", TTL: time.Minute})
-	if _, err := node.Acquire(within(t, time.Second), "m"); err == nil {
-		t.Fatal("a shard was granted while its old lease could still be running")
+	next, err := node.Acquire(within(t, patience), "m")
+	refusedWith(t, tenurev1.Reason_RESERVED)(next, err)
+	if !*waitOutEmbargo {
+		return
 	}
-	if *waitOutEmbargo {
-		next, err := node.Acquire(within(t, tenurev1.MaxTTL+patience), "m")
-		check(t, err)
-		if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < tenurev1.MaxTTL {
-			t.Fatalf("token %d came after %v, and the old cluster had issued %d", next.Token(), time.Since(began), later.Token())
-		}
+	for ; err != nil && time.Since(began) < tenurev1.MaxTTL+patience; time.Sleep(100 * time.Millisecond) {
+		next, err = node.Acquire(within(t, patience), "m")
+	}
+	check(t, err)
+	if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < tenurev1.MaxTTL {
+		t.Fatalf("token %d came after %v, and the old cluster had issued %d", next.Token(), time.Since(began), later.Token())
 	}
 }
 

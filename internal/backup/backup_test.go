@@ -35,10 +35,10 @@ func found(t testing.TB, d disk.Disk, path, cluster string) *datadir.Dir {
 func survivor(t testing.TB, valueSize int) *vfs.MemFS {
 	calls := []*pb.Call{
 		{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n"}}},
-		{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: "s", Node: "n", Incarnation: 1, Ttl: durationpb.New(pb.MaxTTL)}}},
+		{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: "s", Node: "n", Incarnation: 2, Ttl: durationpb.New(pb.MaxTTL)}}},
 	}
 	for i := range 10 {
-		put := &pb.PutRequest{Shard: "s", Token: 2, Node: "n", Incarnation: 1, Key: fmt.Sprint(i), Value: bytes.Repeat([]byte{byte(i)}, valueSize)}
+		put := &pb.PutRequest{Shard: "s", Token: 3, Node: "n", Incarnation: 2, Key: fmt.Sprint(i), Value: bytes.Repeat([]byte{byte(i)}, valueSize)}
 		calls = append(calls, &pb.Call{Request: &pb.Call_Put{Put: put}})
 	}
 	var entries []*raftpb.Entry
@@ -65,7 +65,7 @@ func recovered(t testing.TB, fs vfs.FS) (Recovery, []byte) {
 func TestASurvivorsWholeLogReachesANewClusterUnderEmbargo(t *testing.T) {
 	const valueSize = 60_000 // Enough for several frames.
 	r, file := recovered(t, survivor(t, valueSize))
-	if r.Keys != 10 || r.Revision != 12 || r.Term != 3 || r.Index != 13 || r.Unconfirmed != 2 || r.ClusterID != "old-cluster" || r.LogDamage != "" {
+	if r.Keys != 10 || r.Revision != 13 || r.Term != 3 || r.Index != 13 || r.Unconfirmed != 2 || r.ClusterID != "old-cluster" || r.LogDamage != "" {
 		t.Fatalf("recovered %+v", r)
 	}
 	d := disktest.On(vfs.NewMem())
@@ -78,12 +78,12 @@ func TestASurvivorsWholeLogReachesANewClusterUnderEmbargo(t *testing.T) {
 	must(t, err)
 	leases, err := state.ListLeases(dir.Store(), &pb.ListLeasesRequest{})
 	must(t, err)
-	if !m.Leases.Embargoed() || m.Leases.Revision() != 12 || len(leases.Leases) > 0 {
+	if !m.Leases.Embargoed() || m.Leases.Revision() != 13 || len(leases.Leases) > 0 {
 		t.Errorf("the new cluster has embargo %v, revision %d and leases %v", m.Leases.Embargoed(), m.Leases.Revision(), leases)
 	}
 	for i := range 10 {
 		answer, err := state.Query(dir.Store(), &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: "s", Key: fmt.Sprint(i)}}})
-		if got := answer.GetGetMeta(); err != nil || got.GetRevision() != uint64(i+3) || !bytes.Equal(got.Value, bytes.Repeat([]byte{byte(i)}, valueSize)) {
+		if got := answer.GetGetMeta(); err != nil || got.GetRevision() != uint64(i+4) || !bytes.Equal(got.Value, bytes.Repeat([]byte{byte(i)}, valueSize)) {
 			t.Errorf("key %d is at revision %d, or has the wrong value (%v)", i, got.GetRevision(), err)
 		}
 	}

@@ -266,7 +266,7 @@ type Usage struct {
 	Memory int64
 }
 
-// A Skip counts what fell due and was not sent since the writer's last Skip. Note about one a second.
+// A Skip counts what fell due and was not sent. Only the sum over all journals means anything.
 // A skipped handover counts as a Release.
 type Skip struct {
 	At    Time

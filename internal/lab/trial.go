@@ -172,7 +172,7 @@ func (t *trial) play(ctx context.Context, c *conductor.Conductor, began history.
 		t.Sleep(playing, began+progressEvery)
 		clock.Every(playing, progressEvery, func() bool { t.Say("%s", c.Fleet.Summary()); return true })
 	}()
-	go clock.Every(playing, time.Second, func() bool {
+	go clock.Every(playing, t.MeasureEvery(), func() bool {
 		if u, err := process.OwnUsage(); err == nil {
 			t.Note(history.Usage{At: t.Now(), Process: t.Origin.Name, Tool: true, CPU: u.CPU, Memory: u.Memory})
 		}

@@ -12,11 +12,14 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
 	"tenure/internal/history"
 	"tenure/internal/lab/system"
+	"tenure/internal/operator"
 )
 
 // A node is a client.Node, and the observer that records what it does.
@@ -87,13 +90,28 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 			return (phase%w.RenewInterval + w.RenewInterval) % w.RenewInterval
 		}
 	}
+	lists := filepath.Join(t.Dir, "lists")
 	if self == system.Reader {
+		cfg.Cluster.Servers = append(knownServers(lists), t.Voters...)
 		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
 	}
-	lists := filepath.Join(t.Dir, "lists")
 	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)
 	cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
 	return cfg, errors.Join(err, os.MkdirAll(lists, 0o755))
+}
+
+// knownServers returns those of the newest configuration that any node has saved in dir. A reader
+// comes when the first voters may all be gone, and there may be no outside source.
+func knownServers(dir string) []string {
+	newest := new(pb.Configuration)
+	paths, _ := filepath.Glob(filepath.Join(dir, nodePrefix+"*"))
+	for _, path := range paths {
+		saved := new(pb.Configuration)
+		if text, err := os.ReadFile(path); err == nil && protojson.Unmarshal(text, saved) == nil && saved.Number > newest.Number {
+			newest = saved
+		}
+	}
+	return operator.Addresses(newest.Servers)
 }
 
 func dialFrom(own netip.Addr) func(context.Context, string) (net.Conn, error) {

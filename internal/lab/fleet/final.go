@@ -131,7 +131,7 @@ func (f *Fleet) countSkips(ops []history.Op) {
 			for len(sent) > 0 && sent[0] < r.Due {
 				sent = sent[1:]
 			}
-			skip := history.Skip{At: min(end, r.Due.Truncate(time.Second)+time.Second), Kind: kinds[r.Kind], Stale: r.Kind == plan.Stale}
+			skip := history.Skip{At: f.orders.End, Kind: kinds[r.Kind], Stale: r.Kind == plan.Stale}
 			if due%f.cfg.Parts == f.cfg.Part {
 				skips[skip]++
 			}

@@ -54,6 +54,10 @@ func (c Config) Share() workload.Range {
 	return workload.Range{First: n * c.Part / c.Parts, Last: n*(c.Part+1)/c.Parts - 1}
 }
 
+// MeasureEvery is how often the tool notes its own use of the machine. With many machines it is seldom,
+// or those notes would be most of a thinned record.
+func (c Config) MeasureEvery() time.Duration { return time.Duration(min(c.Parts, 10)) * time.Second }
+
 // A Fleet is one machine's share of the nodes. It follows the condition of the others too, since a
 // request falls only to a node that is up.
 type Fleet struct {
@@ -255,7 +259,7 @@ func (f *Fleet) Close() {
 
 // measure notes what a worker uses, for as long as it runs.
 func (f *Fleet) measure(name string, p *process.Process) {
-	clock.Every(context.Background(), time.Second, func() bool {
+	clock.Every(context.Background(), f.cfg.MeasureEvery(), func() bool {
 		u, err := p.Usage()
 		if err == nil {
 			f.rig.Note(history.Usage{At: f.rig.Now(), Process: name, Tool: true, CPU: u.CPU, Memory: u.Memory})

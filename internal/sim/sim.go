@@ -36,7 +36,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
-	r.Logf("", "seed %d: %+v\n%+v\n%+v", seed, r.knobs, r.Physics, r.Replica)
+	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
+	r.Logf("", "%+v", r.Physics)
+	r.Logf("", "strict restarts %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.LogCache, r.Replica.Linger)
 
 	var founders []string
 	for range r.size() {

@@ -130,14 +130,14 @@ func (v *Violation) Error() string {
 // Violate reports a broken promise, and stops time.
 func (w *World) Violate(promise, format string, args ...any) {
 	if w.err == nil {
+		w.Logf("", "BROKEN: %s", promise)
 		w.err = &Violation{w.now, promise, fmt.Sprintf(format, args...)}
-		w.Logf("", "BROKEN: %v", w.err)
 	}
 }
 
 // Logf adds a line to the trace.
 func (w *World) Logf(who, format string, args ...any) {
-	if w.Trace != nil {
+	if w.Trace != nil && w.err == nil {
 		fmt.Fprintf(w.Trace, "%10.6f %-4s %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
 	}
 }

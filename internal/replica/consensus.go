@@ -94,6 +94,9 @@ func (r *Replica) step(p *peer, encoded []byte) {
 	if r.acknowledgesUnsent(m) || m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.backlogged() {
 		return
 	}
+	if t := m.GetType(); (t == raftpb.MsgApp || t == raftpb.MsgHeartbeat) && r.deserted(p) {
+		return
+	}
 	p.witness(m)
 	_ = r.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 	r.watchElection(m)

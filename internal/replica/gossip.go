@@ -54,6 +54,7 @@ type peer struct {
 	boot    uint64
 	knows   uint64 // Its newest configuration's number.
 	gossip  *wire.Gossip
+	wellAt  mono.Instant // When it last said that it was not ailing.
 	// The most that its disk has been known to hold.
 	testimony *wire.Testimony
 	// It has looked at our disk since we started, and found nothing forgotten.
@@ -104,6 +105,9 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 		return p
 	}
 	p.gossip, p.address, p.testimony = g, g.RaftAddress, membership.Merge(p.testimony, g.Own)
+	if !g.Ailing {
+		p.wellAt = r.now
+	}
 	if g.Configuration.GetClusterId() == r.known.ClusterId {
 		r.learn(g.Configuration)
 	}

@@ -180,7 +180,7 @@ func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) {
 // bytes, whatever the state has synced and Status does not name as needed.
 func (r *Replica) Trimmed(base *wire.EntryID) {
 	l := r.log
-	if base.Index > l.base.Index {
+	if l != nil && base.Index > l.base.Index { // A server that started retired has no log in memory.
 		l.base, l.pages = base, nil
 		l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index <= base.Index })
 	}

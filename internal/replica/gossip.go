@@ -194,7 +194,8 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 		Stage: r.stage, Download: r.download, Ailing: r.ailing(),
 		Yours: p.testimony, HeardBoot: p.boot, CommitHint: r.hint,
 	}
-	if p.knows < r.known.Number {
+	// One that has fallen silent may have lost power before it saved its invitation, and be a spare again.
+	if p.knows < r.known.Number || !r.live(p.id) {
 		g.Configuration = r.known
 	}
 	if r.raft == nil {

@@ -31,6 +31,7 @@ type commands struct {
 	Run      runCommand      `cmd:"" help:"Run a workload on this machine, and judge it."`
 	Fleet    fleetCommand    `cmd:"" help:"Run one machine's share of a workload's nodes against servers elsewhere."`
 	Check    checkCommand    `cmd:"" help:"Merge records and judge them."`
+	Sim      simCommand      `cmd:"" help:"Run replicas and clients in a simulated world, under seeded faults."`
 	Campaign campaignCommand `cmd:"" help:"Run random timelines of faults and reshapes."`
 }
 

@@ -48,8 +48,10 @@ func (r *run) require(promise string, limit time.Duration, done func() bool) {
 	}
 }
 
-// calm makes each link sound or dead. A leader could keep its office on slow or lossy links, and no promise says how fast it must then be.
+// calm makes each link sound or dead. A leader could keep its office on slow or lossy links, even for
+// seconds after its death, and no promise says how fast the cluster must then be.
 func (r *run) calm() {
+	r.LoseLate()
 	r.Loss, r.Straggling, r.Download.Max, r.LimitEntries = 0, 0, min(r.Download.Max, 100*ms), 1000
 	all := r.machines()
 	for _, from := range all {

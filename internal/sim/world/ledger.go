@@ -333,9 +333,10 @@ func (l *Ledger) stored(s *Server, state *store) {
 	l.digests[index] = state.digest
 }
 
-// needs reports whether a server is a member, or a voter of before a change that has not ended.
+// needs reports whether a server votes, or did before a change that has not ended. A learner may give up:
+// it can hear that its change was cancelled just after the next has named it, and is then replaced.
 func (l *Ledger) needs(id uint64) bool {
-	return l.Config().Server(id) != nil || hasID(l.Change().GetFrom(), id)
+	return l.Config().Server(id).GetRole() == pb.Voter || hasID(l.Change().GetFrom(), id)
 }
 
 func (l *Ledger) ended(s *Server, end *replica.End) {

@@ -90,12 +90,19 @@ func (w *World) send(m *Message) {
 }
 
 func (w *World) carry(m *Message) {
-	delay := w.Draw(w.Latency) + w.Draw(m.From.To(&m.To.Machine).Delay)
+	late, purges := w.Draw(m.From.To(&m.To.Machine).Delay), w.purges
 	if w.Chance(w.Straggling) {
-		delay += w.Draw(w.Straggle)
+		late += w.Draw(w.Straggle)
 	}
-	w.After(delay, func() { w.arrive(m) })
+	w.After(w.Draw(w.Latency)+late, func() {
+		if late == 0 || purges == w.purges {
+			w.arrive(m)
+		}
+	})
 }
+
+// LoseLate loses the envelopes on their way that were to come late.
+func (w *World) LoseLate() { w.purges++ }
 
 func (w *World) arrive(m *Message) {
 	switch h := m.To.host; {

@@ -91,6 +91,7 @@ type World struct {
 	machines int
 	sessions uint64
 	held     []*Message
+	purges   int
 }
 
 type event struct {

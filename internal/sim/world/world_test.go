@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,4 +69,81 @@ func TestAWipedServerVotesAgainUnderANewID(t *testing.T) {
 	wiped.Wipe()
 	wiped.Start()
 	s.await("the repair", 5*time.Second, func() bool { return s.Change() == nil && s.Config().Server(wiped.ID()) != nil })
+}
+
+// followers returns the founders that do not lead.
+func (s story) followers() []*Server {
+	return slices.DeleteFunc(slices.Clone(s.Servers[:3]), (*Server).InOffice)
+}
+
+// write has a server put an entry in the log, through the leader if it is not that.
+func (s story) write(via *Server) {
+	s.t.Helper()
+	var answer *pb.Answer
+	var try func(*pb.Answer)
+	try = func(a *pb.Answer) {
+		if answer = a; a.GetRegister() == nil {
+			via.Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", RequestId: s.Rand.Uint64()}}}, try)
+		}
+	}
+	try(nil)
+	s.await("a write", Promptly, func() bool { return answer.GetRegister() != nil })
+}
+
+func TestANewLeaderWhoseMajorityNeedsASnapshotTakesOffice(t *testing.T) {
+	s := newStory(t)
+	s.KeepEntries, s.LimitEntries, s.FlushEvery = 0, 0, 0
+	leader, behind := s.Leader(), s.followers()[0]
+	behind.Kill()
+	s.write(leader)
+	s.Run(time.Second)
+	leader.Kill()
+	behind.Start()
+	s.write(behind)
+}
+
+func TestAStalledLeaderThatCannotHandOverIsDeserted(t *testing.T) {
+	s := newStory(t)
+	leader, near, far := s.Leader(), s.followers()[0], s.followers()[1]
+	s.Cut(&leader.Machine, &far.Machine)
+	s.Cut(&far.Machine, &leader.Machine)
+	leader.Stall(Log)
+	s.write(near)
+}
+
+func TestAStalledLeaderIsFollowedWhileThereIsNoMajorityWithoutIt(t *testing.T) {
+	s := newStory(t)
+	leader := s.Leader()
+	s.followers()[0].Kill()
+	leader.Stall(Log)
+	leader.Call(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1"}}}, func(*pb.Answer) {})
+	if s.RunUntil(5*time.Second, func() bool { return !leader.InOffice() }) {
+		t.Error("the only leader that there could be has lost office")
+	}
+}
+
+func TestANewcomerThatForgotItsInvitationIsInvitedAgain(t *testing.T) {
+	s := newStory(t)
+	newcomer := s.Server("s4")
+	newcomer.Stall(Log)
+	s.reshape("s1", "s2", "s4")
+	s.Run(100 * time.Millisecond)
+	newcomer.PowerOff()
+	newcomer.Free()
+	newcomer.Start()
+	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
+}
+
+func TestARetiredServerRestartsAndTrimsItsLog(t *testing.T) {
+	s := newStory(t)
+	s.reshape("s1", "s2", "s4")
+	s.Run(5 * time.Second)
+	retired := s.Server("s3")
+	retired.Kill()
+	s.KeepEntries, s.LimitEntries = 0, 0
+	retired.Start()
+	s.Run(2 * time.Second)
+	if stage := retired.Status().Description.Stage; stage != pb.Description_RETIRED {
+		t.Errorf("it is %v", stage)
+	}
 }

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// About five seconds on two cores. `make sim` runs many more.
+func TestSeedsKeepThePromises(t *testing.T) {
+	tally, failures := Search(1, 150, false)
+	for _, f := range failures {
+		t.Errorf("tenure-lab sim --seed %d: %v", f.Seed, f.Err)
+	}
+	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
+		t.Errorf("the seeds covered too little: %+v", tally)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		var first, second strings.Builder
+		traced, _ := Run(seed, &first, true)
+		Run(seed, &second, true)
+		if first.String() != second.String() {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		if silent, _ := Run(seed, nil, false); silent.Simulated != traced.Simulated || silent.Answers != traced.Answers {
+			t.Errorf("tracing seed %d changed its run", seed)
+		}
+	}
+}

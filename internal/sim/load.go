@@ -79,7 +79,11 @@ func (r *run) work() {
 		case dice < 50 && len(acting) > 0:
 			c := claim{n, pick(r, acting...)}
 			r.claims = append(r.claims, c)
-			h.Submit(now, r.write(c))
+			if dice < 35 {
+				h.Submit(now, r.conditional(r.write(c)))
+			} else {
+				n.WriteOnce(r.victim(r.Leader()), r.write(c).Call, dice < 40)
+			}
 		case dice < 55 && len(acting) > 0:
 			h.Release(now, pick(r, acting...).Token)
 		case dice < 65:
@@ -98,14 +102,19 @@ func (r *run) work() {
 	})
 }
 
-// write makes a put of a value that no other has. Some are conditional on the last write to the key.
+// write makes a put of a value that no other has.
 func (r *run) write(c claim) *holder.Op {
 	r.values++
 	put := &pb.PutRequest{
 		Shard: c.Shard, Token: c.Token, Node: c.node.Name, Incarnation: c.node.Incarnation(),
 		Key: r.key(), Value: r.values.Bytes(history.MinValueBytes),
 	}
-	op := &holder.Op{Call: &pb.Call{Request: &pb.Call_Put{Put: put}}}
+	return &holder.Op{Call: &pb.Call{Request: &pb.Call_Put{Put: put}}}
+}
+
+// conditional makes some puts depend on the key's being as an earlier one left it.
+func (r *run) conditional(op *holder.Op) *holder.Op {
+	put := op.Call.GetPut()
 	if last := r.written[put.Shard+put.Key]; last != nil && r.Chance(0.3) {
 		put.IfRevision = new(last.Answer.GetWrite().GetRevision())
 	}

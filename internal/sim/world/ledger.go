@@ -200,12 +200,6 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 	case l.committed[min(last.Index, l.Committed())].term != h.disk.term(min(last.Index, l.Committed())):
 		l.world.Violate(oneValue, "%s applies a log that differs at entry %d from the one committed", h, min(last.Index, l.Committed()))
 	case last.Index > l.Committed():
-		for _, change := range u.Holders {
-			if change.Revision > l.revision {
-				l.world.changeHolder(change.Lease)
-			}
-		}
-		l.revision = u.Head.Revision
 		for index := l.Committed() + 1; index <= last.Index; index++ {
 			l.commit(h, h.disk.Entry(index), u.Membership)
 		}
@@ -286,6 +280,17 @@ func hasID(servers []*pb.Server, id uint64) bool {
 
 // advance takes the first update to reach its index.
 func (l *Ledger) advance(h *host, u *state.Update) {
+	for _, change := range u.Holders {
+		if change.Revision > l.revision {
+			l.world.changeHolder(change.Lease)
+		}
+	}
+	for _, write := range u.Writes {
+		if write.Revision > l.revision {
+			l.world.wrote(write)
+		}
+	}
+	l.revision = u.Head.Revision
 	if u.Membership != nil {
 		before := l.Change()
 		l.changes = u.Membership.Changes

@@ -9,6 +9,7 @@ import (
 	"tenure/internal/holder"
 	"tenure/internal/judge"
 	"tenure/internal/mono"
+	"tenure/internal/state"
 )
 
 const linearizable = "linearizable answers"
@@ -20,6 +21,7 @@ type answers struct {
 	lookups      map[int]string // The holder's name, by place in ops.
 	shards, keys []string
 	versions     []version
+	effects      map[history.Value]int // How often each write with no request id has passed the fence.
 }
 
 // A version is a revision at which a key is known to have been written.
@@ -55,6 +57,30 @@ func (w *World) record(n *Node, op *holder.Op) {
 func (s *Server) Probe(call *pb.Call) {
 	sent := s.w.now
 	s.Call(call, func(a *pb.Answer) { s.w.recordCall(history.Op{Node: -1, Sent: sent, Ended: s.w.now}, call, a) })
+}
+
+// WriteOnce sends one copy of a put with no request id, as a client in another language might. It must
+// take effect at most once, and not at all if it is refused.
+func (n *Node) WriteOnce(s *Server, call *pb.Call, plain bool) {
+	w, i := n.w, len(n.w.ops)
+	w.recordCall(history.Op{Node: n.number, Sent: w.now}, call, nil)
+	s.call(call, plain, func(a *pb.Answer) { w.ops[i].Outcome, w.ops[i].Ended = outcomeOf(a), w.now })
+}
+
+// wrote takes a write as it commits.
+func (w *World) wrote(write state.Write) {
+	if put := write.Call.GetPut(); put != nil && put.RequestId == 0 && write.Refusal == nil {
+		w.effects[history.Identify(put.Value)]++
+	}
+}
+
+// checkEffects does not depend, as the judge must, on a read happening to see the value.
+func (w *World) checkEffects() {
+	for _, op := range w.ops {
+		if times := w.effects[op.Value]; op.Kind == history.Write && (times > 1 || times == 1 && op.Outcome != history.OK && !op.InDoubt()) {
+			w.Violate(linearizable, "this write took effect %d times: %s", times, op.Describe(0))
+		}
+	}
 }
 
 func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
@@ -128,6 +154,7 @@ func (w *World) Judge(ttl time.Duration) int {
 		w.Violate(linearizable, "%v\nwhere the shards are %v", v, w.shards)
 	}
 	w.checkConditions()
+	w.checkEffects()
 	return len(w.ops)
 }
 

@@ -28,6 +28,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tenure/internal/history"
 	"tenure/internal/replica"
 )
 
@@ -108,7 +109,8 @@ func (e *event) before(other *event) bool {
 func New(seed uint64) *World {
 	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0))}
 	w.Ledger = newLedger(w)
-	w.live, w.granted, w.lookups = map[string]uint64{}, map[uint64]string{}, map[int]string{}
+	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]string{}}
+	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}
 	return w
 }
 

@@ -136,12 +136,8 @@ func (c *Cluster) channel(address string, options ...grpc.DialOption) (*grpc.Cli
 	}
 	return grpc.NewClient("passthrough:///"+address, append(options,
 		grpc.WithTransportCredentials(security),
-		grpc.WithDisableServiceConfig(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxDeliveryBytes)))...)
+		grpc.WithDisableServiceConfig(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0))...)
 }
-
-// maxDeliveryBytes allows for a delivery that packs many answers of a megabyte each.
-const maxDeliveryBytes = 16 * pb.MaxMessageBytes
 
 func (c *Cluster) log() *slog.Logger {
 	if c.Log == nil {

@@ -1,24 +1,24 @@
 package client
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"net"
 	"sync"
 
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/frame"
 	"tenure/internal/holder"
 )
 
-// Fixed windows spare both ends the pings by which gRPC sizes them. A node's messages are a few
-// dozen bytes, and a large one bypasses the buffers.
-const (
-	sessionWindow = 256 << 10
-	sessionBuffer = 4 << 10
-)
+// A node's messages are a few dozen bytes. A large one gets a buffer of its own.
+const sessionBuffer = 4 << 10
 
-// A session is a stream on a connection of its own, with one goroutine for each direction.
+// A session is a connection of its own, with one goroutine for each direction.
 type session struct {
 	hangUp context.CancelFunc
 
@@ -52,40 +52,31 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 		return err
 	}
 	defer conn.Close()
+	defer context.AfterFunc(ctx, closer(conn))()
 	n.step(func(now Instant) { n.core.Reached(now, dial.Session) })
 
-	channel, err := n.cfg.Cluster.channel(dial.Address, only(conn),
-		grpc.WithStaticStreamWindowSize(sessionWindow), grpc.WithStaticConnWindowSize(sessionWindow),
-		grpc.WithReadBufferSize(sessionBuffer), grpc.WithWriteBufferSize(sessionBuffer))
-	if err != nil {
+	if config := n.cfg.Cluster.TLS; config != nil {
+		// gRPC's handshake, since it is gRPC's port.
+		if conn, _, err = credentials.NewTLS(config).ClientHandshake(ctx, dial.Address, conn); err != nil {
+			return err
+		}
+	}
+	if _, err := io.WriteString(conn, pb.SessionPreface); err != nil {
 		return err
 	}
-	defer channel.Close()
-	stream, err := pb.NewSessionServiceClient(channel).Open(ctx)
-	if err != nil {
-		return err
-	}
-	go s.sendAll(ctx, stream)
+	go s.sendAll(ctx, conn)
+	in, buf := bufio.NewReaderSize(conn, sessionBuffer), make([]byte, 0, sessionBuffer)
 	for {
-		delivery, err := stream.Recv()
+		delivery := &pb.Delivery{}
+		payload, err := frame.Read(in, buf)
+		if err == nil {
+			err = proto.Unmarshal(payload, delivery)
+		}
 		if err != nil {
 			return err
 		}
 		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 	}
-}
-
-// only gives a channel one connection and no other: when to dial is for the core to decide.
-func only(conn net.Conn) grpc.DialOption {
-	unused := make(chan net.Conn, 1)
-	unused <- conn
-	close(unused)
-	return grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
-		if conn, ok := <-unused; ok {
-			return conn, nil
-		}
-		return nil, net.ErrClosed
-	})
 }
 
 func (s *session) post(calls *pb.Calls) {
@@ -98,17 +89,25 @@ func (s *session) post(calls *pb.Calls) {
 	}
 }
 
-func (s *session) sendAll(ctx context.Context, stream pb.SessionService_OpenClient) {
+func closer(conn net.Conn) func() { return func() { conn.Close() } }
+
+func (s *session) sendAll(ctx context.Context, conn net.Conn) {
+	defer s.hangUp() // The reading side reports it.
 	var batch []*pb.Calls
+	buf := make([]byte, 0, sessionBuffer)
 	for await(ctx, s.filled) == nil {
 		s.mu.Lock()
 		batch, s.outbox = s.outbox, batch[:0]
 		s.mu.Unlock()
-		for _, calls := range batch {
-			if stream.Send(calls) != nil {
-				return // Recv reports why.
-			}
+		frames, err := buf, error(nil)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			frames, err = frame.AppendMessage(frames, batch[i])
 		}
-		clear(batch)
+		if clear(batch); err == nil && len(frames) > 0 {
+			_, err = conn.Write(frames)
+		}
+		if err != nil {
+			return
+		}
 	}
 }

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/switchboard"
 )
 
 // serve takes those flags of `tenure serve` that the lab gives, and runs until it is killed.
@@ -29,33 +33,31 @@ func serve(args []string) int {
 }
 
 func run(self *pb.Server, certsDir string) error {
-	const windowBytes, bufferBytes = 1 << 20, 4 << 10 // As in Tenure's own server.
-	options := []grpc.ServerOption{
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
-	}
+	handshake := insecure.NewCredentials()
 	if certsDir != "" {
 		store, err := certs.Load(certsDir)
 		if err != nil {
 			return err
 		}
-		options = append(options, grpc.Creds(credentials.NewTLS(store.ServerConfig())))
+		handshake = credentials.NewTLS(store.ServerConfig())
 	}
 	listener, err := net.Listen("tcp", self.Address)
 	if err != nil {
 		return err
 	}
 	e := &echo{self: self, config: &pb.Configuration{ClusterId: "echo", Number: 1, Servers: []*pb.Server{self}}}
-	g := grpc.NewServer(options...)
+	board, err := switchboard.Start(e.open)
+	if err != nil {
+		return err
+	}
+	g := grpc.NewServer(grpc.Creds(board.Credentials(handshake)))
 	pb.RegisterClusterServiceServer(g, e)
-	pb.RegisterSessionServiceServer(g, e)
-	return g.Serve(listener)
+	return g.Serve(switchboard.Listen(listener, 1<<17))
 }
 
 // An echo claims to lead a cluster of one. All that it remembers is the last token that it gave.
 type echo struct {
 	pb.UnimplementedClusterServiceServer
-	pb.UnimplementedSessionServiceServer
 	self   *pb.Server
 	config *pb.Configuration
 	token  atomic.Uint64
@@ -65,25 +67,47 @@ func (e *echo) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, 
 	return &pb.Description{Server: e.self, Stage: pb.Description_MEMBER, Configuration: e.config, Leader: e.self.Name, Term: 1}, nil
 }
 
-func (e *echo) Open(stream pb.SessionService_OpenServer) error {
-	delivery := &pb.Delivery{View: &pb.View{Configuration: e.config, Server: e.self.Id, Leader: e.self.Id, Term: 1, Serving: true}}
-	for {
-		if err := stream.Send(delivery); err != nil {
-			return err
-		}
-		calls, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		delivery = new(pb.Delivery)
-		for _, call := range calls.Calls {
-			delivery.Answers = append(delivery.Answers, e.answer(call))
-			if shards := vacated(call); len(shards) > 0 {
-				delivery.Notices = append(delivery.Notices, &pb.Notice{Invite: shards})
-			}
+// A session is carried as Tenure's own are.
+type session struct {
+	*echo
+	line   switchboard.Line
+	mu     sync.Mutex
+	unsent *pb.Delivery
+}
+
+func (e *echo) open(line switchboard.Line, _ credentials.AuthInfo) (switchboard.Session, error) {
+	view := &pb.View{Configuration: e.config, Server: e.self.Id, Leader: e.self.Id, Term: 1, Serving: true}
+	return &session{echo: e, line: line, unsent: &pb.Delivery{View: view}}, nil
+}
+
+func (s *session) Receive(payload []byte) error {
+	var calls pb.Calls
+	err := proto.Unmarshal(payload, &calls)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent == nil {
+		s.unsent = &pb.Delivery{}
+	}
+	for _, call := range calls.Calls {
+		s.unsent.Answers = append(s.unsent.Answers, s.answer(call))
+		if shards := vacated(call); len(shards) > 0 {
+			s.unsent.Notices = append(s.unsent.Notices, &pb.Notice{Invite: shards})
 		}
 	}
+	s.line.Wake()
+	return err
 }
+
+func (s *session) Next() (m proto.Message, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent != nil {
+		m, s.unsent = s.unsent, nil
+	}
+	return m, nil
+}
+
+func (s *session) Close() {}
 
 // readValue is as long as the brief's values.
 var readValue = make([]byte, 256)

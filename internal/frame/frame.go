@@ -1,4 +1,4 @@
-// Package frame cuts a stream of bytes into checksummed pieces, for links, snapshots, backups and small files.
+// Package frame cuts a stream of bytes into checksummed pieces, for sessions, links, snapshots, backups and small files.
 //
 //	+------------+-------------------------------+---------+
 //	| length (4) | CRC-32C of length, payload (4) | payload |
@@ -72,13 +72,45 @@ func ReadAtMost(r io.Reader, buf []byte, limit uint32) ([]byte, error) {
 	return payload, nil
 }
 
+// Cut splits the first frame's payload from what follows it. The payload is nil if b ends before it does.
+func Cut(b []byte, limit uint32) (payload, rest []byte, err error) {
+	if len(b) < headerSize {
+		return nil, b, nil
+	}
+	length := binary.BigEndian.Uint32(b)
+	switch end := headerSize + int(length); {
+	case length > limit || len(b) >= end && checksum(b[:4], b[headerSize:end]) != binary.BigEndian.Uint32(b[4:]):
+		return nil, nil, ErrDamaged
+	case len(b) < end:
+		return nil, b, nil
+	default:
+		return b[headerSize:end], b[end:], nil
+	}
+}
+
+// AppendMessage appends a message to b as one frame.
+func AppendMessage(b []byte, m proto.Message) ([]byte, error) {
+	start := len(b)
+	b, err := proto.MarshalOptions{}.MarshalAppend(append(b, make([]byte, headerSize)...), m)
+	if err != nil {
+		return nil, err
+	}
+	header, payload := b[start:start+headerSize], b[start+headerSize:]
+	if len(payload) > MaxPayload {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", len(payload), MaxPayload)
+	}
+	binary.BigEndian.PutUint32(header, uint32(len(payload)))
+	binary.BigEndian.PutUint32(header[4:], checksum(header[:4], payload))
+	return b, nil
+}
+
 // WriteMessage writes a message as one frame.
 func WriteMessage(w io.Writer, m proto.Message) error {
-	payload, err := proto.Marshal(m)
-	if err != nil {
-		return err
+	b, err := AppendMessage(nil, m)
+	if err == nil {
+		_, err = w.Write(b)
 	}
-	return Write(w, payload)
+	return err
 }
 
 // ReadMessage reads what WriteMessage wrote.

@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/health"
@@ -24,6 +24,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/switchboard"
 )
 
 const (
@@ -53,8 +54,7 @@ func (s *server) services() []service {
 	}
 }
 
-// A codec drops the fields that this server does not know. Kept, they would ride into the log with no
-// bound on their size, and a later version would apply what this one had ignored.
+// A codec decodes with decodeRequest.
 type codec struct{ encoding.CodecV2 }
 
 func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
@@ -62,20 +62,27 @@ func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
 func (codec) Unmarshal(data mem.BufferSlice, into any) error {
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(whole.ReadOnlyData(), into.(proto.Message))
+	return decodeRequest(whole.ReadOnlyData(), into.(proto.Message))
 }
 
-func (s *server) startGRPC(listener net.Listener) (stop func()) {
+// decodeRequest drops the fields that this server does not know. Kept, they would ride into the log with
+// no bound on their size, and a later version would apply what this one had ignored.
+func decodeRequest(b []byte, into proto.Message) error {
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, into)
+}
+
+func (s *server) startGRPC(listener net.Listener, board *switchboard.Board) (stop func()) {
+	handshake := insecure.NewCredentials()
+	if s.Certs != nil {
+		handshake = credentials.NewTLS(s.Certs.ServerConfig())
+	}
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(newCodec()),
+		grpc.Creds(board.Credentials(handshake)), grpc.ForceServerCodecV2(newCodec()),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
 		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	}
-	if s.Certs != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.Certs.ServerConfig())))
 	}
 	g := grpc.NewServer(options...)
 	for _, service := range s.services() {
@@ -87,7 +94,7 @@ func (s *server) startGRPC(listener net.Listener) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.reportHealth(ctx, checks)
 	cores := runtime.GOMAXPROCS(0)
-	go g.Serve(pacedListener{netutil.LimitListener(listener, maxConnections()), rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 32*cores)})
+	go g.Serve(pacedListener{switchboard.Listen(listener, maxConnections()), rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 32*cores)})
 	return func() { cancel(); g.Stop() }
 }
 
@@ -132,13 +139,17 @@ func (s *server) admit(ctx context.Context) (*certs.Caller, *pb.Refusal) {
 	if wanted := metadata.ValueFromIncomingContext(ctx, pb.ClusterHeader); len(wanted) > 0 && cluster != "" && wanted[0] != cluster {
 		return nil, pb.Refuse(pb.Reason_WRONG_CLUSTER, "this server belongs to cluster %s, not %q", cluster, wanted[0])
 	}
+	if p, ok := grpcpeer.FromContext(ctx); ok {
+		return s.identify(p.AuthInfo)
+	}
+	return s.identify(nil)
+}
+
+func (s *server) identify(proof credentials.AuthInfo) (*certs.Caller, *pb.Refusal) {
 	if s.Certs == nil {
 		return nil, nil
 	}
-	var info credentials.TLSInfo
-	if p, ok := grpcpeer.FromContext(ctx); ok {
-		info, _ = p.AuthInfo.(credentials.TLSInfo)
-	}
+	info, _ := proof.(credentials.TLSInfo)
 	caller, err := certs.CallerOf(&info.State)
 	switch {
 	case err != nil:

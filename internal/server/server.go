@@ -29,6 +29,7 @@ import (
 	"tenure/internal/peer"
 	"tenure/internal/replica"
 	"tenure/internal/snapshot"
+	"tenure/internal/switchboard"
 	"tenure/internal/wire"
 )
 
@@ -105,7 +106,12 @@ func (s *server) serve(ctx context.Context) error {
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
 	defer s.links.Close()
-	defer s.startGRPC(ports.grpc)()
+	board, err := switchboard.Start(s.openLine)
+	if err != nil {
+		return err
+	}
+	defer board.Close()
+	defer s.startGRPC(ports.grpc, board)()
 	defer s.startHTTP(ports.http)()
 	s.Log.Info("serving", "name", s.Name, "address", ports.grpc.Addr().String(), "stage", s.description().Stage.String())
 	for {

@@ -22,13 +22,14 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal != nil {
 		return nil, refusal
 	}
-	session := s.sessions.open()
+	wake := make(chan struct{}, 1)
+	session := s.sessions.open(func() { signal(wake) })
 	defer s.sessions.close(session)
 	request.Session, request.Plain, request.By = session.id, true, name(ctx, caller)
 	if refusal := s.inbox.put(request); refusal != nil {
 		return nil, refusal
 	}
-	answer := await(ctx, session)
+	answer := await(ctx, session, wake)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
 	}
@@ -38,12 +39,12 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	return answer, nil
 }
 
-func await(ctx context.Context, session *session) *pb.Answer {
+func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answer {
 	ctx, cancel := context.WithTimeout(ctx, plainPatience)
 	defer cancel()
 	for d := (&pb.Delivery{}); ; {
 		select {
-		case <-session.wake:
+		case <-wake:
 			if session.take(d); len(d.Answers) > 0 {
 				return d.Answers[0]
 			}

@@ -1,18 +1,13 @@
 package server
 
 import (
-	"errors"
-	"io"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/certs"
 	"tenure/internal/replica"
 )
 
@@ -36,20 +31,20 @@ type sessions struct {
 
 type session struct {
 	id   uint64
-	wake chan struct{}
+	wake func() // Says that there is something to take. It never blocks.
 
 	mu          sync.Mutex
 	unsent      []replica.Reply
 	unsentBytes int
 }
 
-func (all *sessions) open() *session {
+func (all *sessions) open(wake func()) *session {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.lastID++; all.byID == nil {
 		all.byID = map[uint64]*session{}
 	}
-	s := &session{id: all.lastID, wake: make(chan struct{}, 1)}
+	s := &session{id: all.lastID, wake: wake}
 	all.byID[s.id] = s
 	return s
 }
@@ -86,7 +81,7 @@ func (all *sessions) show(v *pb.View) {
 		all.mu.RUnlock()
 		for some := range slices.Chunk(open, viewsAtOnce) {
 			for _, s := range some {
-				signal(s.wake)
+				s.wake()
 			}
 			if time.Sleep(time.Millisecond); all.view.Load() != v {
 				return // A newer view is being shown to all.
@@ -101,7 +96,7 @@ func (s *session) push(reply replica.Reply) {
 		s.unsent, s.unsentBytes = append(s.unsent, reply), s.unsentBytes+reply.Size()
 	}
 	s.mu.Unlock()
-	signal(s.wake)
+	s.wake()
 }
 
 // take fills a delivery. It reports false if replies have been dropped because the caller does not read.
@@ -122,69 +117,7 @@ func (s *session) take(d *pb.Delivery) bool {
 		size, s.unsentBytes = size+reply.Size(), s.unsentBytes-reply.Size()
 	}
 	if s.unsent = slices.Delete(s.unsent, 0, taken); len(s.unsent) > 0 {
-		signal(s.wake)
+		s.wake()
 	}
 	return true
-}
-
-type sessionService struct {
-	pb.UnimplementedSessionServiceServer
-	*server
-}
-
-func (s sessionService) Open(stream grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
-	caller, refusal := s.admit(stream.Context())
-	if refusal != nil {
-		return refusal
-	}
-	session := s.sessions.open()
-	defer s.sessions.close(session)
-	ended := make(chan error, 2)
-	go func() { ended <- s.receive(stream, session, caller) }()
-	if caller != nil {
-		defer time.AfterFunc(time.Until(caller.Expires), func() { ended <- errExpired }).Stop()
-	}
-	var shown *pb.View
-	for {
-		d := &pb.Delivery{}
-		if view := s.sessions.view.Load(); view != shown {
-			d.View, shown = view, view
-		}
-		if !session.take(d) {
-			return pb.Refuse(pb.Reason_OVERLOADED, "the session's answers are not being read").After(retryHint())
-		}
-		if d.View != nil || len(d.Answers)+len(d.Notices) > 0 {
-			if err := stream.Send(d); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-session.wake:
-		case err := <-ended:
-			return err
-		}
-	}
-}
-
-func (s sessionService) receive(stream grpc.BidiStreamingServer[pb.Calls, pb.Delivery], session *session, caller *certs.Caller) error {
-	for {
-		calls, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			time.Sleep(plainPatience) // The caller has said all, and still wants its answers.
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for _, call := range calls.Calls {
-			refusal := may(caller, call)
-			if refusal == nil {
-				refusal = s.inbox.put(replica.Request{Session: session.id, Call: call})
-			}
-			if refusal != nil {
-				answer := refusal.Answer()
-				answer.Id = call.Id
-				session.push(replica.Reply{Answer: answer})
-			}
-		}
-	}
 }

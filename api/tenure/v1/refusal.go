@@ -16,6 +16,9 @@ import (
 // ClusterHeader names the cluster that a plain call is meant for. It is optional.
 const ClusterHeader = "tenure-cluster"
 
+// SessionPreface opens a session without gRPC; see SessionService.
+const SessionPreface = "TENURE1\n"
+
 // Refuse makes a refusal.
 func Refuse(reason Reason, format string, args ...any) *Refusal {
 	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, args...)}

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/replica"
+	"tenure/internal/switchboard"
+)
+
+// A stream is a node's session, whether gRPC or the switchboard carries it.
+type stream struct {
+	*server
+	session *session
+	caller  *certs.Caller
+	shown   *pb.View
+	expiry  *time.Timer
+}
+
+// openStream calls expire if the stream outlasts the caller's certificate.
+func (s *server) openStream(caller *certs.Caller, wake, expire func()) *stream {
+	c := &stream{server: s, session: s.sessions.open(wake), caller: caller}
+	if caller != nil {
+		c.expiry = time.AfterFunc(time.Until(caller.Expires), expire)
+	}
+	return c
+}
+
+func (c *stream) Close() {
+	c.sessions.close(c.session)
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+}
+
+func (c *stream) submit(calls *pb.Calls) {
+	for _, call := range calls.Calls {
+		refusal := may(c.caller, call)
+		if refusal == nil {
+			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call})
+		}
+		if refusal != nil {
+			answer := refusal.Answer()
+			answer.Id = call.Id
+			c.session.push(replica.Reply{Answer: answer})
+		}
+	}
+}
+
+// Next returns the next *pb.Delivery, or nil.
+func (c *stream) Next() (proto.Message, error) {
+	d := &pb.Delivery{}
+	if view := c.sessions.view.Load(); view != c.shown {
+		d.View, c.shown = view, view
+	}
+	switch {
+	case !c.session.take(d):
+		return nil, pb.Refuse(pb.Reason_OVERLOADED, "the session's answers are not being read").After(retryHint())
+	case d.View == nil && len(d.Answers)+len(d.Notices) == 0:
+		return nil, nil
+	}
+	return d, nil
+}
+
+func (c *stream) Receive(payload []byte) error {
+	var calls pb.Calls
+	err := decodeRequest(payload, &calls)
+	if err == nil {
+		c.submit(&calls)
+	}
+	return err
+}
+
+func (s *server) openLine(line switchboard.Line, proof credentials.AuthInfo) (switchboard.Session, error) {
+	caller, refusal := s.identify(proof)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return s.openStream(caller, line.Wake, line.HangUp), nil
+}
+
+type sessionService struct {
+	pb.UnimplementedSessionServiceServer
+	*server
+}
+
+func (s sessionService) Open(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
+	caller, refusal := s.admit(g.Context())
+	if refusal != nil {
+		return refusal
+	}
+	wake, ended := make(chan struct{}, 1), make(chan error, 2)
+	c := s.openStream(caller, func() { signal(wake) }, func() { ended <- errExpired })
+	defer c.Close()
+	go func() { ended <- c.receiveAll(g) }()
+	for {
+		d, err := c.Next()
+		if d != nil {
+			err = g.SendMsg(d)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-wake:
+		case err := <-ended:
+			return err
+		}
+	}
+}
+
+func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
+	for {
+		calls, err := g.Recv()
+		if errors.Is(err, io.EOF) {
+			time.Sleep(plainPatience) // The caller has said all, and still wants its answers.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		c.submit(calls)
+	}
+}

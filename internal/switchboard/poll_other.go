@@ -1,0 +1,70 @@
+//go:build !linux
+
+package switchboard
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/frame"
+)
+
+// Without epoll, each line has a goroutine for each direction. That is enough for `tenure dev`.
+type pollers struct {
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+func startPollers() (*pollers, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	return &pollers{ctx, stop}, nil
+}
+
+type line struct {
+	wake   chan struct{}
+	hangUp context.CancelFunc
+}
+
+func (l line) HangUp() { l.hangUp() }
+
+func (l line) Wake() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, error)) error {
+	ctx, cancel := context.WithCancel(ps.ctx)
+	l := line{make(chan struct{}, 1), cancel}
+	session, err := open(l)
+	if err != nil {
+		return err
+	}
+	_ = conn.SetDeadline(time.Time{})
+	context.AfterFunc(ctx, func() { s.Close(); session.Close() })
+	go func() {
+		defer l.HangUp()
+		for in := bufio.NewReader(conn); conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil; {
+			if payload, err := frame.ReadAtMost(in, nil, pb.MaxMessageBytes); err != nil || session.Receive(payload) != nil {
+				return
+			}
+		}
+	}()
+	go func() {
+		defer l.HangUp()
+		for ctx.Err() == nil {
+			if m, err := session.Next(); err != nil || m != nil && frame.WriteMessage(conn, m) != nil {
+				return
+			}
+			select {
+			case <-l.wake:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return nil
+}

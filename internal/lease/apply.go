@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +37,9 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Mark:
 		t.mark(now, k.Mark)
 	case *wire.Command_Unmark:
-		t.editNode(t.NodeNamed(k.Unmark.Node)).MarkRemainingNs = 0
+		if n := t.NodeNamed(k.Unmark.Node); n != nil {
+			t.editNode(n).MarkRemainingNs = 0
+		}
 	case *wire.Command_LiftEmbargo:
 		t.embargo, t.revision = false, max(t.revision, k.LiftEmbargo.Revision)
 	}
@@ -64,8 +65,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		refusal = t.stand(r.Stand)
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
-	default:
-		panic(fmt.Sprintf("revision %d is a %T, which changes nothing", t.revision, r))
+	default: // No leader proposes one. But a panic here would come again at every replay.
+		refusal = pb.Refuse(pb.Reason_INVALID, "the call changes nothing")
 	}
 	if refusal != nil {
 		return refusal.Answer()

@@ -36,7 +36,7 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	*world.World
-	t          *testing.T
+	t          testing.TB
 	out, trace strings.Builder
 
 	backups map[string]*world.Disk

@@ -93,11 +93,13 @@ func (h *host) startWorkers() {
 
 // writeLog is the group commit: all that came during one sync shares the next.
 func (h *host) writeLog(appends []replica.Append) error {
+	began := time.Now()
 	for i, a := range appends {
 		if err := h.log.Append(a.Hard, a.Entries, i == len(appends)-1); err != nil {
 			return err
 		}
 	}
+	h.metrics.Synced(time.Since(began))
 	h.post(func(r *replica.Replica, now mono.Instant) { r.Appended(now, len(appends)) })
 	return nil
 }

@@ -174,7 +174,7 @@ func (s *server) require(ctx context.Context, right func(certs.Caller) *pb.Refus
 		refusal = right(*caller)
 	}
 	if refusal != nil {
-		return "", refusal
+		return "", s.refused(refusal)
 	}
 	return name(ctx, caller), nil
 }

@@ -244,6 +244,7 @@ func (h *host) carryOut(out replica.Effects) {
 		h.ending = &ending{End: out.End} // It outranks any other.
 	}
 	h.sessions.deliver(out.Replies)
+	h.metrics.Replied(out.Replies)
 	for _, note := range out.Notes {
 		h.Log.Log(h.ctx, note.Level, note.Message, note.Args...)
 	}

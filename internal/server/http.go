@@ -46,8 +46,11 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 		}
 		fmt.Fprintln(w, "ready")
 	})
+	s.handleObservers(mux)
 	h := &http.Server{
-		Handler: mux, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: 16 << 10,
+		// A browser that has a certificate for the status page would show it for any other site's form too.
+		Handler:  http.NewCrossOriginProtection().Handler(mux),
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
 	if listener = netutil.LimitListener(listener, maxHTTPConnections); s.Certs != nil {

@@ -25,6 +25,8 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/datadir"
 	"tenure/internal/disk"
+	"tenure/internal/logqueue"
+	"tenure/internal/metrics"
 	"tenure/internal/mono"
 	"tenure/internal/peer"
 	"tenure/internal/replica"
@@ -66,6 +68,7 @@ type server struct {
 	disk    disk.Disk
 	dir     *datadir.Dir
 	links   *peer.Links
+	metrics *metrics.Metrics
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
@@ -76,7 +79,9 @@ type server struct {
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
 // go on, as when its disk fails.
 func Run(ctx context.Context, opts Options) error {
-	opts.Log = cmp.Or(opts.Log, slog.Default())
+	log, closeLog := logqueue.New(cmp.Or(opts.Log, slog.Default()))
+	defer closeLog()
+	opts.Log = log
 	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
 		return errors.New(refusal.Message)
 	}
@@ -84,6 +89,7 @@ func Run(ctx context.Context, opts Options) error {
 		return fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
 	}
 	s := &server{Options: opts, started: time.Now(), disk: disk.Real(opts.Log)}
+	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = make(chan struct{}, 1)
 	var err error
 	if s.dir, err = datadir.Open(s.disk, opts.DataDir); err != nil {

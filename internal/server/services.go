@@ -20,14 +20,14 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 		refusal = may(caller, request.Call)
 	}
 	if refusal != nil {
-		return nil, refusal
+		return nil, s.refused(refusal)
 	}
 	wake := make(chan struct{}, 1)
 	session := s.sessions.open(func() { signal(wake) })
 	defer s.sessions.close(session)
 	request.Session, request.Plain, request.By = session.id, true, name(ctx, caller)
 	if refusal := s.inbox.put(request); refusal != nil {
-		return nil, refusal
+		return nil, s.refused(refusal)
 	}
 	answer := await(ctx, session, wake)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {

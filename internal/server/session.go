@@ -55,6 +55,12 @@ func (all *sessions) close(s *session) {
 	delete(all.byID, s.id)
 }
 
+func (all *sessions) count() int {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	return len(all.byID)
+}
+
 func (all *sessions) deliver(replies []replica.Reply) {
 	if len(replies) == 0 {
 		return

@@ -47,7 +47,7 @@ func (c *stream) submit(calls *pb.Calls) {
 			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call})
 		}
 		if refusal != nil {
-			answer := refusal.Answer()
+			answer := c.refused(refusal).Answer()
 			answer.Id = call.Id
 			c.session.push(replica.Reply{Answer: answer})
 		}
@@ -94,7 +94,7 @@ type sessionService struct {
 func (s sessionService) Open(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
 	caller, refusal := s.admit(g.Context())
 	if refusal != nil {
-		return refusal
+		return s.refused(refusal)
 	}
 	wake, ended := make(chan struct{}, 1), make(chan error, 2)
 	c := s.openStream(caller, func() { signal(wake) }, func() { ended <- errExpired })

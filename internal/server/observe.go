@@ -1,0 +1,58 @@
+package server
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/metrics"
+	"tenure/internal/statuspage"
+)
+
+// handleObservers adds what shows the server to people: metrics, profiles and the status page.
+func (s *server) handleObservers(mux *http.ServeMux) {
+	page := statuspage.Options{Leader: s.otherLeader, Local: mux}
+	if s.Certs != nil {
+		page.TLS = s.Certs.ClientConfig()
+	}
+	mux.Handle("/", s.guard(certs.Caller.MayRead, statuspage.Handler(page)))
+	mux.Handle("GET /metrics", s.guard(certs.Caller.MayRead, s.metrics.Handler()))
+	// Those that take time extend the write timeout by themselves.
+	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+name, s.guard(certs.Caller.MayOperate, profile))
+	}
+}
+
+func (s *server) guard(right func(certs.Caller) *pb.Refusal, next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if _, err := s.require(callContext(r), right); err != nil {
+			s.writeRefusal(w, r, pb.RefusalOf(err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	}
+}
+
+// otherLeader returns the leader's HTTP address, unless it is unknown or this server's own.
+func (s *server) otherLeader() string {
+	view := s.status.Load().View
+	if view.Leader == view.Server {
+		return ""
+	}
+	return view.Configuration.Server(view.Leader).GetHttpAddress()
+}
+
+func (s *server) reading() metrics.Reading {
+	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count()}
+	if s.Certs != nil {
+		r.Expires = s.Certs.Owner().Expires
+	}
+	return r
+}
+
+// refused counts a refusal that is made before a call reaches the replica.
+func (s *server) refused(refusal *pb.Refusal) *pb.Refusal {
+	s.metrics.Refused(refusal)
+	return refusal
+}

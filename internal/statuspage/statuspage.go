@@ -1,0 +1,74 @@
+// Package statuspage is the page that a server shows at /. It is three embedded files, and asks for
+// nothing but the server's ordinary JSON calls and metrics.
+//
+// Only the leader answers those calls, and a browser that was redirected there would be at another
+// origin, or outside the tunnel that it came through. So the page asks under /leader/, and a follower
+// fetches the answer for it.
+package statuspage
+
+import (
+	"crypto/tls"
+	"embed"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"time"
+)
+
+//go:embed index.html page.css page.js
+var files embed.FS
+
+// reads are all that the page asks of the leader. They are passed on under the follower's own
+// certificate, so nothing may be added here that a reader may not do.
+var reads = []string{"/v1/cluster/status", "/v1/lease/list", "/v1/node/list", "/metrics"}
+
+// leaderPatience is the longest that any call may take.
+const leaderPatience = 2 * time.Second
+
+// Options say how to reach the leader.
+type Options struct {
+	// Leader returns the leader's HTTP address, or "" if this server leads or knows of no leader.
+	Leader func() string
+	// Local serves this server's own calls and metrics.
+	Local http.Handler
+	// TLS is nil for plain text.
+	TLS *tls.Config
+}
+
+// Handler serves the page to whoever reaches it.
+func Handler(o Options) http.Handler {
+	mux, static := http.NewServeMux(), http.FileServerFS(files)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		static.ServeHTTP(w, r)
+	})
+	leader := http.StripPrefix("/leader", o.relay())
+	for _, path := range reads {
+		mux.Handle("/leader"+path, leader)
+	}
+	return mux
+}
+
+func (o Options) relay() http.HandlerFunc {
+	scheme, transport := "http", &http.Transport{TLSClientConfig: o.TLS, IdleConnTimeout: 10 * time.Second}
+	if o.TLS != nil {
+		scheme = "https"
+	}
+	return func(w http.ResponseWriter, r *http.Request) {
+		leader := o.Leader()
+		if leader == "" {
+			o.Local.ServeHTTP(w, r)
+			return
+		}
+		http.TimeoutHandler(&httputil.ReverseProxy{
+			Transport: transport,
+			Rewrite: func(p *httputil.ProxyRequest) {
+				p.SetURL(&url.URL{Scheme: scheme, Host: leader})
+				p.Out.Header.Del("Origin") // It has been checked here, and is foreign there.
+			},
+			ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+				http.Error(w, err.Error(), http.StatusBadGateway)
+			},
+		}, leaderPatience, "the leader does not answer").ServeHTTP(w, r)
+	}
+}

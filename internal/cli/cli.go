@@ -40,6 +40,8 @@ type program struct {
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
 	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
+	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
+	Watchdog     watchdog        `cmd:"" hidden:""`
 	Backup       backupCommand   `cmd:"" help:"Write a verified backup of a running cluster's metadata."`
 	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`

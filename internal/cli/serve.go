@@ -52,7 +52,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
 		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
-		Log: c.logger(p),
+		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}
 	if options.Certs, err = c.security(p, options.Log); err != nil {
 		return err
@@ -63,9 +63,9 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	return server.Run(ctx, options)
 }
 
-func (c *serve) logger(p *program) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "json" || p.JSON {
+func (p *program) logger(json bool, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if json {
 		return slog.New(slog.NewJSONHandler(p.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(p.stderr, options))

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -77,10 +78,16 @@ func (o *output) String() string {
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 func launch(t *testing.T, env []string, args ...string) *process {
-	p := &process{t: t, cmd: exec.Command(must(os.Executable()), args...), exited: make(chan struct{})}
-	p.cmd.Env = append(slices.Clip(env), asTenure+"=1", "PATH="+os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0")
+	cmd := exec.Command(must(os.Executable()), args...)
+	cmd.Env = append(slices.Clip(env), asTenure+"=1", "PATH="+os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0")
+	return start(t, cmd)
+}
+
+func start(t *testing.T, cmd *exec.Cmd) *process {
+	p := &process{t: t, cmd: cmd, exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, &p.stderr
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.cmd.SysProcAttr = cmp.Or(p.cmd.SysProcAttr, &syscall.SysProcAttr{})
+	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	check(t, p.cmd.Start())
 	go func() {
 		p.cmd.Wait()
@@ -98,7 +105,7 @@ func launch(t *testing.T, env []string, args ...string) *process {
 	return p
 }
 
-func (p *process) String() string { return "tenure " + strings.Join(p.cmd.Args[1:], " ") }
+func (p *process) String() string { return filepath.Base(p.cmd.Path) + " " + strings.Join(p.cmd.Args[1:], " ") }
 
 func (p *process) signal(s syscall.Signal) { p.cmd.Process.Signal(s) }
 

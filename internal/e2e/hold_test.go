@@ -1,0 +1,114 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// holding runs `tenure hold` for a database that does nothing but record its hooks in one file.
+func (c *cluster) holding(node string, position int, flags ...string) *process {
+	record := func(hook string) string { return fmt.Sprintf("echo %s %s $TENURE_TOKEN >>%s/hooks", node, hook, c.dir) }
+	p := c.tenure(append([]string{"hold", "orders", "--node", node, "--ttl=4s", "--demote-time=1s", "--stop-time=1s",
+		"--position", fmt.Sprint("echo ", position), "--check", fmt.Sprintf("! test -e %s/%s-sick", c.dir, node),
+		"--promote", record("promote"), "--demote", record("demote"), "--stop", record("stop"),
+	}, flags...)...)
+	p.prints("standing")
+	return p
+}
+
+// hooks returns the hooks that have run for leases, in order and without their tokens.
+func (c *cluster) hooks() (hooks []string) {
+	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(c.dir, "hooks"))))) {
+		if words := strings.Fields(line); len(words) == 3 {
+			hooks = append(hooks, words[0]+" "+words[1])
+		}
+	}
+	return slices.Compact(hooks)
+}
+
+// descendants returns the ids of the processes that one has started, and theirs, with their command lines.
+func descendants(parent int) map[int]string {
+	all := map[int]string{}
+	for _, dir := range must(filepath.Glob("/proc/[0-9]*")) {
+		if status, _ := os.ReadFile(dir + "/status"); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", parent)) {
+			pid := must(strconv.Atoi(filepath.Base(dir)))
+			command, _ := os.ReadFile(dir + "/cmdline")
+			all[pid] = strings.ReplaceAll(string(command), "\x00", " ")
+			maps.Copy(all, descendants(pid))
+		}
+	}
+	return all
+}
+
+// signalBelow signals those of a process's descendants whose command lines begin so.
+func (p *process) signalBelow(s syscall.Signal, prefix string) {
+	for pid, command := range descendants(p.cmd.Process.Pid) {
+		if strings.HasPrefix(command, prefix) {
+			syscall.Kill(pid, s)
+		}
+	}
+}
+
+func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
+	move := func(c *cluster, _ *process) { c.tenure("lease", "move", "orders", "c").succeeds() }
+	for name, test := range map[string]struct {
+		flags  []string
+		fault  func(c *cluster, a *process)
+		ending string
+	}{
+		"the shard is moved":     {nil, move, "a demote"},
+		"demote hangs":           {[]string{"--demote", `test -z "$TENURE_TOKEN" || sleep 60`}, move, "a stop"},
+		"the database sickens":   {nil, func(c *cluster, _ *process) { os.WriteFile(c.dir+"/a-sick", nil, 0o600) }, "a demote"},
+		"hold is asked to stop":  {nil, func(_ *cluster, a *process) { a.signal(syscall.SIGTERM); a.succeeds() }, "a demote"},
+		"hold is killed":         {nil, func(_ *cluster, a *process) { a.kill() }, "a stop"},
+		"hold is frozen":         {nil, func(_ *cluster, a *process) { a.freeze() }, "a stop"},
+		"the watchdog is killed": {nil, func(_ *cluster, a *process) { a.signalBelow(syscall.SIGKILL, "tenure watchdog") }, "a demote"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).founded()
+			a := c.holding("a", 0, test.flags...)
+			a.prints("msg=leading")
+			c.holding("b", 8, "--priority=1")
+			further := c.holding("c", 9)
+			test.fault(c, a)
+			further.prints("msg=leading")
+			equal(t, c.hooks(), []string{"a promote", test.ending, "c promote"})
+		})
+	}
+}
+
+func TestHoldDemotesThroughAnOutageAndThenResumes(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0)
+	a.prints("msg=leading")
+	for _, m := range c.servers {
+		m.freeze()
+	}
+	a.prints("not leading")
+	for _, m := range c.servers {
+		m.thaw()
+	}
+	a.prints(`(?s)msg=leading.*msg=leading`)
+	equal(t, c.hooks(), []string{"a promote", "a demote", "a promote"})
+}
+
+func TestAFrozenHoldsPromoteHookDoesNotOutliveItsLease(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0, "--promote", "sleep 60 & echo begun; wait")
+	a.prints("begun")
+	a.freeze()
+	c.holding("b", 0).prints("msg=leading")
+	equal(t, c.hooks(), []string{"a stop", "b promote"})
+	for _, command := range descendants(a.cmd.Process.Pid) {
+		equal(t, command, "") // Only the dead are left, which a frozen parent cannot bury.
+	}
+}

@@ -1,7 +1,7 @@
 # Everything here needs only Go, except `acceptance`, which installs Debian packages.
 export CGO_ENABLED := 0
 
-.PHONY: build drivers test sim mutants race lint generate tools
+.PHONY: build drivers test sim mutants race acceptance lint generate tools
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -27,10 +27,19 @@ mutants:
 race:
 	CGO_ENABLED=1 go test -race -p 4 ./...
 
+# Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
+PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
+	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd
+
+acceptance: tools
+	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || \
+		{ apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends $(PACKAGES); }
+	go test -tags acceptance -count 1 -timeout 5m -run Acceptance -v ./internal/e2e
+
 lint: tools
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }
-	go vet ./...
-	bin/tools/staticcheck ./...
+	go vet -tags acceptance ./...
+	bin/tools/staticcheck -tags acceptance ./...
 
 generate: tools
 	bin/tools/buf generate

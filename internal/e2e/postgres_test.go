@@ -1,0 +1,324 @@
+//go:build linux && acceptance
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	tenurev1 "tenure/api/tenure/v1"
+)
+
+// applicationHost is where the test's own connections come from. It can reach a node that is cut off.
+const applicationHost = "127.255.0.1"
+
+// A database is three nodes of examples/postgres, and an application that tries to write to each of them.
+type database struct {
+	*cluster
+	dir   string
+	nodes []*postgres
+
+	mu     sync.Mutex
+	writes []write // Those that were acknowledged.
+}
+
+type postgres struct {
+	*process
+	name, address string
+	// Each node runs as a group of its own, by which the firewall knows its packets.
+	group uint32
+}
+
+type write struct {
+	id         int64
+	node       *postgres
+	token      uint64 // Of the promotion that it was made under.
+	replicated bool
+	acked      time.Time
+}
+
+func (c *cluster) database() *database {
+	d := &database{cluster: c, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
+	c.t.Cleanup(func() { os.RemoveAll(d.dir) })
+	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && cp examples/postgres/node.sh "$0" && mkdir "$0/pg1" && chown -R postgres "$0"`, d.dir, must(os.Executable()))
+	for i := range 3 {
+		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint("pg", i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, 101+i), group: 30_000 + rand.N[uint32](30_000)})
+	}
+	start(c.t, d.script(d.nodes[0], "init", "../pg2", "../pg3")).succeeds()
+	for _, n := range d.nodes {
+		d.start(n)
+	}
+	return d
+}
+
+func (d *database) script(n *postgres, args ...string) *exec.Cmd {
+	var peers []string
+	for _, other := range d.others(n) {
+		peers = append(peers, other.address)
+	}
+	cmd := exec.Command(filepath.Join(d.dir, "node.sh"), args...)
+	cmd.Env = []string{
+		asTenure + "=1", "PATH=" + d.dir + ":/usr/bin:/bin", "TENURE_TTL=8s",
+		"TENURE_SERVERS=" + strings.Join(addresses(d.servers[:3]), ","),
+		"NODE=" + n.name, "NODE_DIR=" + filepath.Join(d.dir, n.name), "ADDRESS=" + n.address, "PEERS=" + strings.Join(peers, " "),
+	}
+	uid := must(strconv.Atoi(must(user.Lookup("postgres")).Uid))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: n.group}}
+	return cmd
+}
+
+func (d *database) others(n *postgres) []*postgres {
+	return slices.DeleteFunc(slices.Clone(d.nodes), func(other *postgres) bool { return other == n })
+}
+
+func (d *database) start(n *postgres) {
+	n.process = start(d.t, d.script(n, "run"))
+	d.t.Cleanup(func() { d.crash(n) })
+}
+
+// crash kills every process of a node. They are those that work in its directory.
+func (d *database) crash(n *postgres) {
+	eventually(d.t, n.name+" to die", func() (gone bool) {
+		gone = true
+		for _, link := range must(filepath.Glob("/proc/[0-9]*/cwd")) {
+			if dir, _ := os.Readlink(link); strings.HasPrefix(dir, filepath.Join(d.dir, n.name)) {
+				syscall.Kill(must(strconv.Atoi(strings.Split(link, "/")[2])), syscall.SIGKILL)
+				gone = false
+			}
+		}
+		return gone
+	})
+}
+
+// cutOff leaves a node able to talk only to itself and to the application. Every connection but the
+// application's comes from 127.0.0.1.
+func (d *database) cutOff(n *postgres) (mend func()) {
+	table, host := fmt.Sprint("ip tenure", n.group), strings.Split(n.address, ":")[0]
+	succeeding(d.t, "nft", fmt.Sprintf(`table %[1]s { chain out { type filter hook output priority 0;
+		meta skgid %[2]d ip daddr 127.0.0.0/8 ip daddr != { %[3]s, %[4]s, 127.0.0.1 } drop;
+		meta skgid != %[2]d ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, n.group, host, applicationHost))
+	mend = sync.OnceFunc(func() { check(d.t, exec.Command("nft", "delete table "+table).Run()) })
+	d.t.Cleanup(mend)
+	return mend
+}
+
+func (n *postgres) connect(ctx context.Context) (*pgx.Conn, error) {
+	config := must(pgx.ParseConfig("postgres://postgres@" + n.address + "?sslmode=disable"))
+	config.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(applicationHost)}}).DialContext
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// keepWriting inserts rows at one node whenever it will take them. A write that is not replicated waits
+// for no standby, so nothing but the node's demotion can refuse it.
+func (d *database) keepWriting(ctx context.Context, n *postgres, replicated bool) {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		conn, err := n.connect(ctx)
+		if err != nil {
+			continue
+		}
+		if !replicated {
+			_, err = conn.Exec(ctx, "set synchronous_commit = local")
+		}
+		for ; ctx.Err() == nil && !conn.IsClosed(); time.Sleep(2 * time.Millisecond) {
+			w := write{id: rand.Int64(), node: n, replicated: replicated}
+			err = conn.QueryRow(ctx, `insert into writes values ($1)
+				returning substring(current_setting('synchronous_standby_names') from 'reign_(\d+)')::bigint`, w.id).Scan(&w.token)
+			if w.acked = time.Now(); err != nil {
+				time.Sleep(10 * time.Millisecond)
+				continue
+			}
+			d.mu.Lock()
+			d.writes = append(d.writes, w)
+			d.mu.Unlock()
+		}
+		conn.Close(ctx)
+	}
+}
+
+// primaryAfter waits until a primary with a later token has committed a good many rows.
+func (d *database) primaryAfter(token uint64) (last write) {
+	d.t.Helper()
+	eventually(d.t, fmt.Sprint("commits under a token after ", token), func() bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		rows := 0
+		for _, w := range d.writes {
+			if w.replicated && w.token > token {
+				rows, last = rows+1, w
+			}
+		}
+		return rows >= 200
+	})
+	return last
+}
+
+// column runs a query at a node. It returns nil if that fails.
+func (n *postgres) column(query string) []int64 {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	conn, err := n.connect(ctx)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close(ctx)
+	rows, _ := conn.Query(ctx, query)
+	values, _ := pgx.CollectRows(rows, pgx.RowTo[int64])
+	return values
+}
+
+// whole waits until a primary has two standbys.
+func (d *database) whole() {
+	d.t.Helper()
+	eventually(d.t, "two standbys to stream", func() bool {
+		return slices.ContainsFunc(d.nodes, func(n *postgres) bool {
+			return len(n.column("select pid from pg_stat_replication where state = 'streaming' and sync_state = 'quorum'")) == 2
+		})
+	})
+}
+
+// application starts writing to every node.
+func (d *database) application() (stop func()) {
+	d.whole()
+	ctx, cancel := context.WithCancel(d.t.Context())
+	var writers sync.WaitGroup
+	for _, n := range d.nodes {
+		n.column("create table writes (id bigint primary key)")
+		writers.Go(func() { d.keepWriting(ctx, n, true) })
+		writers.Go(func() { d.keepWriting(ctx, n, false) })
+	}
+	d.t.Cleanup(writers.Wait)
+	return func() { cancel(); writers.Wait() }
+}
+
+// crashAheadOfOneStandby leaves the primary's last second of commits on only one of the standbys.
+func (d *database) crashAheadOfOneStandby(primary *postgres) (ahead, behind *postgres) {
+	ahead, behind = d.others(primary)[0], d.others(primary)[1]
+	receiver := int(behind.column("select pid from pg_stat_wal_receiver")[0])
+	check(d.t, syscall.Kill(receiver, syscall.SIGSTOP))
+	time.Sleep(time.Second)
+	d.crash(primary)
+	check(d.t, syscall.Kill(receiver, syscall.SIGKILL)) // With it goes all that it had not read.
+	return ahead, behind
+}
+
+// Tenure chooses the furthest of those that answer, and here that is not far enough.
+func TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	ahead, behind := d.crashAheadOfOneStandby(first.node)
+	d.crash(ahead)
+	eventually(t, "the only node left to be chosen", func() bool {
+		return result(d.tenure("lease", "get", "postgres", "--json"), &tenurev1.Lease{}).Holder == behind.name
+	})
+	time.Sleep(3 * time.Second) // Long enough for it to be promoted, if it were going to be.
+	d.start(ahead)
+	second := d.primaryAfter(first.token)
+	stop()
+	d.noRowIsLost(second.node)
+}
+
+func TestAcceptancePostgres(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{lingerFor + "=7s"} // So that one reshape spans both of the first two failovers.
+	d := c.founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+
+	t.Log("every Tenure server is being replaced; one standby falls behind, and the primary's machine dies")
+	old, fresh := c.servers[:3], c.spares(3)
+	reshape := c.reshape(addresses(fresh))
+	ahead, _ := d.crashAheadOfOneStandby(first.node)
+	second := d.primaryAfter(first.token)
+	equal(t, second.node.name, ahead.name)
+	d.start(first.node)
+	d.whole()
+
+	t.Log("the next primary is cut off from all but the application")
+	if c.status().Change == nil {
+		t.Error("the reshape is over too soon")
+	}
+	mend := d.cutOff(second.node)
+	third := d.primaryAfter(second.token)
+	reshape.succeeds()
+	mend()
+	d.whole()
+	for _, m := range old {
+		m.kill()
+	}
+
+	t.Log("the third primary's hold and watchdog are both frozen, so nothing demotes it")
+	unguarded := third.token
+	third.node.signalBelow(syscall.SIGSTOP, "tenure watchdog")
+	third.node.signalBelow(syscall.SIGSTOP, "tenure hold")
+	third.node.signal(syscall.SIGSTOP)
+	fourth := d.primaryAfter(third.token)
+	equal(t, third.node.column("select pg_is_in_recovery()::int"), []int64{0})
+	third.node.signalBelow(syscall.SIGCONT, "tenure")
+	third.node.signal(syscall.SIGCONT)
+	d.whole()
+
+	t.Log("an operator moves the shard")
+	c.tenure("lease", "move", "postgres", third.node.name).succeeds()
+	equal(t, d.primaryAfter(fourth.token).node.name, third.node.name)
+	stop()
+	d.noRowIsLost(third.node)
+	d.noReignsOverlap(func(w write) bool { return w.replicated })
+	d.noReignsOverlap(func(w write) bool { return w.token != unguarded })
+}
+
+func (d *database) noRowIsLost(primary *postgres) {
+	rows, committed := primary.column("select id from writes order by id"), 0
+	for _, w := range d.writes {
+		if _, found := slices.BinarySearch(rows, w.id); w.replicated && !found {
+			d.t.Fatalf("a row that %s committed under token %d is lost", w.node.name, w.token)
+		} else if w.replicated {
+			committed++
+		}
+	}
+	d.t.Logf("all %d committed rows are there", committed)
+}
+
+// noReignsOverlap checks that, of the writes that count, each token's last was acknowledged before any
+// under a later token was.
+func (d *database) noReignsOverlap(counts func(write) bool) {
+	writes := slices.DeleteFunc(slices.Clone(d.writes), func(w write) bool { return !counts(w) })
+	slices.SortFunc(writes, func(a, b write) int { return a.acked.Compare(b.acked) })
+	for i, w := range writes[1:] {
+		switch last := writes[i]; {
+		case w.token < last.token, w.token == last.token && w.node != last.node:
+			d.t.Fatalf("%s took a write under token %d after %s took one under %d", w.node.name, w.token, last.node.name, last.token)
+		case w.token > last.token:
+			d.t.Logf("%s to %s: %v without a write", last.node.name, w.node.name, w.acked.Sub(last.acked).Round(10*time.Millisecond))
+		}
+	}
+}
+
+func TestAcceptancePostgresByOneCommand(t *testing.T) {
+	t.Parallel()
+	cmd := exec.Command(root + "/examples/postgres/run.sh")
+	cmd.Env = append(os.Environ(), fmt.Sprint("PORT=", 10_000+rand.N(20_000)))
+	succeeding(t, "go", "build", "-o", os.DevNull, "./cmd/tenure") // So that the script's own build is quick.
+	p := start(t, cmd)
+	defer func() { p.signal(syscall.SIGTERM); p.exitCode() }()
+	p.prints("An unplanned one")
+	// Do as it says.
+	hints := regexp.MustCompile(`(?m)^  (export|psql) .*`).FindAllString(p.stdout.String(), -1)
+	matches(t, succeeding(t, "bash", "-ec", strings.Join(hints, "\n")+"\ntenure lease get postgres"), `INSERT 0 1`, `postgres +pg\d`)
+}

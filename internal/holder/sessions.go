@@ -18,6 +18,8 @@ const (
 	// 300 ms, and perhaps a second one. Doubting it makes the whole fleet dial, so it gets this long
 	// on top. That leaves more than half of the promised 2 s for a third server.
 	electionPatience = 550 * time.Millisecond
+	// A leader that another session says has been replaced gets only this: if it lives, it is relaying.
+	deposedPatience = 20 * time.Millisecond
 	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
 	maxRoundTrip = 400 * time.Millisecond
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
@@ -211,6 +213,8 @@ func (n *Node) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 	switch {
 	case s.doubted || !s.serving():
 		return mono.Never, deadAt
+	case s.view.Server == s.view.Leader && s.view.Term < n.term:
+		patience = deposedPatience + 2*n.roundTrip
 	case s != n.active || !n.proven:
 		patience += electionPatience
 	}

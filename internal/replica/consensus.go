@@ -20,13 +20,16 @@ import (
 )
 
 const (
-	heartbeatTicks = 4 // 20 ms: ten heartbeats to the default election timeout.
+	heartbeatTicks = 3 // 15 ms: six heartbeats to the default election timeout.
+	// A leader that has heard no majority in this long steps down. Followers do not wait for that, so it
+	// can be long enough for the first round trip on a slow link.
+	minQuorumCheck = 450 * time.Millisecond
 
 	maxMessageBytes  = 512 << 10
 	maxInflightBytes = 8 << 20 // 400 MB/s to a follower 20 ms away.
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
 	// still answers its heartbeats.
-	maxApplyBytes = 1 << 20
+	maxApplyBytes = 128 << 10
 	// Applying stops while this much waits for the store, and appending while this much is in memory.
 	// The leader sends again what was dropped.
 	maxUnstoredBytes = 32 << 20
@@ -68,7 +71,7 @@ func (r *Replica) startRaft(disk Disk) {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.state.Applied.Index, AsyncStorageWrites: true,
 		// Only leaders are ticked, so this is how often one checks its quorum; see election.go.
-		ElectionTick: int(2 * r.opts.ElectionTimeout / TickEvery), HeartbeatTick: heartbeatTicks,
+		ElectionTick: int(max(minQuorumCheck, 2*r.opts.ElectionTimeout) / TickEvery), HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
 		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,

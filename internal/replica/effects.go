@@ -18,12 +18,12 @@ import (
 const TickEvery = 5 * time.Millisecond
 
 // DefaultElectionTimeout is argued in journal/elections.md.
-const DefaultElectionTimeout = 200 * time.Millisecond
+const DefaultElectionTimeout = 100 * time.Millisecond
 
 type Options struct {
 	// This server's name, zone and addresses. Its id comes from the Identity.
 	Self *pb.Server
-	// How long followers wait for a silent leader. Zero means the default.
+	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.
 	ElectionTimeout time.Duration
 	// Never settle for a bare majority's word after a restart.
 	Strict bool

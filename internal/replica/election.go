@@ -24,18 +24,43 @@ type election struct {
 	lastLeader  uint64 // The last that was not raft.None.
 	heardLeader mono.Instant
 	campaignAt  mono.Instant
+	hiccup      time.Duration // The longest that a voter has lately been late, as of hiccupAt.
+	hiccupAt    mono.Instant
 	campaigns   int // Real ones, since there was a leader.
 }
 
 const (
+	maxStretch     = 4
+	maxHiccup      = time.Second // A longer silence was an outage, and it is right to elect in one.
+	hiccupHalfLife = 5 * time.Second
+	// A leader that hears no majority for this long calls itself ailing, so that its followers desert it.
+	deafTime = 250 * time.Millisecond
+
 	// A handover waits this long for the proposals in flight, so that none has an unknown outcome.
 	drainTime = 50 * time.Millisecond
 	// After one fails, the leader serves for this long before it tries again.
 	handoverRest = 500 * time.Millisecond
 )
 
+// timeout is how long the leader may be silent. A short one ends an outage sooner, but on a busy machine
+// it deposes leaders that were only late. So it stretches to twice the latest hiccup.
+func (r *Replica) timeout() time.Duration {
+	return min(max(r.opts.ElectionTimeout, 2*r.recentHiccup()), maxStretch*r.opts.ElectionTimeout)
+}
+
+func (r *Replica) recentHiccup() time.Duration {
+	return r.hiccup >> (r.now.Sub(r.hiccupAt) / hiccupHalfLife)
+}
+
+// noteSilence learns from a voter that has spoken again after a silence.
+func (r *Replica) noteSilence(p *peer, silence time.Duration) {
+	if late := silence - gossipEvery; late > r.recentHiccup() && silence < maxHiccup && r.known.Server(p.id).GetRole() == pb.Voter {
+		r.hiccup, r.hiccupAt = late, r.now
+	}
+}
+
 // turn is the time between two voters' campaigns: enough for a pre-vote and a sync between nearby zones.
-func (r *Replica) turn() time.Duration { return r.opts.ElectionTimeout / 10 }
+func (r *Replica) turn() time.Duration { return r.timeout() / 10 }
 
 // myTurn is how long to leave to the voters ahead of us. Those that a change removes go last.
 func (r *Replica) myTurn() time.Duration {
@@ -54,12 +79,12 @@ func (r *Replica) myTurn() time.Duration {
 }
 
 func (r *Replica) tickElection(gap time.Duration) {
-	if gap > r.opts.ElectionTimeout/2 {
+	if gap > r.timeout()/2 {
 		// We were paused, and the leader's heartbeats are probably waiting to be read.
-		r.campaignAt, r.heardLeader = max(r.campaignAt, r.now.Add(r.opts.ElectionTimeout/2)), r.heardLeader.Add(gap)
+		r.campaignAt, r.heardLeader = max(r.campaignAt, r.now.Add(r.timeout()/2)), r.heardLeader.Add(gap)
 	}
 	// Until it forgets the leader a follower refuses to vote, so this comes before anyone's turn.
-	if r.leader != raft.None && r.now.Sub(r.heardLeader) > r.opts.ElectionTimeout*3/4 {
+	if r.leader != raft.None && r.now.Sub(r.heardLeader) > r.timeout()*3/4 {
 		_ = r.raft.ForgetLeader()
 	}
 	r.campaignIfDue()
@@ -77,13 +102,13 @@ func (r *Replica) watchElection(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if status := r.raft.BasicStatus(); status.Lead == m.GetFrom() && status.GetTerm() == m.GetTerm() {
-			r.heardLeader, r.campaignAt, r.campaigns = r.now, r.now.Add(r.opts.ElectionTimeout), 0
+			r.heardLeader, r.campaignAt, r.campaigns = r.now, r.now.Add(r.timeout()), 0
 			r.clock.Served(r.now)
 		}
 	case raftpb.MsgPreVote:
 		// A candidate with a shorter log is about to be refused, and must not hold us back.
 		if term, _ := r.log.Term(r.log.last); m.GetLogTerm() > term || m.GetLogTerm() == term && m.GetIndex() > r.log.last {
-			r.campaignAt = max(r.campaignAt, min(r.now.Add(r.turn()), r.heardLeader.Add(2*r.opts.ElectionTimeout)))
+			r.campaignAt = max(r.campaignAt, min(r.now.Add(r.turn()), r.heardLeader.Add(2*r.timeout())))
 		}
 	}
 }
@@ -96,7 +121,7 @@ func (r *Replica) deserted(p *peer) bool {
 		g := r.peer(id).gossip
 		return id == r.id && !r.ailing() || r.live(id) && g.GetStage() == pb.Description_MEMBER && !g.Ailing
 	}
-	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.opts.ElectionTimeout &&
+	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.timeout() &&
 		membership.Margin(well, membership.Deciders(r.state.Members.Config())...) >= 0
 }
 
@@ -119,7 +144,7 @@ func (r *Replica) followLeader() {
 	}
 	if leader == raft.None && (term != r.term || r.lead != nil) {
 		// An election is under way. Give it time, and more each time, in case links or disks are slow.
-		patience := r.opts.ElectionTimeout / 2 << min(r.campaigns, 3)
+		patience := min(r.timeout()/2<<min(r.campaigns, 3), maxStretch*r.opts.ElectionTimeout)
 		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(patience)), r.campaigns+1
 	}
 	r.leader, r.term = leader, term
@@ -186,9 +211,9 @@ func (r *Replica) advanceHandover() {
 	case !h.asked && (len(l.proposed) == 0 || waited > drainTime || r.stalled()):
 		h.asked, h.since = true, r.now
 		r.raft.TransferLeader(h.to)
-	case h.asked && waited > r.opts.ElectionTimeout:
+	case h.asked && waited > r.timeout()<<min(l.failedHandovers, 2):
 		r.raft.TransferLeader(r.id) // Which calls it off.
-		l.handover, l.handoverAfter = nil, r.now.Add(handoverRest)
+		l.handover, l.handoverAfter, l.failedHandovers = nil, r.now.Add(handoverRest), l.failedHandovers+1
 		r.note(slog.LevelWarn, "the handover was not taken up", "to", r.nameOf(h.to))
 	}
 }

@@ -98,6 +98,8 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	if e.Boot != p.boot {
 		p.boot, p.knows, p.gossip, p.owed = e.Boot, 0, nil, true
 		r.gossipNow = true // It is waiting to be confirmed.
+	} else {
+		r.noteSilence(p, r.now.Sub(p.heardAt))
 	}
 	p.heard, p.heardAt, p.knows = true, r.now, max(p.knows, e.Config)
 	g := e.Gossip
@@ -210,9 +212,11 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	if r.lead == nil {
 		return g
 	}
-	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < r.opts.ElectionTimeout
+	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < deafTime
 	if confirmed {
 		g.LeaderTerm = r.lead.term
+	} else if r.lead.roundsBegun > uint64(len(r.lead.rounds)) {
+		g.Ailing = true // It heard a majority once, so the links are not merely slow.
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == p.id && confirmed {

@@ -51,8 +51,9 @@ type leadership struct {
 	blocked     []*call // Confirmed, and waiting for a proposal.
 	unblock     bool
 
-	handover      *handover
-	handoverAfter mono.Instant
+	handover        *handover
+	handoverAfter   mono.Instant
+	failedHandovers int // Each gives the next more time, in case the links are slow.
 	reshaping
 }
 

@@ -23,13 +23,13 @@ import (
 const (
 	// Callers' requests are taken in at most this often, so that under load many share a quorum round, an
 	// entry and a sync. One that finds the server idle does not wait.
-	intakeEvery = time.Millisecond
+	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
 	publishEvery = 20 * time.Millisecond
 	// A stopping server stays at least the first for its sessions to move, and at most the second.
 	minStopTime, maxStopTime = 300 * time.Millisecond, 2 * time.Second
 	// When this many events wait, those who post more wait too.
-	maxEvents = 256
+	maxEvents, maxRelayed = 256, 16
 )
 
 // An event is something for the replica to hear, on the loop.
@@ -44,9 +44,11 @@ type host struct {
 	feed    *watch.Feed
 
 	events chan event
-	ctx    context.Context // Ends with the loop.
-	end    context.CancelFunc
-	ending *ending
+	// Relayed calls and replies are taken one envelope at a time, so that Raft never queues behind them.
+	relayed chan *wire.Envelope
+	ctx     context.Context // Ends with the loop.
+	end     context.CancelFunc
+	ending  *ending
 
 	workers    sync.WaitGroup
 	appends    queue[replica.Append]
@@ -74,7 +76,7 @@ func (s *server) nextHost() (*host, error) {
 			return nil, fmt.Errorf("set the data aside: %w", err)
 		}
 	}
-	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
+	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents), relayed: make(chan *wire.Envelope, maxRelayed)}
 	image, err := h.load()
 	if corrupt(err) {
 		s.dir.Condemn(err.Error())
@@ -148,9 +150,12 @@ func (h *host) run(stop context.Context) *ending {
 		case event := <-h.events:
 			event(h.replica, h.now())
 		case <-arrivals:
-			h.takeIn()
-			arrivals = nil
-			intake.Reset(intakeEvery)
+			if more := h.takeIn(); !more {
+				arrivals = nil
+				intake.Reset(intakeEvery)
+			}
+		case e := <-h.relayed:
+			h.replica.Receive(h.now(), e)
 		case <-intake.C:
 			arrivals = h.inbox.wake
 			continue
@@ -166,8 +171,8 @@ func (h *host) run(stop context.Context) *ending {
 		h.hearAll()
 		h.carryOut(h.replica.Flush(h.now()))
 	}
-	h.inbox.close()
-	h.takeIn()
+	for h.inbox.close(); h.takeIn(); {
+	}
 	h.carryOut(h.replica.Close(h.now()))
 	h.publish()
 	h.end()
@@ -183,9 +188,9 @@ func (h *host) hearAll() {
 	}
 }
 
-func (h *host) takeIn() {
+func (h *host) takeIn() (more bool) {
 	now := h.now()
-	h.inbox.drain(func(r replica.Request) { h.replica.Submit(now, r) })
+	return h.inbox.drain(func(r replica.Request) { h.replica.Submit(now, r) })
 }
 
 func (h *host) tick(stoppingSince mono.Instant) {
@@ -213,6 +218,17 @@ func (h *host) post(e event) bool {
 		return true
 	case <-h.ctx.Done():
 		return false
+	}
+}
+
+func (h *host) receive(e *wire.Envelope) {
+	if len(e.Calls)+len(e.Replies) == 0 {
+		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
+		return
+	}
+	select {
+	case h.relayed <- e:
+	case <-h.ctx.Done():
 	}
 }
 

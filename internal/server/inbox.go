@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,13 +14,17 @@ import (
 // only if the loop is starved, and the replica has its own bounds behind it.
 const maxInbox = 32 << 10
 
+// The loop takes in about this much of each class at a time, a few milliseconds' work, so that a burst
+// cannot keep it from its heartbeats.
+const maxIntake = 2 << 10
+
 // The inbox holds callers' requests until the loop takes them in, the more urgent classes first.
 type inbox struct {
 	mu       sync.Mutex
 	isOpen   bool
 	requests [replica.Classes][]replica.Request
 	weight   [replica.Classes]int
-	spare    [replica.Classes][]replica.Request // Only the loop touches these.
+	taken    []replica.Request // Only the loop touches it.
 	wake     chan struct{}
 }
 
@@ -43,17 +48,27 @@ func (in *inbox) put(r replica.Request) *pb.Refusal {
 
 func retryHint() time.Duration { return 50*time.Millisecond + rand.N(200*time.Millisecond) }
 
-func (in *inbox) drain(take func(replica.Request)) {
+// drain hands over one intake, and reports whether more is waiting.
+func (in *inbox) drain(take func(replica.Request)) (more bool) {
 	in.mu.Lock()
-	in.requests, in.spare, in.weight = in.spare, in.requests, [replica.Classes]int{}
-	in.mu.Unlock()
-	for class, requests := range in.spare {
-		for _, r := range requests {
-			take(r)
+	for class, requests := range in.requests {
+		n, left := 0, in.weight[class]-maxIntake
+		for ; n < len(requests) && in.weight[class] > left; n++ {
+			_, weight := replica.Weigh(requests[n].Call)
+			in.weight[class] -= weight
 		}
-		clear(requests)
-		in.spare[class] = requests[:0]
+		in.taken = append(in.taken, requests[:n]...)
+		in.requests[class], more = slices.Delete(requests, 0, n), more || n < len(requests)
 	}
+	in.mu.Unlock()
+	if more {
+		signal(in.wake)
+	}
+	for _, r := range in.taken {
+		take(r)
+	}
+	in.taken = slices.Delete(in.taken, 0, len(in.taken))
+	return more
 }
 
 func (in *inbox) open()  { in.set(true) }

@@ -134,7 +134,7 @@ func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *pee
 	post := func(event event) { s.host.Load().post(event) }
 	return peer.Start(peer.Options{
 		Listener: listener, Certs: s.Certs, Log: s.Log, Describe: s.description,
-		Deliver: func(e *wire.Envelope) { post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) }) },
+		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
 		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },
 		Stranger: func(id uint64, _ string, found *pb.Description) {

@@ -16,9 +16,9 @@ const (
 	maxUnsentBytes = 16 << 20
 	// A delivery ends after this much. With one more answer of the largest size it is within a message.
 	maxDeliveryBytes = 1 << 20
-	// Idle sessions are told of a new view this many to the millisecond: 4,000 in a tenth of a second.
-	// Told all at once, they would compete with the calls that were held through the election.
-	viewsAtOnce = 40
+	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
+	// all at once, they would queue ahead of the answers to calls that were held through the election.
+	viewsAtOnce = 256
 )
 
 // sessions are the callers who wait for replies. A plain call is a session of one answer.

@@ -28,6 +28,7 @@ type fault struct {
 func (f *fault) String() string { return f.name }
 
 var faults = [...]fault{
+	{"last words", (*run).lastWords},
 	{"kill", func(r *run, s *world.Server) bool { return r.stop(s, s.Kill) }},
 	{"power cut", func(r *run, s *world.Server) bool { return r.stop(s, s.PowerOff) }},
 	{"blackout", (*run).blackout},
@@ -52,6 +53,7 @@ var faults = [...]fault{
 	{"node restart", (*run).disturbNode},
 	{"node pause", func(r *run, _ *world.Server) bool { return r.pause(&pick(r, r.fleet...).Machine) }},
 	{"node cut", (*run).cutNode},
+	{"fading node", (*run).fadeNode},
 }
 
 func (r *run) startTrouble() {
@@ -81,15 +83,15 @@ func (r *run) strike(s *world.Server) {
 // aim sends a burst of faults at a phase that has just begun at a server: at once, within the round
 // trips that the phase takes, or within the election that an earlier one of them has caused.
 func (r *run) aim(phase world.Phase, at *world.Server) {
-	if !r.Chance(r.aiming) {
+	if !r.Chance(r.aiming[phase]) {
 		return
 	}
 	r.Logf("", "faults are aimed at the phase %q", phase)
 	round := 2*r.Latency.Max + r.Sync.Max
 	var after time.Duration
-	for range pick(r, 1, 1, 2, 3, 6) {
-		after += r.between(0, pick(r, 0, round, round, 400*ms))
-		r.After(after, func() { r.strike(r.victim(pick(r, at, r.Leader()))) })
+	for range pick(r, 1, 1, 1, 2, 3, 6) {
+		after += r.between(0, pick(r, 0, 0, round, 400*ms))
+		r.After(after, func() { r.strike(pick(r, at, r.victim(at), r.victim(r.Leader()))) })
 	}
 	if r.Chance(r.freezing) {
 		r.After(after+r.between(0, pick(r, round, 400*ms)), func() { r.over = r.over || r.Now() >= r.truceUntil })
@@ -120,6 +122,18 @@ func (r *run) stop(s *world.Server, how func()) bool {
 		s.Start()
 		r.lift(time.Second, s.Start) // One that was asked to stop may still have been handing over.
 	})
+}
+
+// lastWords cuts a server's power so that only some of the others get what it has just sent.
+func (r *run) lastWords(s *world.Server) bool {
+	hearing := pick(r, 0.2, 0.5)
+	for _, other := range r.Servers {
+		if !r.Chance(hearing) {
+			r.Cut(&s.Machine, &other.Machine)
+			r.lift(2*r.Latency.Max, func() { r.Mend(&s.Machine, &other.Machine) })
+		}
+	}
+	return r.stop(s, s.PowerOff)
 }
 
 func (r *run) blackout(*world.Server) bool {
@@ -301,4 +315,13 @@ func (r *run) disturbNode(*world.Server) bool {
 func (r *run) cutNode(*world.Server) bool {
 	n, deaf, mute := &pick(r, r.fleet...).Machine, r.Chance(0.7), r.Chance(0.7)
 	return r.spoil("a cut of "+n.Name, func(from, to *world.Machine) bool { return mute && from == n || deaf && to == n }, cut)
+}
+
+// fadeNode makes a node's answers late, and then silences it while some are still on their way.
+func (r *run) fadeNode(*world.Server) bool {
+	n, late := &pick(r, r.fleet...).Machine, r.between(50*ms, time.Second)
+	r.spoil("late answers to "+n.Name, func(_, to *world.Machine) bool { return to == n }, func(l *world.Link) { l.Delay = world.Range{Min: late, Max: late} })
+	return r.lift(time.Second, func() {
+		r.spoil("the muteness of "+n.Name, func(from, _ *world.Machine) bool { return from == n }, cut)
+	})
 }

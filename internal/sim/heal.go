@@ -24,12 +24,15 @@ const (
 )
 
 // requireProgress heals a bare majority of each set of voters, and the newcomers, and leaves the other
-// servers as the turmoil left them. Some runs then heal the rest too.
+// servers as the turmoil left them or switches them off. Some runs then heal the rest too.
 func (r *run) requireProgress() {
 	r.Run(r.truceUntil - min(r.truceUntil, r.Now()))
 	r.Logf("", "the turmoil is over, in the phase %q", r.Phase())
 	r.calm()
 	r.healNeeded()
+	if r.Chance(0.5) {
+		r.switchOffRest()
+	}
 	if r.strictlyStuck() {
 		return
 	}
@@ -75,6 +78,14 @@ func (r *run) healNeeded() {
 	for _, listed := range r.Config().Servers {
 		if listed.Role == pb.Learner {
 			r.heal(r.Server(listed.Name))
+		}
+	}
+}
+
+func (r *run) switchOffRest() {
+	for _, s := range r.Servers {
+		if s.Up() && !slices.Contains(r.healed, s) {
+			s.PowerOff()
 		}
 	}
 }

@@ -20,8 +20,9 @@ type knobs struct {
 
 	faults     []*fault
 	faultEvery time.Duration
-	// The chance that a phase is aimed at, and then that the turmoil ends there, mid-change.
-	aiming, freezing float64
+	// The chance that each phase is aimed at, and then that the turmoil ends there, mid-change.
+	aiming   [world.Phases]float64
+	freezing float64
 	// The chance that the old servers are switched off the instant that a change is done.
 	switchingOff float64
 }
@@ -30,12 +31,21 @@ func (r *run) drawKnobs() {
 	r.knobs = knobs{
 		turmoil: r.between(3*time.Second, 10*time.Second),
 		nodes:   2 + r.Rand.IntN(3), shards: 1 + r.Rand.IntN(4), workEvery: pick(r, 20*ms, 50*ms, 200*ms, time.Second),
-		faultEvery: pick(r, 150*ms, 500*ms, time.Second, 2*time.Second, 5*time.Second),
-		aiming:     pick(r, 0, 0.1, 0.3, 0.6), freezing: pick(r, 0, 0.1, 0.5),
+		faultEvery:   pick(r, 150*ms, 500*ms, time.Second, 2*time.Second, 5*time.Second),
+		freezing:     pick(r, 0, 0.1, 0.5),
 		switchingOff: pick(r, 0, 0.8, 1),
 	}
-	for range pick(r, 2, 3, 5, 10, 30) {
-		r.faults = append(r.faults, &faults[r.Rand.IntN(len(faults))])
+	for phase := range r.aiming {
+		r.aiming[phase] = pick(r, 0, 0, 0.1, 0.9)
+	}
+	// The states that a change can stick in take several leaders in a row, each heard by only some.
+	if r.Chance(0.15) {
+		r.faults, r.faultEvery, r.freezing = []*fault{&faults[0]}, 5*time.Second, 0.3
+		r.aiming = [world.Phases]float64{world.Entering: 0.3, world.Joint: 0.5, world.Leaving: 0.3, world.Left: 0.9}
+	} else {
+		for range pick(r, 2, 3, 5, 10, 30) {
+			r.faults = append(r.faults, &faults[r.Rand.IntN(len(faults))])
+		}
 	}
 
 	upTo := func(least time.Duration, most ...time.Duration) world.Range {

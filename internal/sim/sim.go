@@ -4,7 +4,8 @@
 //  1. Draw the knobs (knobs.go). Each run leaves out most kinds of fault and overdoes the rest, since a
 //     little of everything would keep the cluster too broken to get anywhere interesting.
 //  2. For some seconds, nodes work (load.go), an operator reshapes (operator.go), and faults strike
-//     (faults.go): some at random, and some the instant that a reshape enters a phase.
+//     (faults.go): some at random, and some the instant that a reshape enters a phase or an
+//     election is won.
 //  3. Heal only what the promises need, and require progress (heal.go).
 //  4. Judge every answer that a caller got.
 package sim
@@ -66,7 +67,7 @@ func (r *run) newServer() *world.Server {
 	return s
 }
 
-// entered hears that a reshape has entered a phase, at the given server.
+// entered hears that a reshape has entered a phase at the given server, or that it has won an election.
 func (r *run) entered(phase world.Phase, at *world.Server) {
 	r.After(0, func() {
 		if phase == world.Settled {

@@ -110,9 +110,13 @@ func (l *Ledger) Phase() Phase { return l.phase }
 func (l *Ledger) enter(phase Phase, s *Server) {
 	if l.phase != phase {
 		l.phase = phase
-		if l.world.OnPhase != nil {
-			l.world.OnPhase(phase, s)
-		}
+		l.announce(s)
+	}
+}
+
+func (l *Ledger) announce(s *Server) {
+	if l.world.OnPhase != nil {
+		l.world.OnPhase(l.phase, s)
 	}
 }
 
@@ -141,6 +145,7 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 func (l *Ledger) leads(h *host, term uint64) {
 	if first := l.leaders[term]; first == nil {
 		l.leaders[term] = h
+		l.announce(h.Server)
 	} else if first != h {
 		l.world.Violate(oneLeader, "%s leads term %d, as %s did", h, term, first.Name)
 	}

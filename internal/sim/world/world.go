@@ -75,8 +75,8 @@ type World struct {
 
 	// Intercept, if set, decides the fate of each envelope as it is sent.
 	Intercept func(*Message) Fate
-	// OnPhase, if set, hears of each new Phase, and which server brought it about. It is called in the
-	// middle of a step, so it should act through After.
+	// OnPhase, if set, hears of each new Phase and which server brought it about, and hears the phase
+	// again whenever a server wins an election. It is called in mid-step, so it should act through After.
 	OnPhase func(Phase, *Server)
 
 	Servers []*Server

@@ -156,7 +156,7 @@ func (r *Replica) followLeader() {
 		clear(r.served)
 	}
 	if leader != raft.None {
-		r.lastLeader = leader
+		r.lastLeader, r.peer(leader).handovers = leader, 0
 		r.countLeader()
 		r.reroute()
 	}
@@ -181,17 +181,18 @@ func (r *Replica) successor(only uint64) uint64 {
 	if r.stalled() && membership.Margin(fit, membership.Deciders(config)...) < 0 {
 		return raft.None
 	}
-	var best, bestRank uint64
+	best, bestRank := uint64(raft.None), []uint64(nil)
 	r.raft.WithProgress(func(id uint64, role raft.ProgressType, progress tracker.Progress) {
 		s := config.Server(id)
 		if role == raft.ProgressTypeLearner || !fit(id) || only != raft.None && id != only || s.Leaving && !r.ailing() && id != only {
 			return
 		}
-		rank := progress.Match
-		if !s.Leaving {
-			rank |= 1 << 63
+		// One that we hear well may be cut off from the rest, and would lose the election every time.
+		rank := []uint64{1, ^r.peer(id).handovers, progress.Match}
+		if s.Leaving {
+			rank[0] = 0
 		}
-		if best == raft.None || rank > bestRank {
+		if slices.Compare(rank, bestRank) > 0 {
 			best, bestRank = id, rank
 		}
 	})
@@ -201,6 +202,7 @@ func (r *Replica) successor(only uint64) uint64 {
 func (r *Replica) startHandover(to uint64, why string) {
 	if l := r.lead; l.handover == nil && to != raft.None && r.now >= l.handoverAfter {
 		l.handover = &handover{to: to, since: r.now}
+		r.peer(to).handovers++
 		r.note(slog.LevelInfo, "handing over", "to", r.nameOf(to), "because", why)
 	}
 }

@@ -59,6 +59,8 @@ type peer struct {
 	testimony *wire.Testimony
 	// It has looked at our disk since we started, and found nothing forgotten.
 	confirms bool
+	// How often we have handed over to it since it last led.
+	handovers uint64
 	// It is owed gossip, whether or not it is a member.
 	owed bool
 

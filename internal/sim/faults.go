@@ -120,7 +120,7 @@ func (r *run) stop(s *world.Server, how func()) bool {
 	how()
 	return r.lift(r.outage(), func() {
 		s.Start()
-		r.lift(time.Second, s.Start) // One that was asked to stop may still have been handing over.
+		r.lift(pick(r, 100*ms, world.MaxStopTime), s.Start) // One that was asked to stop may still have been handing over.
 	})
 }
 

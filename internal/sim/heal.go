@@ -149,6 +149,7 @@ func (r *run) requireEnd() {
 		if leader := r.Leader(); leader != nil {
 			r.heal(leader)
 		}
+		r.healNeeded()
 	})
 	r.require(finishes, reshapeTime, func() bool { return r.Change() == nil })
 }

@@ -73,9 +73,9 @@ func (r *run) entered(phase world.Phase, at *world.Server) {
 		if phase == world.Settled {
 			r.switchOffOld()
 		}
-		if r.over {
+		if len(r.healed) > 0 {
 			r.healNeeded()
-		} else {
+		} else if !r.over {
 			r.aim(phase, at)
 		}
 	})

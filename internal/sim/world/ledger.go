@@ -125,13 +125,14 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 	if term := h.replica.InOffice(); term != 0 {
 		l.leads(h, term)
 	}
+	// Updates first: a leader proposes the next step in the flush that applies the last.
+	for _, u := range fx.Updates {
+		l.applied(h, u)
+	}
 	for _, a := range fx.Appends {
 		for _, e := range a.Entries {
 			l.appended(h, e)
 		}
-	}
-	for _, u := range fx.Updates {
-		l.applied(h, u)
 	}
 	if identity := fx.Identity; identity != nil {
 		l.known(h, identity.Configuration)

@@ -11,8 +11,8 @@ import (
 	"tenure/internal/wire"
 )
 
-// A server that is asked to stop does so within this long, handed over or not.
-const stopPatience = time.Second
+// MaxStopTime is how long a server takes at most when asked to stop, handed over or not.
+const MaxStopTime = 2 * time.Second
 
 // A Server is a machine with a disk, on which a replica may be running. Its name is also its address.
 type Server struct {
@@ -156,7 +156,7 @@ func (s *Server) Terminate() {
 		s.logf("is asked to stop")
 		h.after(0, func() {
 			h.replica.Stop()
-			h.stopBy = s.w.now + stopPatience
+			h.stopBy = s.w.now + MaxStopTime
 			h.publish()
 		})
 	}

@@ -147,3 +147,14 @@ func TestARetiredServerRestartsAndTrimsItsLog(t *testing.T) {
 		t.Errorf("it is %v", stage)
 	}
 }
+
+func TestAHandoverThatFailsIsMadeToAnotherVoter(t *testing.T) {
+	s := newStory(t)
+	s.reshape("s4", "s5", "s6")
+	for _, other := range s.Servers {
+		if other != s.Leader() {
+			s.Cut(&s.Server("s4").Machine, &other.Machine)
+		}
+	}
+	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
+}

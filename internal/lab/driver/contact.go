@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/history"
@@ -21,6 +22,11 @@ var eagerly = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 5 * time.Millisecond, Multiplier: 1.2, MaxDelay: 200 * time.Millisecond},
 	MinConnectTimeout: 2 * time.Second,
 }
+
+// A machine that loses power closes nothing, and TCP would back off for many seconds before it found the
+// next process there. gRPC also gives this timeout to the kernel, as the longest that data may go
+// unacknowledged. A paused server's kernel still acknowledges, so it keeps its connection.
+var untilUnacknowledged = keepalive.ClientParameters{Time: time.Hour, Timeout: 3 * time.Second}
 
 // A contact makes plain gRPC calls, without the client package's redirects and retries.
 type contact struct {
@@ -40,8 +46,8 @@ func (t *tenure) Dial(address string) (system.Contact, error) {
 	if config != nil {
 		security = credentials.NewTLS(config)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(security), grpc.WithConnectParams(eagerly), grpc.WithDisableRetry(), grpc.WithNoProxy())
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security),
+		grpc.WithConnectParams(eagerly), grpc.WithKeepaliveParams(untilUnacknowledged), grpc.WithDisableRetry(), grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}

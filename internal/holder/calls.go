@@ -260,10 +260,13 @@ func (n *Node) send(now mono.Instant) {
 	}
 }
 
-// maySend gives a session only vital calls until it has shown that it serves. One in doubt is
-// active only for want of a better.
+// maySend gives a session only vital calls until it has shown that it serves. One in doubt, which
+// is active for want of a better, gets one at a time: a cluster in trouble is spared the backlog.
 func (n *Node) maySend(now mono.Instant, s *session, c class) bool {
-	if s == nil || c != vital && (s.doubted || !n.proven) || s.doubted && !n.due(now, s.restAt) {
+	switch {
+	case s == nil, c != vital && (s.doubted || !n.proven):
+		return false
+	case s.doubted && (!s.idle() || !n.due(now, s.restAt)):
 		return false
 	}
 	return n.due(now, n.heldUntil[c])

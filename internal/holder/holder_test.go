@@ -133,6 +133,25 @@ func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 	}
 }
 
+func TestAClusterWithoutAQuorumIsSentOneCallAtATime(t *testing.T) {
+	w := settled(t, 1, Config{RenewBatch: 1})
+	for i := range 30 {
+		w.hold(fmt.Sprint(i), uint64(i+1))
+	}
+	w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
+	w.advance(4 * time.Second)
+	sent := 0
+	w.tap = func(out *Effects) {
+		for _, send := range out.Sends {
+			sent += len(send.Calls.Calls)
+		}
+	}
+	// Three servers, each with a hint of a second.
+	if w.advance(5 * time.Second); sent == 0 || sent > 3*5 {
+		t.Errorf("%d calls were sent", sent)
+	}
+}
+
 func TestOpenWritesStayWithinTheWindow(t *testing.T) {
 	w := settled(t, 1, Config{})
 	var highest uint64

@@ -23,7 +23,8 @@ const (
 	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
 	maxRoundTrip = 400 * time.Millisecond
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
-	deadSilence = 2500 * time.Millisecond
+	// If answers have been slow, it is more likely swamped, and gets up to 12 x 400 ms on top.
+	deadSilence, deadRoundTrips = 2500 * time.Millisecond, 12
 	// A server that talks but leaves a call unanswered for this long is broken too.
 	deadCall = 10 * time.Second
 
@@ -208,7 +209,7 @@ func (n *Node) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 	case s.idle():
 		return mono.Never, mono.Never
 	}
-	deadAt = min(s.quietSince.Add(deadSilence), s.copies.first().sent.Add(deadCall))
+	deadAt = min(s.quietSince.Add(deadSilence+deadRoundTrips*n.roundTrip), s.copies.first().sent.Add(deadCall))
 	patience := n.basePatience + 2*n.roundTrip
 	switch {
 	case s.doubted || !s.serving():

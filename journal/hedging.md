@@ -1,0 +1,57 @@
+# When to give up on a server
+
+A leader that loses power closes no connection. A node has to notice by itself, well inside an election of 200-300 ms,
+and must not double the load each time that the leader is merely busy.
+
+The runs below are 4,000 nodes in one process against three real servers, on a 32-core VM that was busy with other work.
+They sent 40,000 single renewals, 8,000 heartbeats and 20,000 writes a second. Each is one run, so trust only large differences.
+
+## Silence, not age
+
+The usual hedge resends any request that is older than some limit. Under overload every request is, so overload doubles
+itself. A node instead watches its stream: it turns to the standby when it is owed answers and *nothing at all* has come
+for 100-150 ms, plus two round trips. In steady running that sent 214 extra copies in 409,536 calls.
+
+We thought that was enough. But when the fleet stood for 120,000 shards at once, streams did fall silent, and 178,733 calls
+were sent as 276,794 copies. Now the two sessions first race for a heartbeat, which waits for no disk, and only heartbeats
+and renewals go to a session that has not yet answered. A leader that was only slow wins the race. The same start then took
+238,322 copies for 221,867 calls, the extra heartbeats among them. It was no faster (3.7 s against 2.7 s, with the machine
+much busier); the gain shown is only in copies. The price is one round trip for writes after a real failure.
+
+## The standby is silent too, and that is normal
+
+A follower holds calls through an election. If it is judged as impatiently as the leader was, the whole fleet dials the third
+server in the middle of the election. With 400 nodes and make-believe servers (`TestLosingTheLeaderCausesNoStormOfHandshakes`),
+handshakes in each half second after the loss:
+
+| | handshakes |
+|---|---|
+| the standby gets the same patience | 400, 0, 0, ... |
+| it gets 550 ms more, but a new standby is dialed at once | 400, 0, 0, ... |
+| it gets 550 ms more, and other dials wait 0.5-4.5 s | 0, 17, 51, 55, 54, 52, 49, 40, 45, 30, 7 |
+
+If the standby really is dead as well, a third server has the call after 0.76 s (`testdata/hedging`). To make that rare, an
+idle session is tried with one read about every 5 s.
+
+## A wrong guess that cost half a second
+
+With the leader frozen, elections took about 220 ms, and yet the slowest 0.1% of renewals waited 670-760 ms, six times out of
+six. The slow ones had all been sent again only after 550-750 ms, and then answered at once.
+
+We had assumed that a node leaves a dead leader because of its silence. But a node whose standby *wins* the election hears of
+that first, if it had nothing open until just then, and moves over as it would after a planned handover. The renewal that it
+had just sent stayed with the dead leader, whose session was now a standby and got a standby's patience. Every change of
+session now takes the open calls along.
+
+Repeated at a quarter of the size (1,000 nodes; the machine had no room for more), the longest wait in three freezes was
+235-241 ms, with elections of 210-220 ms.
+
+## When the cluster is drowning
+
+One full-size run met a machine with a load average of 80-110 on its 32 cores. The servers went through more than fifty terms,
+and never recovered while we watched. The client did not cause that, but it fed it: 2.5 copies of each call, and some 6,000 new
+connections every 6-8 s, because sessions that were silent for 2.5 s were hung up.
+
+Two changes followed. When no session is healthy, a node keeps one call open and holds back the rest: with 30 leases and no
+quorum, it sent 165 calls in 5 s before, and now at most 15. And the silence after which it hangs up grows with the round trips
+that it has measured, to 7.3 s. That run has not been repeated, so whether this is enough is not known.

@@ -1,0 +1,34 @@
+# Finding the cluster again
+
+Four thousand nodes start in the same second, and every address that they know is silent. They have 5 s, of which
+handshakes alone can take two or three.
+
+- **Side by side.** Trying three silent addresses in turn costs three timeouts. A node starts another every 100 ms
+  instead, and asks its outside source after 300 ms. In `testdata/rediscovery` it has registered after 0.36 s.
+- **But not every handshake at once.** In a storm a handshake takes longer than 100 ms, so that rule alone would have each
+  node shake hands with all three servers. The client makes the TCP connection itself, before gRPC sees it, and so can
+  tell an address that is silent from one that is busy. A busy one gets up to a second to itself. 4,000 nodes that started
+  together against three real servers, in plain text, had all joined after 0.54 s and 0.63 s in two runs, with 4,185 and
+  4,997 connections.
+- **Two timeouts.** A connection gets 1.2 s, because after that the kernel's own retries are slower than a fresh try. A
+  handshake gets 8 s, because one that is abandoned has cost the server just as much.
+- **Back-off stops at a second.** With make-believe servers and 400 seeds, after half a minute of silence, the slowest
+  node was back 0.93 s after its source was mended.
+
+## Whom to believe
+
+A source only gives places to look. What is found there is judged by its cluster id, and by whether it is a member of the
+newest configuration that the node has heard of. Refusing every server with an *older* configuration would be simpler,
+but would turn away a follower that is a moment behind.
+
+A damaged state file is an error. Ignoring it would be friendlier, but the cluster's id is in it, and a node without that
+joins whichever cluster answers.
+
+## Staying connected through a reshape
+
+The old servers may be switched off the instant that a reshape ends, before they have told anyone. So a node whose sessions
+are all to leaving servers opens one to a newcomer within a second, even though that one cannot serve yet.
+
+Plain connections had the opposite hole. They learned the configuration only while looking for the leader, so a router
+could stay with one leader while both followers were replaced, and then know no live server when the leader died. They now
+ask once a second.

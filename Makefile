@@ -20,7 +20,8 @@ SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
 
-# Plants real bugs, one at a time, and fails unless the simulator finds each.
+# Plants real bugs, one at a time, and fails unless the simulator finds each and every scripted story
+# fails without its guard.
 mutants:
 	go run ./internal/sim/mutants
 

@@ -7,6 +7,9 @@
 //	@@ internal/lease/office.go
 //	-lines that occur exactly once in that file
 //	+the lines to put in their place
+//
+// It shows the same of the scripted stories in package replica. A line "Stories: NAME..." in a description
+// says which must fail with that bug. The bugs in guards/ are planted for the stories alone.
 package main
 
 import (
@@ -27,16 +30,26 @@ import (
 
 func main() {
 	runs := flag.Int("runs", 30_000, "how many seeds to try before a bug counts as missed")
+	storiesOnly := flag.Bool("stories", false, "leave out the random search")
 	flag.Parse()
+	ok := tellStories(flag.Args())
+	if !*storiesOnly && !search(flag.Args(), *runs) || !ok {
+		os.Exit(1)
+	}
+}
+
+func nameOf(path string) string { return strings.TrimSuffix(filepath.Base(path), ".txt") }
+
+func search(only []string, runs int) (ok bool) {
 	paths, _ := filepath.Glob("internal/sim/mutants/bugs/*.txt")
 	hunted, missed := 0, 0
 	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".txt")
-		if flag.NArg() > 0 && !slices.Contains(flag.Args(), name) {
+		name := nameOf(path)
+		if len(only) > 0 && !slices.Contains(only, name) {
 			continue
 		}
 		hunted++
-		if seed, promise, err := hunt(path, *runs); err != nil {
+		if seed, promise, err := hunt(path, runs); err != nil {
 			missed++
 			fmt.Printf("%-28s NOT FOUND: %v\n", name, err)
 		} else {
@@ -44,9 +57,7 @@ func main() {
 		}
 	}
 	fmt.Printf("%d of %d bugs found\n", hunted-missed, hunted)
-	if missed > 0 || hunted == 0 {
-		os.Exit(1)
-	}
+	return missed == 0 && hunted > 0
 }
 
 var failure = regexp.MustCompile(`(?m)^seed (\d+): at [\d.]+ s, ([^:]+):`)
@@ -59,7 +70,7 @@ func hunt(path string, runs int) (seed uint64, promise string, err error) {
 		return 0, "", err
 	}
 	defer os.RemoveAll(dir)
-	program, err := build(path, dir)
+	program, err := build(path, dir, "./cmd/tenure-lab", "build")
 	if err != nil {
 		return 0, "", err
 	}
@@ -75,7 +86,8 @@ func hunt(path string, runs int) (seed uint64, promise string, err error) {
 	return seed, string(found[2]), nil
 }
 
-func build(path, dir string) (program string, err error) {
+// build makes a program of a package with the bug in it, by the given go command.
+func build(path, dir, pkg string, command ...string) (program string, err error) {
 	sources, err := plant(path)
 	if err != nil {
 		return "", err
@@ -85,12 +97,12 @@ func build(path, dir string) (program string, err error) {
 		replace[file] = filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
 		err = errors.Join(err, os.WriteFile(replace[file], []byte(source), 0o600))
 	}
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tenure-lab")
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "program")
 	encoded, _ := json.Marshal(map[string]any{"Replace": replace})
 	if err := errors.Join(err, os.WriteFile(overlay, encoded, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "./cmd/tenure-lab").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", append(command, "-overlay", overlay, "-o", program, pkg)...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, out)
 	}
 	return program, nil

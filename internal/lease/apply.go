@@ -21,7 +21,8 @@ const (
 // outcome depends on the table and the command alone: now only sets deadlines, which are not replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a write
-// that has passed the fence, and for an acquire that must be treated as a renewal.
+// that has passed the fence, and for an acquire by the holder or by a marked node, which is for an Office
+// to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	t.revision++
 	if t.office != nil {

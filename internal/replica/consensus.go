@@ -94,15 +94,23 @@ func (r *Replica) step(p *peer, encoded []byte) {
 		r.condemn(p, reason)
 		return
 	}
-	if r.acknowledgesUnsent(m) || m.GetType() == raftpb.MsgApp && len(m.Entries) > 0 && r.backlogged() {
-		return
-	}
-	if t := m.GetType(); (t == raftpb.MsgApp || t == raftpb.MsgHeartbeat) && r.deserted(p) {
+	if r.ignores(p, m) {
 		return
 	}
 	p.witness(m)
 	_ = r.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 	r.watchElection(m)
+}
+
+// ignores reports whether to treat a sound message as lost, which is always safe.
+func (r *Replica) ignores(p *peer, m *raftpb.Message) bool {
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		return r.deserted(p) || len(m.Entries) > 0 && r.backlogged()
+	case raftpb.MsgHeartbeat:
+		return r.deserted(p)
+	}
+	return r.acknowledgesUnsent(m) // See contradiction.
 }
 
 // backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to

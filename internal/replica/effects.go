@@ -80,7 +80,8 @@ type Effects struct {
 
 	// Download a snapshot, unless that is under way; this is repeated for as long as one is wanted. When
 	// it has arrived and Wants it, Close the replica, finish its writes, install the snapshot, and start a
-	// new replica from the disk.
+	// new replica from the disk. If the log holds the snapshot's last entry it must be kept, because those
+	// after it may have been acknowledged.
 	Snapshot *SnapshotOrder
 	// The replica is dead, and the server must never use its id again. Start a spare in its place.
 	End *End

@@ -200,8 +200,8 @@ func (r *Replica) waitedForFollowers() bool {
 // Downloading notes how far the host's download has got; nil if there is none.
 func (r *Replica) Downloading(d *pb.Download) { r.download = d }
 
-// Wants reports whether a snapshot may be installed. One that is not ahead of the commit index would
-// replace entries that this server has acknowledged.
+// Wants reports whether a snapshot may be installed. One that is not ahead of the commit index is of no
+// use, and could take the state back behind what this server has applied.
 func (r *Replica) Wants(now mono.Instant, index uint64) bool {
 	r.now = now
 	if r.raft == nil {

@@ -1,0 +1,59 @@
+# Bugs
+
+Each bug found in the system: how it showed, its cause and its fix.
+
+## Found by a second reader
+
+The replica and the packages under it were read once more, with the Raft library's source beside them, by
+someone who had not written them. Each suspicion became a story in `internal/replica/testdata/scripts`, or a
+test, that failed before its fix. The reading found no way to two holders or two leaders.
+
+**A leader that could never take office.** `leader_needs_a_voter_behind_the_log`: two of three servers up, a
+leader elected, and every call refused for ever. The other voter needed a snapshot. A leader said so only once in
+office, and took office only once that voter had stored an entry. It now says so from its election. The reader
+took this for a corner that needs a trimmed log. It is not: a leader that joined by snapshot has no older log at
+all, and two stories about other things (`commit_hints`, `strangers_are_heard`) hung on it at their first run.
+
+**A refusal that said "no effect", and then the effect.** `refused_call_is_not_proposed`: a put was refused with
+NO_QUORUM, and a later get returned its value. Proposals wait behind a configuration entry or a handover. The
+call timed out while it waited, and its command stayed in the queue. An operator's reshape did the same
+(`refused_step_is_not_proposed`). Both are now withdrawn when they are refused. Calling them OUTCOME_UNKNOWN from
+the start would also have been right, but would have put every call that meets a handover in doubt.
+
+**A cancel that took effect was refused.** `cancel_meets_a_handover`: NOT_LEADER, with the change cancelled. An
+applied cancel went back to be decided again, marked as having had no effect, and a handover caught it there. It
+is now answered when it is applied.
+
+**A stalled leader that nobody could succeed.** `leader_stalls_in_a_step`: a reshape stayed joint. The followers
+had applied a configuration that the leader had not stored, and a successor had to have applied *exactly* the
+leader's. This one was not seen by reading: it kept the story above from failing as predicted.
+
+**A relayed write that took effect twice.** `relayed_call_arrives_twice`, `relayed_call_outlives_its_leader`. The
+leader remembered one last ticket for each server, and forgot it whenever an envelope came from another boot, even
+an older one. And a leader that had restarted answered a repeated envelope with NOT_LEADER, which the relay took
+as leave to send the write again. Both need a network that repeats envelopes, which the protocol allows. Tickets
+are now kept by boot, and only the replica that led a term answers for it.
+
+**An honest disk condemned.** `hint_from_a_later_term`. A follower raised its commit index on a hint about an
+entry that a later leader had committed. It then answered its own, older leader with that index, as the library
+does, and the leader took an acknowledgement beyond its log for proof that it had forgotten. Only a leader that has
+committed nothing can lack such an entry, so until it is in office it drops the message instead.
+
+**One node could starve another.** `stranger_cannot_hold_up_a_renewal`: NO_QUORUM for a healthy holder. A renewal
+waits for a proposed release of its token, and any release was proposed, whoever sent it. A steady stream of them
+kept one always in flight. A release that the fence refuses is now refused after a round, and never logged.
+
+**A slow watcher panicked the server.** `TestAClosedViewRefusesReads`: "pebble: closed". The view behind an opening
+list is closed after a minute, and the next page was then read from it. A closed view now returns an error.
+
+**Three ways to fill the memory.**
+- With the followers' disks stalled, a leader went on proposing: calls that timed out made room for more, and
+  their entries stayed (`backlog_is_bounded`). It now refuses beyond 64 MB. A follower with a full tail also
+  dropped appends even when only an append could free it; that was mended from reading, and has no test.
+- A read weighs 1 KiB until it is done, so 32,000 reads of a 1 MiB value could be open, and a worker read all of
+  them before it reported any. It now reports as it goes (`TestLargeReadsAreNotAllHeldAtOnce`).
+- Unknown protobuf fields were kept, unweighed, and rode into the log: 4 MB in a call that counted as 1 KiB. They
+  are now dropped as a call is decoded (`TestUnknownFieldsAreDroppedAtTheDoor`).
+
+**Two commands that would panic at every replay.** An unmark of an unknown node, and a call that changes nothing.
+No leader proposes either; they are seeds of `FuzzEntry`. Both now do nothing.

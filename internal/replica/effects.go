@@ -48,6 +48,10 @@ type Disk struct {
 	Terms []*wire.EntryID
 	// Every entry after State.Applied.
 	Entries []*raftpb.Entry
+
+	// A member has just exchanged its state for a snapshot. Its disk was never out of its process's
+	// hands, so it need not be confirmed again, which a leader that waits for it could not do.
+	Trusted bool
 }
 
 // A Request is a call and where it came from.

@@ -77,7 +77,9 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	case disk.State != nil:
 		r.stage = pb.Description_PROVING
 		r.learn(r.state.Members.Config())
-		r.startRaft(disk)
+		if r.startRaft(disk); disk.Trusted {
+			r.takePart()
+		}
 	case r.known != nil:
 		r.stage = pb.Description_JOINING
 	default:

@@ -20,7 +20,7 @@ import (
 //
 //	SPARE ──named──▶ JOINING ──state installed──▶ PROVING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
 //	  ▲                                              ▲                      │
-//	  │                                              └─restart or snapshot──┤
+//	  │                                              └───────restart────────┤
 //	  └────────── under a new id: condemned, or a cancelled learner ────────┘
 
 // acceptInvitation binds a spare to the first cluster that names it. Its id is random, so that cluster

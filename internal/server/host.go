@@ -84,6 +84,9 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
+	if last := s.host.Load(); last != nil {
+		image.Trusted = last.store != nil && last.ending.snapshot != ""
+	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
 		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger,

@@ -42,11 +42,11 @@ type host struct {
 	stopBy              Time // Zero unless it is stopping.
 }
 
-func (s *Server) boot() {
+func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
 	h := &host{Server: s, storer: state.NewStorer(), tickedAt: s.w.now, flushedAt: s.w.now}
-	h.replica, s.host = replica.New(s.Clock(), opts, s.disk.load()), h
+	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
 	}
@@ -257,7 +257,7 @@ func (h *host) end(end *replica.End) {
 	stopping := h.stopBy != 0
 	h.halt()
 	if h.format(); !stopping {
-		h.boot()
+		h.boot(h.disk.load())
 	}
 }
 

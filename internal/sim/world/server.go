@@ -131,7 +131,7 @@ func (s *Server) Start() {
 	}
 	s.logf("starts as %x, with a log to %d", s.ID(), s.disk.Last())
 	s.off = false
-	s.boot()
+	s.boot(s.disk.load())
 }
 
 // PowerOff stops the machine without a word to anyone. All that was not synced is lost.

@@ -66,5 +66,7 @@ func (h *host) install(s *store) {
 	h.close()
 	h.disk.install(s)
 	h.w.stored(h.Server, s)
-	h.boot()
+	disk := h.disk.load()
+	disk.Trusted = h.store != nil
+	h.boot(disk)
 }

@@ -90,16 +90,16 @@ func (s story) write(via *Server) {
 	s.await("a write", Promptly, func() bool { return answer.GetRegister() != nil })
 }
 
-func TestANewLeaderWhoseMajorityNeedsASnapshotTakesOffice(t *testing.T) {
+func TestAVoterThatANewLeaderWaitsForTakesPartStraightAfterItsSnapshot(t *testing.T) {
 	s := newStory(t)
 	s.KeepEntries, s.LimitEntries, s.FlushEvery = 0, 0, 0
-	leader, behind := s.Leader(), s.followers()[0]
-	behind.Kill()
+	leader, behind, other := s.Leader(), s.followers()[0], s.followers()[1]
+	s.Cut(&leader.Machine, &behind.Machine)
 	s.write(leader)
 	s.Run(time.Second)
+	s.Replica.Strict = true // So that it would wait for ever, if a snapshot made it doubt its own disk.
 	leader.Kill()
-	behind.Start()
-	s.write(behind)
+	s.write(other)
 }
 
 func TestAStalledLeaderThatCannotHandOverIsDeserted(t *testing.T) {

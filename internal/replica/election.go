@@ -144,8 +144,9 @@ func (r *Replica) followLeader() {
 	}
 	if leader == raft.None && (term != r.term || r.lead != nil) {
 		// An election is under way. Give it time, and more each time, in case links or disks are slow.
+		// But if it fails we may be the only one that can win the next, so never more than a second.
 		patience := min(r.timeout()/2<<min(r.campaigns, 3), maxStretch*r.opts.ElectionTimeout)
-		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(patience)), r.campaigns+1
+		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(min(patience, r.opts.ElectionTimeout))), r.campaigns+1
 	}
 	r.leader, r.term = leader, term
 	if r.lead != nil {

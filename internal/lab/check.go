@@ -2,17 +2,20 @@ package lab
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"time"
 
 	"tenure/internal/history"
 	"tenure/internal/judge"
+	"tenure/internal/lab/diary"
 	"tenure/internal/report"
 )
 
 type checkCommand struct {
 	Records    []string       `arg:"" name:"history" type:"path" help:"Directories that 'run' or 'fleet' wrote, or any above them."`
 	ClockError *time.Duration `help:"How far each machine's wall clock may have been from true, in place of what the records state."`
+	Diary      string         `type:"existingfile" placeholder:"FILE" help:"What befell servers that the lab did not start; see docs/lab.md."`
 	Out        string         `type:"path" placeholder:"DIR" help:"Write report.json and report.html here."`
 }
 
@@ -33,6 +36,9 @@ func (c *checkCommand) judge() error {
 	if err != nil {
 		return err
 	}
+	if err := c.addDiary(record); err != nil {
+		return fmt.Errorf("%s: %w", c.Diary, err)
+	}
 	for i := range record.Origins {
 		if c.ClockError != nil {
 			record.Origins[i].ClockError = *c.ClockError
@@ -46,4 +52,15 @@ func (c *checkCommand) judge() error {
 	}
 	report.Print(os.Stdout, result)
 	return exitCode(report.ExitCode(result))
+}
+
+func (c *checkCommand) addDiary(record *history.Record) error {
+	if c.Diary == "" {
+		return nil
+	}
+	text, err := os.ReadFile(c.Diary)
+	if err != nil {
+		return err
+	}
+	return diary.Add(&record.Notes, string(text))
 }

@@ -4,7 +4,7 @@
 //	plan       every choice, from the seed         driver     that, for Tenure
 //	fleet      the nodes and their load            watch      statuses and probes
 //	cluster    the servers and their faults        conductor  the timeline
-//	campaign   random workloads
+//	campaign   random workloads                    diary      what befell servers elsewhere
 //
 // process, network, disk, discovery and clock are what those need of the machine. All of them write to
 // the record (package history), and the verdict is reached from the record alone (package judge).

@@ -67,7 +67,7 @@ func (f *fleetCommand) Run(ctx context.Context, p *program) error {
 		return err
 	}
 	if f.Part.i == 0 {
-		t.Remark("The lab did not start the servers, so it did not judge their memory, catching up, exits or delays over probes.")
+		t.Remark("The lab did not start the servers, so their memory, catching up, exits and delays over probes are judged only as far as a diary tells of them.")
 		for _, e := range left {
 			t.Remark("What %s (line %d) does to servers or the network was left to the user.", e.Label(), e.Line)
 		}

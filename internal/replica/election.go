@@ -115,14 +115,15 @@ func (r *Replica) watchElection(m *raftpb.Message) {
 
 // deserted reports whether to stop following an ailing server. One that cannot hand over, say because it
 // hears too few of us, commits nothing, and its heartbeats would put off every election. It is followed
-// for as long as there is no majority without it, since it can still answer renewals.
+// for as long as there is no majority without it, since it can still answer renewals. The newest
+// configuration counts, since such a leader may never bring us up to it.
 func (r *Replica) deserted(p *peer) bool {
 	well := func(id uint64) bool {
 		g := r.peer(id).gossip
 		return id == r.id && !r.ailing() || r.live(id) && g.GetStage() == pb.Description_MEMBER && !g.Ailing
 	}
 	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.timeout() &&
-		membership.Margin(well, membership.Deciders(r.state.Members.Config())...) >= 0
+		membership.Margin(well, membership.Deciders(r.known)...) >= 0
 }
 
 // Disconnected notes that a server closed its connection. If it was the leader it is probably dead, and

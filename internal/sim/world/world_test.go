@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/wire"
 )
 
 // story is a calm world with three founders and a leader. Its trace is shown if the test fails.
@@ -157,4 +158,30 @@ func TestAHandoverThatFailsIsMadeToAnotherVoter(t *testing.T) {
 		}
 	}
 	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
+}
+
+func TestAVoterThatMissedAChangeDesertsAStalledLeader(t *testing.T) {
+	s := newStory(t)
+	s.reshape("s1", "s2", "s3", "s4", "s5")
+	s.Run(3 * time.Second)
+	leader, behind, other := s.Leader(), s.followers()[0], s.followers()[1]
+	s.Intercept = func(m *Message) Fate {
+		if m.To == behind && m.Lane == wire.Entries {
+			return Drop
+		}
+		return Pass
+	}
+	s.reshape("s1", "s2", "s3")
+	s.await("the change to end", Promptly, func() bool { return s.Change() == nil })
+	s.Server("s4").Kill()
+	s.Server("s5").Kill()
+	leader.Stall(Log)
+	s.Cut(&other.Machine, &leader.Machine)
+	s.Intercept = func(m *Message) Fate {
+		if m.From == leader && m.Lane == wire.Entries {
+			return Drop
+		}
+		return Pass
+	}
+	s.write(behind)
 }

@@ -15,12 +15,16 @@ const (
 	finishes = "a reshape finishes"
 	repairs  = "a lost disk is replaced"
 	rejoins  = "nodes are served again"
+	led      = "a shard with a candidate gets a holder"
+	steady   = "removed servers disturb nobody"
 
 	// A newcomer downloads and settles in under 3 s, and must start again if it loses its data or the
 	// leader changes. A repair may follow.
 	reshapeTime = 10 * time.Second
 	// A node may be in the longest of its back-offs, 4 s, from the one server that it can use.
 	rejoinTime = 4*time.Second + world.Promptly
+	// A dead holder's lease runs out, and then a dead candidate may be waited for.
+	vacancyTime = ttl + 3*time.Second
 )
 
 // requireProgress heals a bare majority of each set of voters, and the newcomers, and leaves the other
@@ -36,12 +40,15 @@ func (r *run) requireProgress() {
 	if r.strictlyStuck() {
 		return
 	}
+	healedAt := r.Now()
 	r.requireService()
 	r.requireEnd()
 	if r.Chance(0.3) {
 		r.healAll()
 		r.require(repairs, 2*reshapeTime, r.whole)
 		r.requireNodes()
+		r.requireHolders()
+		r.requireSteadiness(healedAt)
 	}
 }
 
@@ -186,4 +193,48 @@ func (r *run) requireNodes() {
 		}
 	})
 	r.require(rejoins, rejoinTime, func() bool { return len(waiting) == 0 })
+}
+
+// requireHolders waits for each shard that a running node could lead to be acted on by some node.
+func (r *run) requireHolders() {
+	held := map[string]bool{}
+	var unled []string
+	look := func() {
+		unled = nil
+		for _, n := range r.Nodes {
+			for _, t := range n.Acting() {
+				held[t.Shard] = true
+			}
+		}
+		for i, n := range r.fleet {
+			for _, c := range r.stands[i] {
+				if n.Up() && !c.Unfit && !held[c.Shard] {
+					unled = append(unled, c.Shard)
+					r.ask(drain(n, true), func(*pb.Answer) {})
+				}
+			}
+		}
+	}
+	look()
+	r.repeat(100*ms, look)
+	r.require(led, vacancyTime, func() bool { return len(unled) == 0 })
+}
+
+// requireSteadiness brings back the servers that were removed, some of which have not heard. First it
+// lets whatever the operator asked for before the healing run its course.
+func (r *run) requireSteadiness(healedAt world.Time) {
+	if len(r.healed) == len(r.Servers) {
+		return
+	}
+	r.require(finishes, reshapeTime, func() bool { return r.Now() > healedAt+world.Promptly && r.Leader() != nil && r.whole() })
+	leader := r.Leader()
+	if leader == nil {
+		return
+	}
+	for _, s := range r.Servers {
+		r.heal(s)
+	}
+	if r.RunUntil(time.Second, func() bool { return !leader.InOffice() }) {
+		r.Violate(steady, "%s has lost office", leader)
+	}
 }

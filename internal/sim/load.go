@@ -12,9 +12,10 @@ import (
 )
 
 type load struct {
-	seeds   []string      // The addresses that nodes are configured with.
-	fleet   []*world.Node // The newest process of each node.
-	claims  []claim       // Leases that nodes have had, most of them dead by now.
+	seeds   []string          // The addresses that nodes are configured with.
+	fleet   []*world.Node     // The newest process of each node.
+	stands  [][]*pb.Candidacy // And what it stands for.
+	claims  []claim           // Leases that nodes have had, most of them dead by now.
 	written map[string]*holder.Op
 	values  history.Value
 }
@@ -26,6 +27,7 @@ type claim struct {
 
 func (r *run) startLoad(founders []string) {
 	r.seeds, r.fleet, r.written = founders, make([]*world.Node, r.nodes), map[string]*holder.Op{}
+	r.stands = make([][]*pb.Candidacy, r.nodes)
 	for i := range r.fleet {
 		r.startNode(i)
 	}
@@ -42,11 +44,11 @@ func (r *run) startNode(i int) {
 		cfg.Known = last.Known()
 	}
 	n := r.StartNode(cfg, r.drift())
-	r.fleet[i] = n
+	r.fleet[i], r.stands[i] = n, r.candidacies()
 	var stand func()
 	stand = func() {
 		if n.Incarnation() != 0 {
-			n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.candidacies(), nil) })
+			n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.stands[i], nil) })
 		} else if n.Up() {
 			r.After(100*ms, stand)
 		}
@@ -93,13 +95,17 @@ func (r *run) work() {
 		case dice < 93:
 			h.Submit(now, &holder.Op{Call: &pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: r.shard(), Node: n.Name}}}})
 		case dice < 96:
-			h.Submit(now, &holder.Op{Call: &pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name, Undo: r.Chance(0.7)}}}})
+			h.Submit(now, &holder.Op{Call: drain(n, r.over || r.Chance(0.7))})
 		case len(r.claims) > 0:
 			if c := pick(r, r.claims...); c.node == n {
 				h.Submit(now, r.write(c))
 			}
 		}
 	})
+}
+
+func drain(n *world.Node, undo bool) *pb.Call {
+	return &pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name, Undo: undo}}}
 }
 
 // write makes a put of a value that no other has.

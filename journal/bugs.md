@@ -14,6 +14,11 @@ office, and took office only once that voter had stored an entry. It now says so
 took this for a corner that needs a trimmed log. It is not: a leader that joined by snapshot has no older log at
 all, and two stories about other things (`commit_hints`, `strangers_are_heard`) hung on it at their first run.
 
+**A power cut at the end of a swap.** `power_cut_ends_a_swap`: all three new servers up, and all waiting for ever
+to be confirmed. A restarted server asked for confirmation by the configuration in its state or its identity, and
+applied nothing meanwhile. Both are written later than the log, so after the last barrier they could still name
+the old servers, which were off. It now applies what its own log shows to be committed while it waits.
+
 **A refusal that said "no effect", and then the effect.** `refused_call_is_not_proposed`: a put was refused with
 NO_QUORUM, and a later get returned its value. Proposals wait behind a configuration entry or a handover. The
 call timed out while it waited, and its command stayed in the queue. An operator's reshape did the same

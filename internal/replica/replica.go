@@ -111,7 +111,7 @@ func (r *Replica) Tick(now mono.Instant) {
 // arrives between two flushes shares one quorum round and one log entry.
 func (r *Replica) Flush(now mono.Instant) Effects {
 	r.now, r.appliedBytes = now, 0
-	for again := r.member(); again; again = r.member() && r.raft.HasReady() {
+	for again := r.applying(); again; again = r.applying() && r.raft.HasReady() {
 		if r.lead != nil {
 			r.flushLeader()
 		}
@@ -153,6 +153,10 @@ func (r *Replica) Close(now mono.Instant) Effects {
 }
 
 func (r *Replica) member() bool { return r.stage == pb.Description_MEMBER && !r.ended }
+
+// applying includes a server that is proving. It hears no Raft message, but applies what its own log
+// shows to be committed: its state may name servers that have since been switched off for good.
+func (r *Replica) applying() bool { return r.member() || r.stage == pb.Description_PROVING && !r.ended }
 
 // leaseTime reads the clock by which leases run out.
 func (r *Replica) leaseTime() mono.Instant { return r.clock.Read(r.now) }

@@ -159,6 +159,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.RestoreFiles(s.backups[server.Name])
 	case "restore-blocks":
 		server.RestoreBlocks(s.backups[server.Name])
+	case "restore-identity": // As if the saves since the backup had been slower than the log's.
+		disk := server.Disk()
+		disk.Identity = s.backups[server.Name].Identity
+		server.RestoreBlocks(disk)
 	case "forget-commit": // As if its entries had been stored without the commit index.
 		disk := server.Disk()
 		disk.Hard = &raftpb.HardState{Term: disk.Hard.Term, Vote: disk.Hard.Vote}

@@ -20,7 +20,8 @@ const (
 	// slow episode can use the time that the others left.
 	healTime, reshapeTime, repairTime = 2.0, 6.0, 6.0
 	// The lab holds each phase for 0.2 s, so these delays after `.joint` meet the phases that follow it.
-	handingOver, leaving = 0.3, 0.5
+	// The last comes a step later if the leader has to hand over.
+	handingOver, leaving, leavingLater = 0.3, 0.5, 0.7
 )
 
 const header = `# Drawn by tenure-lab campaign. Replay it with tenure-lab run.
@@ -213,7 +214,7 @@ func (d *draft) reshape() {
 	d.spent += reshapeTime
 	id := d.event(d.next(), "reconfigure, add: %s, remove: %s", list(added), list(removed))
 
-	phases := []cue{{id + ".joint", 0}, {id + ".joint", handingOver}, {id + ".joint", leaving}}
+	phases := []cue{{id + ".joint", 0}, {id + ".joint", handingOver}, {id + ".joint", leaving}, {id + ".joint", leavingLater}, {id + ".joint", leavingLater}}
 	if len(added) > 0 {
 		phases = append(phases, cue{id + ".catchup", 0}, cue{id + ".catchup", 0.5})
 		if d.IntN(3) == 0 {

@@ -154,9 +154,9 @@ func (c *Conductor) undo(ctx context.Context, e *event, due history.Time) (func(
 		e.target = undone.target
 		return c.start(ctx, e, workload.DiskKept)
 	}
-	// An event that is due with this one must find the fault gone.
-	if undone.undone.reach(due); undone.Do != workload.Reconfigure && undone.Do != workload.SetLoad && undone.Do != workload.Elsewhere {
-		undone.lifted.await(ctx)
+	undone.undone.reach(due)
+	if undone.Do != workload.Reconfigure && undone.Do != workload.SetLoad {
+		undone.lifted.await(ctx) // An event that is due with this one must find the fault gone.
 	}
 	return func() bool { return undone.stages[workload.Done].await(ctx) }, nil
 }

@@ -217,7 +217,9 @@ func (c *Conductor) finish(e *event) {
 
 func (c *Conductor) step(e *event, stage history.Stage) {
 	c.rig.Note(history.Step{At: c.rig.Now(), Event: e.Index, Stage: stage})
-	if e.ID != "" && stage != history.CatchingUp && stage != history.CaughtUp || stage == history.Missed {
+	// What others may wait for is worth a line, and so is a surprise.
+	awaited := e.ID != "" && stage != history.CatchingUp && stage != history.CaughtUp
+	if awaited || stage == history.Missed {
 		c.rig.Say("%s: %s", e.Label(), stage)
 	}
 }

@@ -137,7 +137,7 @@ func (c *Conductor) reconfigure(ctx context.Context, e *event) (func() bool, err
 func (c *Conductor) ask(ctx context.Context, e *event, asked *moment) (voters []string, change system.Change, outcome history.Stage) {
 	defer asked.reach(0)
 	var told string
-	clock.Every(ctx, askAgainAfter/10, func() bool {
+	clock.Every(ctx, pollEvery, func() bool {
 		voters = c.wanted(e)
 		err := c.atLeader(ctx, func(ctx context.Context, leader system.Contact) (err error) {
 			change, err = leader.Reshape(ctx, c.places(voters))

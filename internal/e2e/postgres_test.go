@@ -112,7 +112,8 @@ func (d *database) cutOff(n *postgres) (mend func()) {
 	table, host := fmt.Sprint("ip tenure", n.group), strings.Split(n.address, ":")[0]
 	succeeding(d.t, "nft", fmt.Sprintf(`table %[1]s { chain out { type filter hook output priority 0;
 		meta skgid %[2]d ip daddr 127.0.0.0/8 ip daddr != { %[3]s, %[4]s, 127.0.0.1 } drop;
-		meta skgid != %[2]d ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, n.group, host, applicationHost))
+		meta skgid %[2]d accept;
+		ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, n.group, host, applicationHost))
 	mend = sync.OnceFunc(func() { check(d.t, exec.Command("nft", "delete table "+table).Run()) })
 	d.t.Cleanup(mend)
 	return mend
@@ -264,7 +265,7 @@ func TestAcceptancePostgres(t *testing.T) {
 	}
 
 	t.Log("the third primary's hold and watchdog are both frozen, so nothing demotes it")
-	unguarded := third.token
+	frozenAt := time.Now()
 	third.node.signalBelow(syscall.SIGSTOP, "tenure watchdog")
 	third.node.signalBelow(syscall.SIGSTOP, "tenure hold")
 	third.node.signal(syscall.SIGSTOP)
@@ -279,8 +280,8 @@ func TestAcceptancePostgres(t *testing.T) {
 	equal(t, d.primaryAfter(fourth.token).node.name, third.node.name)
 	stop()
 	d.noRowIsLost(third.node)
-	d.noReignsOverlap(func(w write) bool { return w.replicated })
-	d.noReignsOverlap(func(w write) bool { return w.token != unguarded })
+	// A primary that nothing demotes can still take writes that ask for no standby. README.md says so.
+	d.noReignsOverlap(func(w write) bool { return w.replicated || w.token != third.token || w.acked.Before(frozenAt) })
 }
 
 func (d *database) noRowIsLost(primary *postgres) {

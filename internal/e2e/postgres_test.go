@@ -107,11 +107,14 @@ func (d *database) crash(n *postgres) {
 }
 
 // cutOff leaves a node able to talk only to itself and to the application. Every connection but the
-// application's comes from 127.0.0.1.
+// application's comes from 127.0.0.1. Connections are remembered because a socket that has been closed
+// belongs to no group, and goes on sending.
 func (d *database) cutOff(n *postgres) (mend func()) {
 	table, host := fmt.Sprint("ip tenure", n.group), strings.Split(n.address, ":")[0]
-	succeeding(d.t, "nft", fmt.Sprintf(`table %[1]s { chain out { type filter hook output priority 0;
-		meta skgid %[2]d ip daddr 127.0.0.0/8 ip daddr != { %[3]s, %[4]s, 127.0.0.1 } drop;
+	succeeding(d.t, "nft", fmt.Sprintf(`table %[1]s { set cut { typeof tcp sport . ip daddr; flags dynamic; };
+		chain out { type filter hook output priority 0;
+		tcp sport . ip daddr @cut drop;
+		meta skgid %[2]d ip daddr 127.0.0.0/8 ip daddr != { %[3]s, %[4]s, 127.0.0.1 } add @cut { tcp sport . ip daddr } drop;
 		meta skgid %[2]d accept;
 		ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, n.group, host, applicationHost))
 	mend = sync.OnceFunc(func() { check(d.t, exec.Command("nft", "delete table "+table).Run()) })

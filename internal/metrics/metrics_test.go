@@ -73,7 +73,7 @@ func TestAlertsUseRealMetricsAndHaveRunbookEntries(t *testing.T) {
 		return string(text)
 	}
 	alerts, runbook, text := read("deploy/alerts.yml"), read("docs/runbook.md"), scraped(t, New(repairing))
-	for _, name := range regexp.MustCompile(`\btenure_\w+`).FindAllString(alerts+runbook, -1) {
+	for _, name := range regexp.MustCompile(`\btenure_\w+`).FindAllString(alerts+runbook+read("docs/production.md"), -1) {
 		if !regexp.MustCompile(`\b` + name + `\b`).MatchString(text) {
 			t.Errorf("there is no metric %s", name)
 		}

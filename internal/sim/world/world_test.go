@@ -185,3 +185,21 @@ func TestAVoterThatMissedAChangeDesertsAStalledLeader(t *testing.T) {
 	}
 	s.write(behind)
 }
+
+// Three of four voters must all agree, on links and disks so slow that their usual turns overlap.
+func TestSplitVotesDoNotRepeat(t *testing.T) {
+	const seeds = 500
+	slow := 0
+	for seed := range uint64(seeds) {
+		w := New(seed)
+		w.Latency, w.Sync = Range{0, 15 * time.Millisecond}, Range{0, 20 * time.Millisecond}
+		w.Found("s1", "s2", "s3", "s4")
+		w.Server("s4").PowerOff()
+		if !w.RunUntil(time.Second, func() bool { return w.Leader() != nil }) {
+			slow++
+		}
+	}
+	if slow > 0 {
+		t.Errorf("%d of %d elections took over a second", slow, seeds)
+	}
+}

@@ -33,6 +33,9 @@ func (r *run) requireProgress() {
 	r.Run(r.truceUntil - min(r.truceUntil, r.Now()))
 	r.Logf("", "the turmoil is over, in the phase %q", r.Phase())
 	r.calm()
+	if r.Chance(0.1) {
+		r.switchOffRest() // Which is all of them, so far.
+	}
 	r.healNeeded()
 	if r.Chance(0.5) {
 		r.switchOffRest()

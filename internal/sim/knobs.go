@@ -56,7 +56,7 @@ func (r *run) drawKnobs() {
 		Loss:    pick(r, 0, 0, 0, 0.01, 0.1), Duplication: pick(r, 0, 0, 0.01, 0.1), Straggling: pick(r, 0, 0, 0.002, 0.05),
 		Straggle: upTo(0, 20*ms, 300*ms, 3*time.Second),
 		Batching: upTo(0, 0, 0, 0, 2*ms),
-		Sync:     upTo(100*us, 500*us, 3*ms, 20*ms), Store: upTo(10*us, 100*us, 5*ms),
+		Sync:     upTo(100*us, 500*us, 3*ms, 20*ms), Save: upTo(ms, 5*ms, 50*ms, 300*ms), Store: upTo(10*us, 100*us, 5*ms),
 		Download:    upTo(5*ms, 20*ms, 200*ms, time.Second),
 		FlushEvery:  pick(r, 50*ms, 500*ms, 5*time.Second),
 		KeepEntries: pick[uint64](r, 0, 5, 1000),

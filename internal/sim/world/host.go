@@ -185,7 +185,7 @@ func (h *host) write() {
 	}
 	if h.identity != nil && !h.saving {
 		h.saving = true
-		h.onDisk(Log, h.w.Sync, h.saveIdentity)
+		h.onDisk(Log, h.w.Save, h.saveIdentity)
 	}
 }
 

@@ -46,7 +46,8 @@ type Physics struct {
 	Straggle                      Range
 
 	Batching Range // How long events gather before a replica is flushed.
-	Sync     Range // A write to the log or the identity.
+	Sync     Range // A write to the log.
+	Save     Range // A write of the identity, which replaces a file.
 	Store    Range // A write to the state, or any read.
 	Download Range // A whole snapshot.
 
@@ -59,7 +60,7 @@ type Physics struct {
 // Calm is a world in which nothing is lost, and everything takes the same time every time.
 var Calm = Physics{
 	Latency: Range{time.Millisecond, time.Millisecond}, Sync: Range{time.Millisecond, time.Millisecond},
-	Download: Range{100 * time.Millisecond, 100 * time.Millisecond}, FlushEvery: time.Second,
+	Save: Range{time.Millisecond, time.Millisecond}, Download: Range{100 * time.Millisecond, 100 * time.Millisecond}, FlushEvery: time.Second,
 	KeepEntries: 1000, LimitEntries: 1000,
 }
 

@@ -105,7 +105,9 @@ func start(t *testing.T, cmd *exec.Cmd) *process {
 	return p
 }
 
-func (p *process) String() string { return filepath.Base(p.cmd.Path) + " " + strings.Join(p.cmd.Args[1:], " ") }
+func (p *process) String() string {
+	return filepath.Base(p.cmd.Path) + " " + strings.Join(p.cmd.Args[1:], " ")
+}
 
 func (p *process) signal(s syscall.Signal) { p.cmd.Process.Signal(s) }
 

@@ -240,7 +240,7 @@ func TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits(t *testing.T) {
 
 func TestAcceptancePostgres(t *testing.T) {
 	c := newCluster(t)
-	c.env = []string{lingerFor + "=7s"} // So that one reshape spans both of the first two failovers.
+	c.env = []string{lingerFor + "=2s"} // So that the phases of the reshape are spread over a failover.
 	d := c.founded().database()
 	stop := d.application()
 	first := d.primaryAfter(0)
@@ -248,6 +248,8 @@ func TestAcceptancePostgres(t *testing.T) {
 	t.Log("every Tenure server is being replaced; one standby falls behind, and the primary's machine dies")
 	old, fresh := c.servers[:3], c.spares(3)
 	reshape := c.reshape(addresses(fresh))
+	reshape.prints("catching up")
+	fresh[0].freeze() // This holds the reshape back for the second failover, however long the first takes.
 	ahead, _ := d.crashAheadOfOneStandby(first.node)
 	second := d.primaryAfter(first.token)
 	equal(t, second.node.name, ahead.name)
@@ -258,6 +260,7 @@ func TestAcceptancePostgres(t *testing.T) {
 	if c.status().Change == nil {
 		t.Error("the reshape is over too soon")
 	}
+	fresh[0].thaw()
 	mend := d.cutOff(second.node)
 	third := d.primaryAfter(second.token)
 	reshape.succeeds()

@@ -137,7 +137,7 @@ func (d *database) keepWriting(ctx context.Context, n *postgres, replicated bool
 			continue
 		}
 		if !replicated {
-			_, err = conn.Exec(ctx, "set synchronous_commit = local")
+			conn.Exec(ctx, "set synchronous_commit = local") // If this fails, the connection is closed.
 		}
 		for ; ctx.Err() == nil && !conn.IsClosed(); time.Sleep(2 * time.Millisecond) {
 			w := write{id: rand.Int64(), node: n, replicated: replicated}

@@ -58,9 +58,6 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
-	case *pb.Call_Heartbeat, *pb.Call_Renew:
-		t.noteRenewal(now, c)
-		return nil
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
 	case *pb.Call_Release:
@@ -76,21 +73,6 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return refusal.Answer()
 	}
 	return &pb.Answer{}
-}
-
-// noteRenewal keeps a follower's deadlines in step with a logged renewal. The leader's Office does the
-// same as it answers.
-func (t *Table) noteRenewal(now mono.Instant, c *pb.Call) {
-	n, refusal := t.Current(c.Actor())
-	if t.office != nil || refusal != nil || n.marked() {
-		return
-	}
-	for _, token := range c.GetHeartbeat().GetTokens() {
-		t.shards[t.tokens[Token(token)]].renew(now, n, Token(token))
-	}
-	for _, l := range c.GetRenew().GetLeases() {
-		t.shards[t.shardIDs[l.Shard]].renew(now, n, Token(l.Token))
-	}
 }
 
 func refused(r *pb.Refusal) *pb.Answer {

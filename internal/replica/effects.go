@@ -21,9 +21,6 @@ const TickEvery = 5 * time.Millisecond
 const DefaultElectionTimeout = 100 * time.Millisecond
 
 type Options struct {
-	// LogRenewals sends renewals through the log, and answers them when they are applied.
-	LogRenewals bool
-
 	// This server's name, zone and addresses. Its id comes from the Identity.
 	Self *pb.Server
 	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.

@@ -141,10 +141,6 @@ func (r *Replica) mayPropose(c *call) bool {
 		return r.lead.office.Fence(req.Release) == nil
 	case *pb.Call_Move:
 		return false
-	case *pb.Call_Renew:
-		return r.opts.LogRenewals
-	case *pb.Call_Heartbeat:
-		return r.opts.LogRenewals && len(req.Heartbeat.Tokens) > 0
 	}
 	return changes(c.Call)
 }
@@ -251,7 +247,7 @@ func (r *Replica) proposeBatches() {
 			c := l.waiting[cmd]
 			if calls = append(calls, c); c != nil {
 				delete(l.waiting, cmd)
-				c.inDoubt, kib = c.class != Renewals, kib+int(c.weight)-1 // A second copy of a renewal does no harm.
+				c.inDoubt, kib = true, kib+int(c.weight)-1
 			}
 		}
 		r.proposeEntry(r.raft.Propose(wire.Encode(&wire.Batch{Commands: commands[:len(calls)]})), calls)
@@ -304,8 +300,6 @@ func (r *Replica) applied(e *raftpb.Entry, calls []*call, answers []*pb.Answer, 
 		case c.write:
 			writes = append(writes, c)
 		case c.answered():
-		case c.class == Renewals: // The commit of its entry shows what a round would have.
-			r.decide(c)
 		case answers[i] == nil: // An acquire of a lease that the node turns out to hold.
 			c.inDoubt, l.nextRound = false, append(l.nextRound, c)
 		case c.GetDrain() != nil && answers[i].GetRefusal() == nil:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -91,8 +90,7 @@ func (s *server) nextHost() (*host, error) {
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
 		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger,
-		LogRenewals: os.Getenv("TENURE_LOG_RENEWALS") != "",
-		Rand:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
 	}, image)
 	h.publish()
 	s.host.Store(h)

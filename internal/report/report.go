@@ -177,8 +177,18 @@ func document(r *judge.Result) object {
 	for _, e := range r.Events {
 		events = append(events, eventDocument(r, e))
 	}
-	doc["load"], doc["servers"], doc["events"] = load, servers, events
+	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
 	return doc
+}
+
+func secondsDocument(r *judge.Result) []object {
+	all := []object{}
+	for _, s := range r.Seconds {
+		all = append(all, object{
+			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)), "renew_p99_ms": finite(ms(s.Renew.P99)),
+		})
+	}
+	return all
 }
 
 func loadDocument(r *judge.Result, l judge.Load) object {

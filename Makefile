@@ -1,7 +1,7 @@
 # Everything here needs only Go, except `acceptance`, which installs Debian packages.
 export CGO_ENABLED := 0
 
-.PHONY: build drivers test sim mutants race acceptance lint generate tools
+.PHONY: build drivers bench test sim mutants race acceptance lint generate tools
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -10,6 +10,11 @@ build:
 drivers:
 	go build -trimpath -o bin/tenure-lab-echo ./drivers/echo
 	go build -C drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
+
+# The measurements of docs/performance.md, as root on 32 cores: hours for all, minutes for ROW=leader.
+RUNS ?= 3
+bench: build drivers
+	go run ./internal/lab/bench --runs $(RUNS) $(ROW)
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
 test:

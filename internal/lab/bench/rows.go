@@ -1,0 +1,98 @@
+package main
+
+import "fmt"
+
+type row struct {
+	name     string
+	figures  []string // See report.figure.
+	entrants []entrant
+}
+
+type entrant struct {
+	name, workload string
+	flags          string // The lab's.
+	changes        string // To the workload, as FIELD=VALUE.
+}
+
+const (
+	riding    = "--style riding"
+	etcdNode  = "--system etcd --style node"
+	etcdShard = "--system etcd --style shard"
+
+	etcdsLoad    = "writes_per_s=2000 reads_per_s=200 " // It cannot carry the brief's through a fault.
+	renewalsOnly = "writes_per_s=0 reads_per_s=0 handovers_per_s=0 stale_per_s=0 "
+)
+
+var (
+	limits = []string{
+		"renew_p50_ms", "renew_p99_ms", "renew_p999_ms", "wait_max_ms", "write_p99_ms", "lost_leases", "unled_max_s", "rejoin_max_s",
+		"catchup_max_s", "memory_max_mb", "server_cpu_cores", "first_grant_s", "leader_changes",
+	}
+	steady = []string{"renew_p50_ms", "renew_p999_ms", "renewals_per_s", "writes_per_s", "server_cpu_cores", "first_grant_s"}
+)
+
+var rows = []row{
+	{"main-job", limits, []entrant{{"tenure", "main-job", "", ""}, {"tls", "main-job", "--tls", ""}}},
+	{"harrowgate", limits, []entrant{{"tenure", "harrowgate", "", ""}}},
+	{"headroom", limits, []entrant{{"tenure", "bench/headroom", "--sample 10", ""}}},
+	{"leader", []string{"@power", "@crash", "@term", "lost_leases"}, []entrant{
+		{"tenure", "bench/leader", "", ""},
+		{"etcd", "bench/leader", etcdNode, etcdsLoad},
+	}},
+	{"reshape", []string{"@swap", "lost_leases"}, []entrant{{"tenure", "bench/reshape", "", ""}}},
+	{"steady", steady, []entrant{
+		{"tenure", "bench/steady", "", ""},
+		{"echo", "bench/steady", "--system echo", ""},
+		{"etcd", "bench/steady", etcdShard, ""},
+	}},
+	{"riding", steady, []entrant{
+		{"tenure", "bench/steady", riding, renewalsOnly + "duration_s=10"},
+		{"etcd", "bench/steady", etcdNode, renewalsOnly + "duration_s=10"},
+	}},
+	{"batched", []string{"renewals_per_s", "renew_p99_ms"}, []entrant{
+		batched(1_200_000), batched(2_400_000), batched(4_800_000), unbatched(30_000), unbatched(45_000), unbatched(60_000),
+	}},
+	{"writes", []string{"borne_writes_per_s", "catchup_max_s", "@swap", "memory_max_mb"}, []entrant{
+		{"tenure", "bench/writes", riding, ""},
+		{"etcd", "bench/writes-etcd", etcdNode, ""},
+	}},
+	{"uneven", []string{"renew_p50_ms", "write_p99_ms", "server_cpu_cores", "@calm", "@surge", "@leader_disk", "@two_disks", "@power"}, []entrant{
+		{"tenure", "bench/uneven", "", ""},
+	}},
+	{"scaling", []string{"server_cpu_cores", "memory_max_mb"}, scaling()},
+}
+
+// batched has each node renew all its leases in one message, so often as to make that rate.
+func batched(perSecond float64) entrant {
+	changes := fmt.Sprintf("duration_s=4 nodes=1000 renew_batch=256 renew_align=node renew_interval_s=%g", 120_000/perSecond)
+	return entrant{fmt.Sprintf("tenure-%.0f", perSecond), "bench/steady", "", renewalsOnly + changes}
+}
+
+// unbatched is the nearest that etcd comes. It has fewer shards, since it is slow to grant them.
+func unbatched(perSecond float64) entrant {
+	changes := fmt.Sprintf("duration_s=4 nodes=1000 shards=18000 state_mb=5 renew_align=node renew_interval_s=%g", 18_000/perSecond)
+	return entrant{fmt.Sprintf("etcd-%.0f", perSecond), "bench/steady", etcdShard, renewalsOnly + changes}
+}
+
+// Each series varies one field of steady.yaml. Renewals ride, so that nodes and shards can grow apart.
+var series = []struct {
+	field  string
+	values []int
+}{
+	{"nodes", []int{1000, 4000, 12000}},
+	{"shards", []int{30_000, 120_000, 480_000}},
+	{"state_mb", []int{35, 500, 2000}},
+	{"servers", []int{3, 5, 7}},
+}
+
+func point(field string, value int) string { return fmt.Sprintf("%s=%d", field, value) }
+
+func scaling() (entrants []entrant) {
+	for _, s := range series {
+		for _, v := range s.values {
+			// Seven servers of three cores leave the fleet enough of 32.
+			entrants = append(entrants, entrant{point(s.field, v), "bench/steady", riding, "duration_s=8 server_cores=3 " + point(s.field, v)})
+		}
+	}
+	return entrants
+}

@@ -24,6 +24,7 @@ type node struct {
 	plan     *plan.Plan
 	lookout  *lookout
 	perShard bool
+	grants   chan struct{}
 	life     context.Context
 	end      context.CancelFunc
 	link     atomic.Pointer[link]
@@ -55,7 +56,7 @@ type holding struct {
 
 func (c *cluster) Connect(host system.Host) (system.Node, error) {
 	n := &node{
-		host: host, plan: host.Plan(), lookout: c.lookout(), perShard: c.settings.Style == leasePerShard,
+		host: host, plan: host.Plan(), lookout: c.lookout(), perShard: c.settings.Style == leasePerShard, grants: c.grants,
 		stopWatching: func() {}, suspected: make(chan struct{}, 1), held: map[int32]*holding{}, suspects: map[int32]history.Time{},
 	}
 	n.life, n.end = context.WithCancel(context.Background())

@@ -20,9 +20,10 @@ const (
 	staggerStep = 50 * time.Millisecond
 	// maxBatch is the most shards, or keys, in one transaction.
 	maxBatch = 128
-	// maxGrants is the most etcd leases that a node asks for at once. etcd refuses everything while 5,000
-	// entries wait to be applied, and a lease that queues for long is dead before it is first renewed.
-	maxGrants = 1
+	// maxGrants is the most shards that the nodes of one process seek at once with a lease for each. etcd
+	// refuses everything while 5,000 entries wait to be applied, and a lease that queues for long is dead
+	// before it is first renewed.
+	maxGrants = 48
 )
 
 // Stand is called at most twice, so it simply begins the watch again.
@@ -118,7 +119,7 @@ func (n *node) seek() {
 func (n *node) ripeSuspects() (ripe []int32, next history.Time) {
 	limit := maxBatch
 	if n.perShard {
-		limit = maxGrants
+		limit = 1
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -161,6 +162,10 @@ func (n *node) suspectLater(shard int32) {
 func (n *node) acquire(shards []int32) {
 	if len(shards) == 0 {
 		return
+	}
+	if n.perShard {
+		n.grants <- struct{}{}
+		defer func() { <-n.grants }()
 	}
 	now := n.host.Now()
 	ctx, cancel := n.until(now)

@@ -31,6 +31,7 @@ const (
 type cluster struct {
 	settings system.Settings
 	lookout  func() *lookout // Started by the first node.
+	grants   chan struct{}   // Has an element for each shard being sought, up to maxGrants.
 	names    sync.Map        // Of members, by id. A learner cannot be asked for them.
 
 	mu      sync.Mutex
@@ -51,7 +52,10 @@ func open(settings system.Settings) (system.System, error) {
 	if settings.Discovery != "" {
 		source, err = client.ParseSource(settings.Discovery)
 	}
-	return &cluster{settings: settings, lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source) })}, err
+	return &cluster{
+		settings: settings, grants: make(chan struct{}, maxGrants),
+		lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source) }),
+	}, err
 }
 
 func (c *cluster) Command(s system.Server) (*exec.Cmd, error) {

@@ -145,11 +145,12 @@ func (r *Replica) followLeader() {
 	}
 	if leader == raft.None && (term != r.term || r.lead != nil) {
 		// An election is under way. Give it time, and more each time, in case links or disks are slow.
-		// The turns widen too, or votes that split once would split again. But we may be the only one
-		// that can win the next, so the whole wait stays within about a second.
+		// The turns widen by more than one doubling of that, since rivals may have counted one election
+		// apart, or votes that split once would split again. But we may be the only one that can win the
+		// next, so the whole wait stays within a second.
 		doublings, most := min(r.campaigns, 3), maxStretch*r.opts.ElectionTimeout
-		patience, turns := min(r.timeout()/2<<doublings, most), min(4*r.myTurn()<<doublings, most)
-		r.campaignAt, r.campaigns = r.now.Add(patience+turns+r.upTo(r.timeout()/2)), r.campaigns+1
+		patience, turns := min(r.timeout()/2<<doublings, most), min(8*r.myTurn()<<doublings, most)
+		r.campaignAt, r.campaigns = r.now.Add(patience+turns+r.upTo(patience/2)), r.campaigns+1
 	}
 	r.leader, r.term = leader, term
 	if r.lead != nil {

@@ -1,7 +1,7 @@
 # Everything here needs only Go, except `acceptance`, which installs Debian packages.
 export CGO_ENABLED := 0
 
-.PHONY: build drivers bench test sim mutants race acceptance lint generate tools
+.PHONY: build drivers bench test sim mutants race acceptance lint generate tools audit
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -29,6 +29,11 @@ sim: build
 # fails without its guard.
 mutants:
 	go run ./internal/sim/mutants
+
+# An independent check of every promise, in two and a half minutes. It needs ip, nft and user namespaces.
+SEED ?= 1
+audit: build
+	go run ./audit -seed $(SEED)
 
 race:
 	CGO_ENABLED=1 go test -race -p 4 ./...

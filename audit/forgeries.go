@@ -1,0 +1,196 @@
+package main
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// forged returns the evidence of a copy of the record that has been tampered with. A forgery changes only the
+// record, and must copy a message before it alters it.
+func (e *evidence) forged(forge func(*evidence)) *evidence {
+	scratch := *e
+	scratch.record = e.clone()
+	forge(&scratch)
+	scratch.sort()
+	return weigh(scratch.record)
+}
+
+// add forges a call that takes no time.
+func (e *evidence) add(at instant, server string, request, reply proto.Message) *call {
+	e.calls = append(e.calls, call{span: span{at, at + 1}, who: claimOf(request).node, server: server, request: request, reply: reply})
+	return &e.calls[len(e.calls)-1]
+}
+
+// afterwards is long after the record's last call.
+func (e *evidence) afterwards() instant { return e.calls[len(e.calls)-1].start + time.Minute }
+
+func first[T any](items []T, wanted func(T) bool) *T { return &items[slices.IndexFunc(items, wanted)] }
+
+// expired is a plain node's grant that was not released, and had a successor that led.
+func (e *evidence) expired() (g, next *grant) {
+	for _, shard := range openShards {
+		grants := e.shards[shard]
+		for i := 1; i < len(grants); i++ {
+			if g, next = grants[i-1], grants[i]; g.ttl != 0 && g.releasedAt == never && g.entitled().end > 0 && next.entitled().end > 0 {
+				return g, next
+			}
+		}
+	}
+	panic("no lease ran out")
+}
+
+func forgeLongHold(e *evidence) {
+	g, next := e.expired()
+	e.holds = append(e.holds, hold{span{g.seen.at, next.entitled().start + 1}, g.node, g.shard, g.token})
+}
+
+func forgeEarlyVacancy(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.entitled().end-2, "s1", &pb.GetLeaseRequest{Shard: g.shard}, &pb.Lease{})
+}
+
+func forgeUndyingLease(e *evidence) {
+	c := claim{"forged", "forged", 1 << 60, 1}
+	at := e.afterwards()
+	e.add(at, "s1", c.acquire(0), &pb.AcquireResponse{Token: c.token})
+	e.add(at+4*shortTTL, "s1", c.check(), &pb.CheckResponse{})
+}
+
+func forgeOldGrant(e *evidence) {
+	g, next := e.expired()
+	e.add(next.seen.at+1, "s1", g.acquire(0), &pb.AcquireResponse{Token: g.token})
+}
+
+func forgeSharedToken(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.seen.at, "s1", claim{shard: g.shard, node: "forged"}.acquire(0), &pb.AcquireResponse{Token: g.token})
+}
+
+func forgeStaleSuccess(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.dead.at+1, "s1", g.renew(), &pb.RenewResponse{})
+}
+
+func forgeBorrowedSuccess(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.seen.at, "s1", claim{g.shard, "forged", g.token, 1}.release(), &pb.ReleaseResponse{})
+}
+
+func forgeZombie(e *evidence) {
+	c := first(e.calls, func(c call) bool { return c.refused(pb.Reason_STALE_INCARNATION) && claimOf(c.request).token != 0 })
+	e.add(e.afterwards(), "s1", claimOf(c.request).renew(), &pb.RenewResponse{})
+}
+
+func forgeStaleLeaseRead(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.dead.at+1, "s1", &pb.GetLeaseRequest{Shard: g.shard}, &pb.Lease{Holder: g.node, Token: g.token})
+}
+
+func forgeHeld(e *evidence) {
+	e.add(0, "s1", claim{shard: "never held"}.acquire(0), nil).refusal = &pb.Refusal{Reason: pb.Reason_HELD}
+}
+
+// forgeStaleRead repeats the first read that found a value, after the last.
+func forgeStaleRead(e *evidence) {
+	c := first(e.calls, func(c call) bool { return isRead(c) && c.reply != nil })
+	e.add(e.afterwards(), c.server, c.request, c.reply)
+}
+
+func forgeLateWrite(e *evidence) {
+	g, _ := e.expired()
+	e.add(g.seen.at, "s1", g.put("k", 0, nil), &pb.WriteResponse{Revision: g.to + 1})
+}
+
+func forgeSecondEffect(e *evidence) {
+	c := first(e.calls, func(c call) bool { return isWrite(c) && c.reply != nil })
+	e.add(c.end, c.server, c.request, &pb.WriteResponse{Revision: revisionOf(*c) + 1})
+}
+
+func forgeSecondWin(e *evidence) {
+	request := claim{shard: "forged", node: "forged", incarnation: 1}.acquire(1)
+	e.add(0, "s1", request, &pb.AcquireResponse{Token: 1 << 60})
+	e.add(time.Minute, "s1", request, &pb.AcquireResponse{Token: 1 << 61})
+}
+
+func forgeLostWrite(e *evidence) {
+	e.add(0, "s1", e.shards[ledger][0].put("forged", 0, nil), &pb.WriteResponse{Revision: 1})
+}
+
+func forgeFalseRefusal(e *evidence) {
+	c := first(e.calls, func(c call) bool { return isWrite(c) && c.reply != nil && c.who == "scribe" })
+	c.reply, c.refusal = nil, &pb.Refusal{Reason: pb.Reason_NO_QUORUM}
+}
+
+func forgeGap(e *evidence) {
+	e.sightings = slices.Delete(e.sightings, len(e.sightings)/2, len(e.sightings)/2+1)
+}
+
+// rewriteHistory adds a last history that differs from the true one.
+func (e *evidence) rewriteHistory(edit func(*pb.HistoryResponse)) {
+	history := proto.CloneOf(e.lastHistory())
+	edit(history)
+	e.add(e.afterwards(), "s1", &pb.HistoryRequest{}, history)
+}
+
+func forgeFork(e *evidence) {
+	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Configurations[1].Servers[0].Id++ })
+}
+
+func forgeLeap(e *evidence) {
+	e.rewriteHistory(func(h *pb.HistoryResponse) {
+		h.Configurations = slices.DeleteFunc(h.Configurations, (*pb.Configuration).GetJoint)
+	})
+}
+
+func forgeOverlap(e *evidence) {
+	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Changes[0].EndedAt = h.Changes[1].Id + 1 })
+}
+
+func forgeLostChange(e *evidence) {
+	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Changes = h.Changes[:len(h.Changes)-1] })
+}
+
+func forgeSecondLeader(e *evidence) {
+	c := e.statuses()[0]
+	e.add(c.end, "forged", c.request, &pb.StatusResponse{Leader: "forged", Term: c.reply.(*pb.StatusResponse).Term})
+}
+
+func forgeStaleStatus(e *evidence) {
+	c := e.statuses()[0]
+	e.add(e.afterwards(), c.server, c.request, c.reply)
+}
+
+func forgeSilenced(e *evidence) {
+	f := first(e.faults, func(f fault) bool { return f.silent != nil })
+	e.add(f.start, f.silent[0], &pb.GetLeaseRequest{}, &pb.Lease{})
+}
+
+func forgeSplitBrain(e *evidence) {
+	f := first(e.faults, func(f fault) bool { return f.side != nil })
+	e.add(f.start, f.side[0], &pb.GetLeaseRequest{}, &pb.Lease{})
+	e.add(f.start, "forged", &pb.GetLeaseRequest{}, &pb.Lease{})
+}
+
+func forgeDisturbance(e *evidence) {
+	f := e.faultNamed(unawareReturns)
+	e.add(f.start, f.silent[0], &pb.DescribeRequest{}, &pb.Description{Term: 1 << 60})
+}
+
+func forgeOldID(e *evidence) {
+	f := first(e.faults, func(f fault) bool { return f.deadID != 0 })
+	e.add(f.start, f.wiped, &pb.DescribeRequest{}, &pb.Description{Server: &pb.Server{Id: f.deadID}, Stage: pb.Description_MEMBER})
+}
+
+func forgeSlow(server string) func(*evidence) {
+	return func(e *evidence) { e.add(e.afterwards(), server, &pb.GetLeaseRequest{}, &pb.Lease{}).end += timeLimit }
+}
+
+func forgeNoHint(e *evidence) {
+	e.add(0, "s1", &pb.GetLeaseRequest{}, nil).refusal = &pb.Refusal{Reason: pb.Reason_NO_QUORUM}
+}
+
+func forgeLostNode(e *evidence) { e.add(e.afterwards(), "", &pb.RegisterRequest{}, nil) }

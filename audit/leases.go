@@ -1,0 +1,206 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// oneHolder: no holder's time begins before that of every earlier one has ended.
+func oneHolder(e *evidence, t *tally) {
+	waitedOut, closest := 0, never
+	for _, grants := range e.shards {
+		grants = where(grants, func(g *grant) bool { return g.entitled().end > 0 })
+		for i := 1; i < len(grants); i++ {
+			gap := grants[i].entitled().start - grants[i-1].entitled().end
+			t.expect(gap >= 0, grants[i-1], grants[i])
+			if grants[i-1].entitled().end < grants[i-1].releasedAt {
+				waitedOut, closest = waitedOut+1, min(closest, gap)
+			}
+		}
+	}
+	t.remark = fmt.Sprintf("%d after an expiry, the closest by %v", waitedOut, closest.Round(time.Millisecond))
+}
+
+// leaseLasts: nobody is told that a token is dead while its holder may still act on it.
+func leaseLasts(e *evidence, t *tally) {
+	for _, g := range e.grants {
+		if end := g.entitled().end; end > 0 {
+			t.expect(end <= g.dead.at, g, g.dead)
+		}
+	}
+}
+
+// leaseExpires: a plain node's lease ends once its renewals do, whatever elections follow. No document gives a
+// bound, so this allows a second ttl and the time limit, beyond any time without a majority.
+func leaseExpires(e *evidence, t *tally) {
+	renewals := groupBy(where(e.calls, func(c call) bool {
+		switch c.request.(type) {
+		case *pb.AcquireRequest, *pb.RenewRequest, *pb.HeartbeatRequest:
+			return c.reply != nil || c.unknown()
+		}
+		return false
+	}), func(c call) string { return c.who })
+	for _, g := range e.grants {
+		if g.ttl != shortTTL || g.releasedAt < g.dead.at {
+			continue
+		}
+		idle := span{end: g.lastLive}
+		for _, c := range renewals[g.node] {
+			names := claimOf(c.request).shard == g.shard || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })
+			if names && c.start <= g.lastLive {
+				idle.start = max(idle.start, c.end)
+			}
+		}
+		t.expect(e.charged(idle) <= 2*g.ttl+timeLimit, g, "live but not renewed", idle)
+	}
+}
+
+// tokensRise: a grant never has a lower token than one that its shard was known to have had.
+func tokensRise(e *evidence, t *tally) {
+	for _, f := range e.facts {
+		if f.kind == acquired {
+			i := slices.IndexFunc(e.shards[f.shard], func(g *grant) bool { return g.token > f.token && g.seen.at < f.start })
+			t.expect(i < 0, f.call, e.shards[f.shard][max(i, 0)].seen)
+		}
+	}
+}
+
+func tokenNamesOneGrant(e *evidence, t *tally) {
+	for _, f := range e.facts {
+		if g := e.grants[f.token]; f.live && (f.kind == acquired || f.kind == read) {
+			t.expect(f.shard == g.shard && f.node == g.node && (f.kind == read || g.ownedBy(f.claim)), f.call, g.seen)
+		}
+	}
+}
+
+// staleTokenRefused: no call that begins after a token is known to be dead succeeds with it.
+func staleTokenRefused(e *evidence, t *tally) {
+	kinds := map[string]int{}
+	for _, f := range e.facts {
+		if g := e.grants[f.token]; g != nil && f.kind != read && f.final() && g.dead.at < f.start {
+			t.expect(!f.live, f.call, g.dead)
+			kinds[fmt.Sprintf("%T", f.request)[len("*tenurev1."):]]++
+		}
+	}
+	t.remark = fmt.Sprint(kinds)
+}
+
+func borrowedTokenRefused(e *evidence, t *tally) {
+	for _, f := range e.facts {
+		if g := e.grants[f.token]; g != nil && f.kind >= renewed && f.final() && !g.ownedBy(f.claim) {
+			t.expect(!f.live, f.call, g)
+		}
+	}
+}
+
+// oldIncarnationRefused: incarnations rise, and once a node has registered again the old one can do nothing.
+func oldIncarnationRefused(e *evidence, t *tally) {
+	incarnation := func(c call) uint64 {
+		reply, _ := c.reply.(*pb.RegisterResponse)
+		return max(reply.GetIncarnation(), claimOf(c.request).incarnation)
+	}
+	calls := append(where(e.calls, func(c call) bool { return !isWrite(c) }), e.writes...)
+	slices.SortFunc(calls, func(a, b call) int { return int(a.start - b.start) })
+	calls = where(calls, func(c call) bool { return c.final() && incarnation(c) != 0 })
+	for _, calls := range groupBy(calls, func(c call) string { return c.who }) {
+		inOrder(calls, incarnation, func(c, before call) {
+			if isJoin(c) {
+				t.expect(incarnation(c) > incarnation(before), before, c)
+			} else if !is[*pb.RegisterRequest](c) && incarnation(c) < incarnation(before) {
+				t.expect(c.reply == nil, before, c)
+			}
+		})
+	}
+}
+
+// leaseReadsCurrent: no read shows a holder that was known to be gone. A false vacancy makes a live token dead,
+// which this check, leaseLasts or staleTokenRefused then finds.
+func leaseReadsCurrent(e *evidence, t *tally) {
+	for _, f := range e.facts {
+		if f.kind == read && f.live {
+			t.expect(f.start <= e.grants[f.token].dead.at, f.call, e.grants[f.token].dead)
+		}
+	}
+}
+
+// heldIsTrue: HELD is said only if some token can have been live during the call: one that was not yet known to
+// be dead, and that nobody later found still to come.
+func heldIsTrue(e *evidence, t *tally) {
+	for _, c := range where(e.calls, func(c call) bool { return c.refused(pb.Reason_HELD) }) {
+		t.expect(slices.ContainsFunc(e.shards[claimOf(c.request).shard], func(g *grant) bool {
+			return g.notBefore <= c.end && c.start <= g.dead.at
+		}), c)
+	}
+}
+
+// winners returns, for each plain node's grant, the acquires that can have won it.
+func (e *evidence) winners() map[*grant][]call {
+	acquires := groupBy(where(e.calls, is[*pb.AcquireRequest]), func(c call) claim { return claimOf(c.request) })
+	winners := map[*grant][]call{}
+	for _, g := range e.grants {
+		if g.incarnation != 0 {
+			winners[g] = where(acquires[claim{shard: g.shard, node: g.node, incarnation: g.incarnation}], func(c call) bool {
+				return c.start < g.seen.at && (c.unknown() || tokenOf(c) == g.token)
+			})
+		}
+	}
+	return winners
+}
+
+func tokenOf(c call) uint64 {
+	reply, _ := c.reply.(*pb.AcquireResponse)
+	return reply.GetToken()
+}
+
+func requestID(c call) uint64 { return c.request.(*pb.AcquireRequest).RequestId }
+
+// endedAcquireTooOld: a node wins a shard again only with a higher request id than it last won it with.
+func endedAcquireTooOld(e *evidence, t *tally) {
+	winners := e.winners()
+	for _, grants := range e.shards {
+		last := map[claim][]call{}
+		for _, g := range where(grants, func(g *grant) bool { return winners[g] != nil }) {
+			holder := claim{node: g.node, incarnation: g.incarnation}
+			if before := last[holder]; before != nil {
+				t.expect(slices.Max(each(winners[g], requestID)) > slices.Min(each(before, requestID)), before, winners[g])
+			}
+			last[holder] = winners[g]
+		}
+	}
+	t.remark = fmt.Sprint(len(where(e.calls, func(c call) bool { return c.refused(pb.Reason_TOO_OLD) })), " refused as too old")
+}
+
+// acquireActsOnce: a request that was answered with one token does not go on to win another.
+func acquireActsOnce(e *evidence, t *tally) {
+	winners := e.winners()
+	for request, all := range copies(where(e.calls, is[*pb.AcquireRequest])) {
+		first := slices.IndexFunc(all, func(c call) bool { return c.reply != nil })
+		for _, c := range where(all[first+1:], func(c call) bool { return first >= 0 && c.final() }) {
+			renews := slices.ContainsFunc(winners[e.grants[tokenOf(c)]], func(w call) bool { return w.request != request })
+			t.expect(c.reply == nil || tokenOf(c) == tokenOf(all[first]) || renews, all[first], c)
+		}
+	}
+}
+
+// watchComplete: every watcher is told of every grant, once, in order, and of the same changes as the others.
+func watchComplete(e *evidence, t *tally) {
+	streams := groupBy(e.sightings, func(s sighting) int { return s.watcher })
+	for _, stream := range streams {
+		last := map[string]*pb.Lease{}
+		highest := map[string]uint64{}
+		for i, s := range stream {
+			l := s.Lease
+			rises := l.Token > highest[l.Shard] || l.Token == 0 && last[l.Shard].GetToken() != 0
+			same := i >= len(streams[0]) || streams[0][i].String() == s.String()
+			t.expect(rises && same && (i == 0 || stream[i-1].Revision <= s.Revision), s.watcher, stream[max(0, i-1)], s)
+			last[l.Shard], highest[l.Shard] = l, max(highest[l.Shard], l.Token)
+		}
+		told := groupBy(stream, func(s sighting) uint64 { return s.Lease.Token })
+		for _, g := range e.grants {
+			t.expect(len(told[g.token]) == 1 && told[g.token][0].Lease.Holder == g.node, "not watched:", g, g.seen)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+const (
+	libraryNodes = 6
+	watchers     = 2
+)
+
+// finder starts from the founders, however long they have been gone, and falls back on discovery.
+func (c *cluster) finder(ip string) client.Cluster {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(ip)}}
+	return client.Cluster{
+		Servers:   addresses(c.all()[:3]),
+		Discovery: client.SourceFunc(func(context.Context) ([]string, error) { return addresses(c.running()), nil }),
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		},
+		Log: slog.New(slog.DiscardHandler),
+	}
+}
+
+// A libraryNode is an honest database on the client package. It stands for some shards, fights the plain
+// nodes for others, and crashes now and then.
+type libraryNode struct {
+	*cluster
+	number int
+}
+
+func (l libraryNode) name() string { return fmt.Sprint("library", l.number) }
+func (l libraryNode) ip() string   { return fmt.Sprint("127.0.2.", l.number+1) }
+
+func (l libraryNode) work(ctx context.Context) {
+	for ctx.Err() == nil {
+		life, crash := context.WithTimeout(ctx, 5*time.Second+rand.N(30*time.Second))
+		l.live(life)
+		crash()
+	}
+}
+
+func (l libraryNode) live(ctx context.Context) {
+	var node *client.Node
+	l.do(&pb.RegisterRequest{Node: l.name()}, func(ctx context.Context) (_ proto.Message, err error) {
+		node, err = client.Join(ctx, client.Config{Cluster: l.finder(l.ip()), Name: l.name(), TTL: shortTTL,
+			OnLease: l.lead, Tuning: client.Tuning{Spread: l.number%2 == 0}})
+		if err != nil {
+			return nil, err
+		}
+		return &pb.RegisterResponse{Incarnation: node.Incarnation()}, nil
+	})
+	if node == nil {
+		return
+	}
+	defer node.Drop()
+	var leading sync.WaitGroup
+	defer leading.Wait()
+	// Stand goes on by itself after an error, and a failed Acquire gives back a late grant.
+	_ = node.Stand(ctx, each(candidateShards, func(shard string) client.Candidacy { return client.Candidacy{Shard: shard} })...)
+	leading.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			if lease, err := node.Acquire(context.Background(), pick(openShards)); err == nil {
+				l.lead(lease)
+			}
+		}
+	})
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		l.read(node, pick(allShards), pick(keys))
+	}
+}
+
+func (l libraryNode) read(node *client.Node, shard, key string) {
+	l.do(&pb.GetLeaseRequest{Shard: shard}, func(ctx context.Context) (proto.Message, error) {
+		route, err := node.Holder(ctx, shard)
+		return &pb.Lease{Shard: shard, Holder: route.Node, Token: route.Token}, err
+	})
+	l.do(&pb.GetMetaRequest{Shard: shard, Key: key}, func(ctx context.Context) (proto.Message, error) {
+		item, err := node.Get(ctx, shard, key)
+		return &pb.GetMetaResponse{Value: item.Value, Revision: item.Revision}, err
+	})
+}
+
+// lead acts on a lease for a while, noting how long the package says that it is safe, and then releases it.
+func (l libraryNode) lead(lease *client.Lease) {
+	c := claim{shard: lease.Shard(), node: l.name(), token: lease.Token()}
+	for until := now() + rand.N(faultTime); now() < until; time.Sleep(50 * time.Millisecond) {
+		start := now()
+		remaining := lease.Remaining()
+		if !lease.Held() {
+			return
+		}
+		note(l.recorder, &l.holds, hold{span{start, start + remaining}, c.node, c.shard, c.token})
+		put := c.put(pick(keys), 0, nil)
+		l.do(put, func(ctx context.Context) (proto.Message, error) {
+			revision, err := lease.Put(ctx, put.Key, put.Value)
+			return &pb.WriteResponse{Revision: revision}, err
+		})
+	}
+	// Success may mean that the token was dead already, so only the sending is recorded.
+	sent := now()
+	note(l.recorder, &l.calls, call{span: span{sent, sent}, who: c.node, request: c.release()})
+	_ = lease.Release(context.Background())
+}
+
+// do records a call of the client package as the plain request that it stands for.
+func (l libraryNode) do(request proto.Message, f func(context.Context) (proto.Message, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), persisting)
+	defer cancel()
+	k := call{who: l.name(), request: request, span: span{start: now()}}
+	reply, err := f(ctx)
+	k.end, k.err = now(), err
+	switch refusal := pb.RefusalOf(err); {
+	case err == nil:
+		k.reply = reply
+	case errors.Is(err, client.ErrOutcomeUnknown):
+	case refusal != nil:
+		k.refusal = refusal
+	default: // The package promises that it had no effect.
+		k.refusal = &pb.Refusal{Reason: pb.Reason_NO_QUORUM, Message: err.Error()}
+	}
+	note(l.recorder, &l.calls, k)
+}
+
+// meddle moves shards and drains nodes. The holders ignore it, and must not be overridden.
+func meddle(ctx context.Context, operator caller) {
+	for ctx.Err() == nil {
+		node := libraryNode{number: rand.IntN(libraryNodes)}.name()
+		operator.once(&pb.MoveRequest{Shard: pick(candidateShards), Node: node})
+		operator.once(&pb.DrainRequest{Node: node})
+		time.Sleep(500 * time.Millisecond)
+		operator.persist(&pb.DrainRequest{Node: node, Undo: true})
+	}
+}
+
+// startWatchers returns once each has the empty opening list. The first keeps one watch; the others break off
+// every second and resume.
+func startWatchers(c *cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var listed, ended sync.WaitGroup
+	listed.Add(watchers)
+	for watcher := range watchers {
+		ended.Go(func() { c.watch(ctx, watcher, sync.OnceFunc(listed.Done)) })
+	}
+	listed.Wait()
+	return func() { cancel(); ended.Wait() }
+}
+
+func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
+	conn, err := client.Dial(c.finder("127.0.0.1"))
+	must(err)
+	defer conn.Close()
+	breakOff := errors.New("broken off")
+	for after := uint64(0); ; {
+		until := now() + time.Second
+		err := conn.Watch(ctx, "", after, func(message *pb.WatchResponse) error {
+			listed()
+			for _, change := range message.Changes {
+				note(c.recorder, &c.sightings, sighting{now(), watcher, change})
+			}
+			if after = message.Revision; watcher > 0 && now() > until {
+				return breakOff
+			}
+			return nil
+		})
+		if ctx.Err() != nil {
+			return
+		}
+		if !errors.Is(err, breakOff) {
+			c.trouble("watcher %d ended after revision %d: %v", watcher, after, err)
+			return
+		}
+	}
+}

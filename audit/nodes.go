@@ -1,0 +1,234 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+)
+
+const (
+	plainNodes = 24
+	shortTTL   = 2 * time.Second // The shortest allowed.
+	ledger     = "ledger"        // The scribe's shard.
+)
+
+var (
+	openShards      = numbered("open/", 16) // Fewer than the nodes that want them.
+	candidateShards = numbered("chosen/", 8)
+	allShards       = append(numbered("open/", 16), candidateShards...)
+	keys            = numbered("k", 2)
+
+	values atomic.Uint64
+)
+
+func numbered(prefix string, n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint(prefix, i))
+	}
+	return names
+}
+
+// newValue is unlike any other, so a read names the write that it saw.
+func newValue() []byte { return fmt.Append(nil, "v", values.Add(1)) }
+
+// A claim is what a request says about its sender. It need not be true.
+type claim struct {
+	shard, node        string
+	token, incarnation uint64
+}
+
+func (c claim) acquire(id uint64) proto.Message {
+	return &pb.AcquireRequest{Shard: c.shard, Node: c.node, Incarnation: c.incarnation, Ttl: durationpb.New(shortTTL), RequestId: id}
+}
+
+func (c claim) renew() proto.Message {
+	return &pb.RenewRequest{Node: c.node, Incarnation: c.incarnation, Leases: []*pb.RenewRequest_Held{{Shard: c.shard, Token: c.token}}}
+}
+
+func (c claim) heartbeat() proto.Message {
+	return &pb.HeartbeatRequest{Node: c.node, Incarnation: c.incarnation, Tokens: []uint64{c.token}}
+}
+
+func (c claim) release() proto.Message {
+	return &pb.ReleaseRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation}
+}
+
+func (c claim) check() proto.Message { return &pb.CheckRequest{Shard: c.shard, Token: c.token} }
+
+func (c claim) put(key string, id uint64, ifRevision *uint64) *pb.PutRequest {
+	return &pb.PutRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation,
+		Key: key, Value: newValue(), RequestId: id, IfRevision: ifRevision}
+}
+
+func (c claim) delete(key string, id uint64, ifRevision *uint64) proto.Message {
+	return &pb.DeleteRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation,
+		Key: key, RequestId: id, IfRevision: ifRevision}
+}
+
+// A plainNode fights for shards by plain calls. It lets leases run out, goes on using dead tokens and
+// incarnations, borrows other nodes' tokens, and sends requests twice, at once or much later.
+type plainNode struct {
+	caller
+	incarnation, lastID uint64
+	past                []claim
+	sent                []proto.Message
+}
+
+func newPlainNode(c *cluster, number int) *plainNode {
+	return &plainNode{caller: newCaller(c, fmt.Sprint("plain", number), number%2 == 0)}
+}
+
+func (n *plainNode) work(ctx context.Context) {
+	n.register()
+	for ctx.Err() == nil {
+		c := claim{shard: pick(openShards), node: n.name, incarnation: n.incarnation}
+		if grant, ok := n.repeat(c.acquire(n.nextID())).reply.(*pb.AcquireResponse); ok {
+			c.token = grant.Token
+			n.lead(c)
+		}
+		n.misbehave()
+		time.Sleep(rand.N(60 * time.Millisecond))
+	}
+}
+
+func (n *plainNode) register() {
+	if r, ok := n.repeat(&pb.RegisterRequest{Node: n.name, RequestId: rand.Uint64()}).reply.(*pb.RegisterResponse); ok {
+		n.incarnation = r.Incarnation
+	}
+}
+
+func (n *plainNode) nextID() uint64 {
+	n.lastID++
+	return n.lastID
+}
+
+// repeat persists with a request that has an id, at times with a twin beside it, and keeps it for later.
+func (n *plainNode) repeat(request proto.Message) call {
+	if rand.IntN(5) == 0 {
+		go n.once(request)
+	}
+	if _, register := request.(*pb.RegisterRequest); !register {
+		n.sent = append(n.sent[max(0, len(n.sent)-100):], request)
+	}
+	return n.persist(request)
+}
+
+func (n *plainNode) lead(c claim) {
+	n.past = append(n.past[max(0, len(n.past)-5):], c)
+	for range rand.IntN(40) {
+		n.use(c)
+		time.Sleep(rand.N(10 * time.Millisecond))
+	}
+	switch rand.IntN(20) {
+	case 0: // Walk away.
+		n.past = n.past[:len(n.past)-1]
+	case 1: // Come back just as the lease runs out.
+		n.once(c.renew())
+		time.Sleep(shortTTL - 20*time.Millisecond + rand.N(100*time.Millisecond))
+		n.use(c)
+	case 2: // Restart, and leave the old process running.
+		n.register()
+		n.use(c)
+	default:
+		n.persist(c.release())
+	}
+}
+
+// use makes one of the calls that take a token.
+func (n *plainNode) use(c claim) {
+	key := pick(keys)
+	var ifRevision *uint64
+	switch rand.IntN(8) {
+	case 0:
+		n.once(c.renew())
+	case 1:
+		n.once(c.heartbeat())
+	case 2:
+		n.once(c.check())
+	case 3, 4, 5:
+		revision := ask[*pb.GetMetaResponse](n.caller, &pb.GetMetaRequest{Shard: c.shard, Key: key}).GetRevision()
+		ifRevision = &revision
+		if rand.IntN(3) == 0 { // Race with it.
+			go n.persist(c.put(key, n.nextID(), ifRevision))
+		}
+		fallthrough
+	default:
+		if rand.IntN(6) == 0 {
+			n.repeat(c.delete(key, n.nextID(), ifRevision))
+		} else {
+			n.repeat(c.put(key, n.nextID(), ifRevision))
+		}
+	}
+}
+
+func (n *plainNode) misbehave() {
+	var c claim
+	switch choice := rand.IntN(4); {
+	case choice == 0:
+		n.once(pick(n.sent))
+		return
+	case choice == 1 || len(n.past) == 0:
+		shard := pick(allShards)
+		lease := ask[*pb.Lease](n.caller, &pb.GetLeaseRequest{Shard: shard})
+		if lease.GetToken() == 0 || lease.GetHolder() == n.name {
+			return
+		}
+		c = claim{shard, n.name, lease.Token, n.incarnation}
+	default:
+		c = pick(n.past)
+	}
+	if rand.IntN(5) == 0 {
+		n.once(c.release())
+	} else {
+		n.use(c)
+	}
+}
+
+// The scribe holds one long lease, and calls every server all the time, whether it leads, is cut off or was
+// removed. It writes each of its keys once and never retries, so the last read shows what each answer was worth.
+type scribe struct {
+	caller
+	lease claim
+}
+
+func newScribe(c *cluster) scribe {
+	s := scribe{newCaller(c, "scribe", false), claim{shard: ledger, node: "scribe"}}
+	s.lease.incarnation = ask[*pb.RegisterResponse](s.caller, &pb.RegisterRequest{Node: s.name, RequestId: 1}).GetIncarnation()
+	s.lease.token = ask[*pb.AcquireResponse](s.caller,
+		&pb.AcquireRequest{Shard: ledger, Node: s.name, Incarnation: s.lease.incarnation, Ttl: durationpb.New(time.Minute)}).GetToken()
+	return s
+}
+
+func (s scribe) pester(ctx context.Context) {
+	var open sync.WaitGroup
+	defer open.Wait()
+	for ; ctx.Err() == nil; time.Sleep(15 * time.Millisecond) {
+		for _, to := range s.running() {
+			request := pick([]proto.Message{
+				s.lease.put(string(newValue()), 0, nil), s.lease.put(string(newValue()), 0, nil), s.lease.renew(),
+				&pb.GetLeaseRequest{Shard: pick(allShards)}, &pb.GetMetaRequest{Shard: pick(allShards), Key: pick(keys)},
+				&pb.ListLeasesRequest{}, &pb.StatusRequest{}, &pb.DescribeRequest{History: rand.IntN(10) == 0},
+			})
+			open.Go(func() { newCaller(s.cluster, s.name, rand.IntN(2) == 0).send(to, request) })
+		}
+	}
+}
+
+func (s scribe) readBack() {
+	for after, more := "", true; more; more = after != "" {
+		after = ask[*pb.ListMetaResponse](s.caller, &pb.ListMetaRequest{Shard: ledger, After: after}).GetNext()
+	}
+	for _, shard := range allShards {
+		for _, key := range keys {
+			s.persist(&pb.GetMetaRequest{Shard: shard, Key: key})
+		}
+	}
+}

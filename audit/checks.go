@@ -105,6 +105,8 @@ func is[Request proto.Message](c call) bool {
 	return ok
 }
 
+func first[T any](items []T, wanted func(T) bool) *T { return &items[slices.IndexFunc(items, wanted)] }
+
 // replies yields the calls that succeeded with a reply of one type.
 func replies[Reply proto.Message](calls []call) iter.Seq2[call, Reply] {
 	return func(yield func(call, Reply) bool) {

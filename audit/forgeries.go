@@ -28,8 +28,6 @@ func (e *evidence) add(at instant, server string, request, reply proto.Message) 
 // afterwards is long after the record's last call.
 func (e *evidence) afterwards() instant { return e.calls[len(e.calls)-1].start + time.Minute }
 
-func first[T any](items []T, wanted func(T) bool) *T { return &items[slices.IndexFunc(items, wanted)] }
-
 // expired is a plain node's grant that was not released, and had a successor that led.
 func (e *evidence) expired() (g, next *grant) {
 	for _, shard := range openShards {

@@ -37,11 +37,7 @@ func leaseLasts(e *evidence, t *tally) {
 // bound, so this allows a second ttl and the time limit, beyond any time without a majority.
 func leaseExpires(e *evidence, t *tally) {
 	renewals := groupBy(where(e.calls, func(c call) bool {
-		switch c.request.(type) {
-		case *pb.AcquireRequest, *pb.RenewRequest, *pb.HeartbeatRequest:
-			return c.reply != nil || c.unknown()
-		}
-		return false
+		return (is[*pb.AcquireRequest](c) || is[*pb.RenewRequest](c) || is[*pb.HeartbeatRequest](c)) && (c.reply != nil || c.unknown())
 	}), func(c call) string { return c.who })
 	for _, g := range e.grants {
 		if g.ttl != shortTTL || g.releasedAt < g.dead.at {

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 const timeLimit = 2 * time.Second
@@ -38,7 +40,7 @@ func timed(calls []call, t *tally, charged func(call) time.Duration) {
 	excused := 0
 	for _, c := range calls {
 		took := c.end - c.start
-		if took > longest {
+		if took > min(longest, timeLimit) {
 			if took = charged(c); took <= timeLimit && c.end-c.start > timeLimit {
 				excused++
 			}
@@ -51,7 +53,9 @@ func timed(calls []call, t *tally, charged func(call) time.Duration) {
 
 // answeredInTime: a running server answers or refuses every plain call in time, with or without a majority.
 func answeredInTime(e *evidence, t *tally) {
-	timed(where(e.calls, func(c call) bool { return c.server != "" }), t, func(c call) time.Duration {
+	// A connection that fails at once is no case either way.
+	calls := where(e.calls, func(c call) bool { return c.server != "" && (c.err == nil || c.end-c.start > timeLimit) })
+	timed(calls, t, func(c call) time.Duration {
 		return uncovered(c.span, where(e.faults, func(f fault) bool { return f.excuses(c.server) }))
 	})
 	stalls := where(e.faults, func(f fault) bool { return f.ownTime })
@@ -63,7 +67,8 @@ func answeredInTime(e *evidence, t *tally) {
 func completedInTime(e *evidence, t *tally) {
 	calls := where(e.calls, func(c call) bool { return c.server == "" && !isJoin(c) && !is[*pb.ReleaseRequest](c) })
 	timed(calls, t, func(c call) time.Duration { return e.charged(c.span, c.who) })
-	for _, c := range where(calls, func(c call) bool { return !c.final() }) {
+	// ErrClosed means that the audit crashed the node in the middle of the call.
+	for _, c := range where(calls, func(c call) bool { return !c.final() && !errors.Is(c.err, client.ErrClosed) }) {
 		t.expect(e.charged(c.span, c.who) < c.end-c.start, "gave up with no excuse:", c)
 	}
 }

@@ -46,7 +46,7 @@ func run(self *pb.Server, certsDir string) error {
 		return err
 	}
 	e := &echo{self: self, config: &pb.Configuration{ClusterId: "echo", Number: 1, Servers: []*pb.Server{self}}}
-	board, err := switchboard.Start(e.open)
+	board, err := switchboard.Start(e.open, func() {})
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,8 @@ import (
 // A session is judged by its silence: how long it has owed answers and delivered nothing at all. A
 // busy server keeps delivering something, so overload is not doubled by sending everything twice.
 const (
-	// The active session is doubted after a silence drawn from this range, plus two round trips.
+	// The active session is doubted after a silence drawn from this range, plus two round trips. A
+	// heartbeat waits for no disk, and gets half: the calls are then at a follower before an election ends.
 	minPatience, maxPatience = 100 * time.Millisecond, 150 * time.Millisecond
 	// A session that has just taken over may be holding our calls through an election, of up to
 	// 300 ms, and perhaps a second one. Doubting it makes the whole fleet dial, so it gets this long
@@ -58,10 +59,12 @@ type session struct {
 	copies  queue[sentCopy]
 	retired uint64
 
-	quietSince mono.Instant // Its last delivery, or when it came to owe one.
-	doubted    bool         // It fell silent or could not reach a leader, and has not served since.
-	restAt     mono.Instant // While in doubt, it is sent nothing before this.
-	probeAt    mono.Instant
+	quietSince  mono.Instant // Its last delivery, or when it came to owe one.
+	beatSent    mono.Instant // Of the first heartbeat since then, if beatUnheard.
+	beatUnheard bool
+	doubted     bool         // It fell silent or could not reach a leader, and has not served since.
+	restAt      mono.Instant // While in doubt, it is sent nothing before this.
+	probeAt     mono.Instant
 }
 
 type sentCopy struct {
@@ -77,6 +80,9 @@ func (s *session) idle() bool    { return s.copies.len() == 0 }
 func (s *session) expect(now mono.Instant, op *Op) uint64 {
 	if s.idle() {
 		s.quietSince = now
+	}
+	if !s.beatUnheard && op.Call.GetHeartbeat() != nil {
+		s.beatSent, s.beatUnheard = now, true
 	}
 	op.on |= s.bit
 	s.copies.push(sentCopy{op, now})
@@ -123,7 +129,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	if s == nil || d.View != nil && !n.viewed(now, s, d.View) || s.view == nil {
 		return
 	}
-	s.quietSince = now
+	s.quietSince, s.beatUnheard = now, false
 	for _, answer := range d.Answers {
 		if c, ok := s.match(answer.Id); ok {
 			n.seenRevision = max(n.seenRevision, answer.Revision)
@@ -218,6 +224,8 @@ func (n *Node) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 		patience = deposedPatience + 2*n.roundTrip
 	case s != n.active || !n.proven:
 		patience += electionPatience
+	case s.beatUnheard:
+		return min(s.quietSince.Add(patience), s.beatSent.Add(patience-n.basePatience/2)), deadAt
 	}
 	return s.quietSince.Add(patience), deadAt
 }

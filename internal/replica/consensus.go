@@ -25,6 +25,10 @@ const (
 	// can be long enough for the first round trip on a slow link.
 	minQuorumCheck = 450 * time.Millisecond
 
+	// Raft sends an empty append for every commit, and for every round that ends while entries are in
+	// flight. Heartbeats carry the commit index too, so those that closely follow another are dropped.
+	emptyAppendGap = 10 * time.Millisecond
+
 	maxMessageBytes  = 512 << 10
 	maxInflightBytes = 8 << 20 // 400 MB/s to a follower 20 ms away.
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
@@ -221,10 +225,14 @@ func (r *Replica) deliver(messages ...*raftpb.Message) {
 			_ = r.raft.Step(m) // It fails only if we are no longer a member.
 		default:
 			lane := wire.Control
+			p := r.peer(m.GetTo())
 			if m.GetType() == raftpb.MsgApp {
-				lane = wire.Entries
+				if len(m.Entries) == 0 && r.now.Sub(p.appendedAt) < emptyAppendGap {
+					continue
+				}
+				lane, p.appendedAt = wire.Entries, r.now
 			}
-			e := r.envelope(r.peer(m.GetTo()), lane, sizeOf(m.Entries...))
+			e := r.envelope(p, lane, sizeOf(m.Entries...))
 			e.Raft = append(e.Raft, wire.Encode(m))
 		}
 	}

@@ -30,7 +30,7 @@ type election struct {
 }
 
 const (
-	maxStretch     = 4
+	maxStretch     = 8
 	maxHiccup      = time.Second // A longer silence was an outage, and it is right to elect in one.
 	hiccupHalfLife = 5 * time.Second
 	// A leader that hears no majority for this long calls itself ailing, so that its followers desert it.
@@ -148,7 +148,7 @@ func (r *Replica) followLeader() {
 		// The turns widen by more than one doubling of that, since rivals may have counted one election
 		// apart, or votes that split once would split again. But we may be the only one that can win the
 		// next, so the whole wait stays within a second.
-		doublings, most := min(r.campaigns, 3), maxStretch*r.opts.ElectionTimeout
+		doublings, most := min(r.campaigns, 3), maxStretch/2*r.opts.ElectionTimeout
 		patience, turns := min(r.timeout()/2<<doublings, most), min(8*r.myTurn()<<doublings, most)
 		r.campaignAt, r.campaigns = r.now.Add(patience+turns+r.upTo(patience/2)), r.campaigns+1
 	}

@@ -64,6 +64,8 @@ type peer struct {
 	// It is owed gossip, whether or not it is a member.
 	owed bool
 
+	appendedAt mono.Instant // When it was last sent an append.
+
 	stranger   *pb.Server
 	strangerAt mono.Instant
 

@@ -22,7 +22,7 @@ import (
 
 const (
 	// Callers' requests are taken in at most this often, so that under load many share a quorum round, an
-	// entry and a sync. One that finds the server idle does not wait.
+	// entry and a sync. It is less than the switchboard's own period, so that sessions do not wait twice.
 	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
 	publishEvery = 20 * time.Millisecond
@@ -144,23 +144,26 @@ func corrupt(err error) bool {
 func (h *host) run(stop context.Context) *ending {
 	h.startWorkers()
 	h.inbox.open()
-	tick, intake := time.NewTicker(replica.TickEvery), time.NewTimer(0)
+	tick, intake := time.NewTicker(replica.TickEvery), time.NewTimer(time.Hour)
 	defer tick.Stop()
 	stopping, stoppingSince := stop.Done(), mono.Never
-	var arrivals <-chan struct{} // Nil while the next intake is being waited for.
+	var intakeAt mono.Instant
 	for h.ending == nil {
 		select {
 		case event := <-h.events:
 			event(h.replica, h.now())
-		case <-arrivals:
+		case <-h.inbox.wake:
+			if wait := intakeAt.Sub(h.now()); wait > 0 {
+				intake.Reset(wait)
+				continue
+			}
 			if more := h.takeIn(); !more {
-				arrivals = nil
-				intake.Reset(intakeEvery)
+				intakeAt = h.now().Add(intakeEvery)
 			}
 		case e := <-h.relayed:
 			h.replica.Receive(h.now(), e)
 		case <-intake.C:
-			arrivals = h.inbox.wake
+			h.inbox.ring()
 			continue
 		case <-tick.C:
 			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.

@@ -28,7 +28,7 @@ type inbox struct {
 	wake     chan struct{}
 }
 
-// put queues a request, or refuses it at once.
+// put queues a request, or refuses it at once. The loop comes for it after a ring.
 func (in *inbox) put(r replica.Request) *pb.Refusal {
 	class, weight := replica.Weigh(r.Call)
 	in.mu.Lock()
@@ -39,12 +39,11 @@ func (in *inbox) put(r replica.Request) *pb.Refusal {
 	case in.weight[class] > maxInbox:
 		return pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with calls of this kind").After(retryHint())
 	}
-	if len(in.requests[class]) == 0 {
-		signal(in.wake)
-	}
 	in.requests[class], in.weight[class] = append(in.requests[class], r), in.weight[class]+weight
 	return nil
 }
+
+func (in *inbox) ring() { signal(in.wake) }
 
 func retryHint() time.Duration { return 50*time.Millisecond + rand.N(200*time.Millisecond) }
 
@@ -62,7 +61,7 @@ func (in *inbox) drain(take func(replica.Request)) (more bool) {
 	}
 	in.mu.Unlock()
 	if more {
-		signal(in.wake)
+		in.ring()
 	}
 	for _, r := range in.taken {
 		take(r)

@@ -112,7 +112,7 @@ func (s *server) serve(ctx context.Context) error {
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
 	defer s.links.Close()
-	board, err := switchboard.Start(s.openLine)
+	board, err := switchboard.Start(s.openLine, s.inbox.ring)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal := s.inbox.put(request); refusal != nil {
 		return nil, s.refused(refusal)
 	}
+	s.inbox.ring()
 	answer := await(ctx, session, wake)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())

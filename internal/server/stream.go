@@ -126,5 +126,6 @@ func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) e
 			return err
 		}
 		c.submit(calls)
+		c.inbox.ring()
 	}
 }

@@ -20,33 +20,40 @@ import (
 const (
 	// A busy poller looks at its lines this often, rather than being woken for each message. One that
 	// found nothing waits in the kernel instead, so a lone message is not held up.
-	pollEvery = 500 * time.Microsecond
+	pollEvery = time.Millisecond
 	// A line gets one read of this size in each pass, so none can hog its poller.
 	readBytes = 64 << 10
 	// A line whose caller has acknowledged or read nothing of ours for this long is closed by the kernel.
 	sendTimeout = 30 * time.Second
 )
 
-// pollers use at most half of the cores for reading, and half for writing. However many lines are
-// ready, the scheduler has only these few goroutines to put ahead of Raft.
+// pollers read with one goroutine for every eight cores, and write, which costs the kernel twice as much,
+// with four. However many lines are ready, the scheduler has only these few to put ahead of Raft.
 type pollers struct {
-	all      []*poller
+	readers  []*reader
+	writers  []*writer
 	next     atomic.Uint32
-	stopping atomic.Bool
+	stopping chan struct{}
 	running  sync.WaitGroup
 }
 
-type poller struct {
+type reader struct {
 	epoll int
-	wake  chan struct{}
 
 	mu    sync.Mutex
-	lines map[int32]*line // By descriptor. Nil once the poller has stopped.
+	lines map[int32]*line // By descriptor. Nil once it has stopped.
+}
+
+type writer struct {
+	wake chan struct{}
+
+	mu    sync.Mutex
 	woken []*line
 }
 
 type line struct {
-	poller  *poller
+	reader  *reader
+	writer  *writer
 	socket  *socket
 	conn    net.Conn // The socket, or TLS on top of it.
 	session Session
@@ -62,30 +69,35 @@ type line struct {
 	unsent []byte // What the kernel had no room for. Next is not called while there is any.
 }
 
-func startPollers() (*pollers, error) {
-	ps := &pollers{}
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
+func startPollers(passed func()) (*pollers, error) {
+	ps, cores := &pollers{stopping: make(chan struct{})}, runtime.GOMAXPROCS(0)
+	for range (cores + 7) / 8 {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
 			ps.stop()
 			return nil, fmt.Errorf("create an epoll: %w", err)
 		}
-		p := &poller{epoll: epoll, wake: make(chan struct{}, 1), lines: map[int32]*line{}}
-		ps.all = append(ps.all, p)
-		ps.running.Go(func() { p.read(&ps.stopping) })
-		ps.running.Go(p.write)
+		r := &reader{epoll: epoll, lines: map[int32]*line{}}
+		ps.readers = append(ps.readers, r)
+		ps.running.Go(func() { r.read(ps.stopping, passed) })
+	}
+	for range (cores + 1) / 2 {
+		w := &writer{wake: make(chan struct{}, 1)}
+		ps.writers = append(ps.writers, w)
+		ps.running.Go(func() { w.write(ps.stopping) })
 	}
 	return ps, nil
 }
 
 func (ps *pollers) stop() {
-	ps.stopping.Store(true)
+	close(ps.stopping)
 	ps.running.Wait()
 }
 
 // adopt moves a connection from the runtime's poller to one of ours.
 func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, error)) error {
-	l := &line{poller: ps.all[int(ps.next.Add(1))%len(ps.all)], socket: s, conn: conn, heardAt: time.Now(), fd: -1}
+	n := int(ps.next.Add(1))
+	l := &line{reader: ps.readers[n%len(ps.readers)], writer: ps.writers[n%len(ps.writers)], socket: s, conn: conn, heardAt: time.Now(), fd: -1}
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
@@ -98,7 +110,7 @@ func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, err
 	_ = unix.SetsockoptInt(l.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(sendTimeout.Milliseconds()))
 	l.woken.Store(true) // Nothing may be sent until there is a session.
 	if l.session, err = open(l); err == nil {
-		err = l.poller.add(l)
+		err = l.reader.add(l)
 	}
 	if err != nil {
 		l.close()
@@ -109,43 +121,46 @@ func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, err
 	return nil
 }
 
-func (p *poller) add(l *line) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.lines == nil {
+func (r *reader) add(l *line) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lines == nil {
 		return net.ErrClosed
 	}
 	err := l.watch(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
 	if err == nil {
-		p.lines[int32(l.fd)] = l
+		r.lines[int32(l.fd)] = l
 	}
 	return err
 }
 
 func (l *line) watch(op int, events uint32) error {
-	return unix.EpollCtl(l.poller.epoll, op, l.fd, &unix.EpollEvent{Events: events, Fd: int32(l.fd)})
+	return unix.EpollCtl(l.reader.epoll, op, l.fd, &unix.EpollEvent{Events: events, Fd: int32(l.fd)})
 }
 
-func (p *poller) read(stopping *atomic.Bool) {
+func (r *reader) read(stopping <-chan struct{}, passed func()) {
 	const waitMillis = 50 // How soon an idle poller sees that it should stop.
-	events, arrived, plain := make([]unix.EpollEvent, 256), make([]byte, readBytes), make([]byte, readBytes)
-	for wait, sweptAt := 0, time.Now(); !stopping.Load(); {
-		n, _ := unix.EpollWait(p.epoll, events, wait) // It fails only when a signal interrupts it.
+	events, arrived, plain := make([]unix.EpollEvent, 1024), make([]byte, readBytes), make([]byte, readBytes)
+	for wait, sweptAt := 0, time.Now(); !closed(stopping); {
+		n, _ := unix.EpollWait(r.epoll, events, wait) // It fails only when a signal interrupts it.
 		now := time.Now()
 		for _, event := range events[:max(n, 0)] {
-			p.mu.Lock()
-			l := p.lines[event.Fd]
-			p.mu.Unlock()
+			r.mu.Lock()
+			l := r.lines[event.Fd]
+			r.mu.Unlock()
 			if event.Events&unix.EPOLLOUT != 0 {
 				l.resume()
 			}
 			if event.Events != unix.EPOLLOUT && l.receive(now, arrived, plain) != nil {
-				p.remove(l)
+				r.remove(l)
 			}
+		}
+		if n > 0 {
+			passed()
 		}
 		if now.Sub(sweptAt) > idleTimeout/4 {
 			sweptAt = now
-			p.hangUpIdle(now)
+			r.hangUpIdle(now)
 		}
 		if wait = 0; n <= 0 {
 			wait = waitMillis
@@ -153,31 +168,39 @@ func (p *poller) read(stopping *atomic.Bool) {
 			time.Sleep(pollEvery - time.Since(now))
 		}
 	}
-	p.mu.Lock()
-	lines := p.lines
-	p.lines = nil
-	close(p.wake)
-	p.mu.Unlock()
+	r.mu.Lock()
+	lines := r.lines
+	r.lines = nil
+	r.mu.Unlock()
 	for _, l := range lines {
 		l.close()
 	}
-	unix.Close(p.epoll)
+	unix.Close(r.epoll)
 }
 
-func (p *poller) hangUpIdle(now time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, l := range p.lines {
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *reader) hangUpIdle(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.lines {
 		if now.Sub(l.heardAt) > idleTimeout {
 			l.HangUp()
 		}
 	}
 }
 
-func (p *poller) remove(l *line) {
-	p.mu.Lock()
-	delete(p.lines, int32(l.fd))
-	p.mu.Unlock()
+func (r *reader) remove(l *line) {
+	r.mu.Lock()
+	delete(r.lines, int32(l.fd))
+	r.mu.Unlock()
 	_ = l.watch(unix.EPOLL_CTL_DEL, 0) // A child between fork and exec would otherwise keep it in the set.
 	l.close()
 }
@@ -260,24 +283,28 @@ func (l *line) Wake() {
 	if l.woken.Swap(true) {
 		return
 	}
-	p := l.poller
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.woken = append(p.woken, l); len(p.woken) == 1 && p.lines != nil {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+	w := l.writer
+	w.mu.Lock()
+	w.woken = append(w.woken, l)
+	w.mu.Unlock()
+	select {
+	case w.wake <- struct{}{}:
+	default:
 	}
 }
 
-func (p *poller) write() {
+func (w *writer) write(stopping <-chan struct{}) {
 	var woken []*line
 	var buf []byte
-	for range p.wake {
-		p.mu.Lock()
-		woken, p.woken = p.woken, woken[:0]
-		p.mu.Unlock()
+	for {
+		select {
+		case <-w.wake:
+		case <-stopping:
+			return
+		}
+		w.mu.Lock()
+		woken, w.woken = w.woken, woken[:0]
+		w.mu.Unlock()
 		for _, l := range woken {
 			if l.woken.Store(false); l.congested() {
 				continue

@@ -14,13 +14,14 @@ import (
 
 // Without epoll, each line has a goroutine for each direction. That is enough for `tenure dev`.
 type pollers struct {
-	ctx  context.Context
-	stop context.CancelFunc
+	ctx    context.Context
+	stop   context.CancelFunc
+	passed func()
 }
 
-func startPollers() (*pollers, error) {
+func startPollers(passed func()) (*pollers, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	return &pollers{ctx, stop}, nil
+	return &pollers{ctx, stop, passed}, nil
 }
 
 type line struct {
@@ -52,6 +53,7 @@ func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, err
 			if payload, err := frame.ReadAtMost(in, nil, pb.MaxMessageBytes); err != nil || session.Receive(payload) != nil {
 				return
 			}
+			ps.passed()
 		}
 	}()
 	go func() {

@@ -47,9 +47,10 @@ type Line interface {
 	HangUp()
 }
 
-// Start starts a board. It calls open for each new line, with what the handshake proved of the caller.
-func Start(open func(Line, credentials.AuthInfo) (Session, error)) (*Board, error) {
-	pollers, err := startPollers()
+// Start starts a board. It calls open for each new line, with what the handshake proved of the caller, and
+// passed after each pass over the lines, so that what came together can be acted on together.
+func Start(open func(Line, credentials.AuthInfo) (Session, error), passed func()) (*Board, error) {
+	pollers, err := startPollers(passed)
 	return &Board{open, pollers}, err
 }
 

@@ -57,7 +57,7 @@ type Options struct {
 }
 
 const (
-	DefaultSnapshotRate = 300 << 20
+	DefaultSnapshotRate = 500 << 20
 	DefaultLogLimit     = 2 << 30 // Five minutes of the brief's writes.
 )
 

@@ -161,6 +161,9 @@ func (n *Node) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	}
 	s.view, s.member = view, n.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= n.term {
+		if view.Term > n.term && n.term != 0 {
+			n.leaveLeaderAt = now.Add(n.between(minLeisure, maxLeisure))
+		}
 		n.leader, n.term = view.Leader, view.Term
 	}
 	if !view.Serving {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -30,9 +31,11 @@ type SourceFunc func(ctx context.Context) ([]string, error)
 func (f SourceFunc) Addresses(ctx context.Context) ([]string, error) { return f(ctx) }
 
 const (
-	// A lost DNS packet costs this, and not the resolver's own 5 s.
 	discoveryTimeout = 1500 * time.Millisecond
-	maxListBytes     = 64 << 10
+	// A fleet that asks all at once overflows a DNS server's queue, and the resolver would wait 5 s for
+	// each lost packet. So a lookup is joined by another after one to three times this.
+	askAgainAfter = 150 * time.Millisecond
+	maxListBytes  = 64 << 10
 )
 
 func (c *Cluster) discover(ctx context.Context) ([]string, error) {
@@ -115,7 +118,10 @@ func DNS(hostPort, resolver string) Source {
 func SRV(name, resolver string) Source {
 	return SourceFunc(func(ctx context.Context) ([]string, error) {
 		r := resolverAt(resolver)
-		_, records, err := r.LookupSRV(ctx, "", "", name)
+		records, err := insist(ctx, func(ctx context.Context) ([]*net.SRV, error) {
+			_, records, err := r.LookupSRV(ctx, "", "", name)
+			return records, err
+		})
 		if len(records) == 0 {
 			return nil, err
 		}
@@ -128,11 +134,35 @@ func SRV(name, resolver string) Source {
 }
 
 func lookUp(ctx context.Context, r *net.Resolver, host, port string) ([]string, error) {
-	addresses, err := r.LookupHost(ctx, host)
+	addresses, err := insist(ctx, func(ctx context.Context) ([]string, error) { return r.LookupHost(ctx, host) })
 	for i, ip := range addresses {
 		addresses[i] = net.JoinHostPort(ip, port)
 	}
 	return addresses, err
+}
+
+// insist starts one lookup after another, at random times, and returns the result of the first to end.
+func insist[T any](ctx context.Context, ask func(context.Context) (T, error)) (T, error) {
+	type result struct {
+		answer T
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for first := make(chan result, 1); ; {
+		go func() {
+			answer, err := ask(ctx)
+			select {
+			case first <- result{answer, err}:
+			default:
+			}
+		}()
+		select {
+		case r := <-first:
+			return r.answer, r.err
+		case <-time.After(askAgainAfter + rand.N(2*askAgainAfter)):
+		}
+	}
 }
 
 func resolverAt(address string) *net.Resolver {

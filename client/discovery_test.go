@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
@@ -16,7 +18,7 @@ import (
 )
 
 func TestSources(t *testing.T) {
-	dir, resolver := t.TempDir(), serveDNS(t)
+	dir, resolver := t.TempDir(), serveDNS(t, 0)
 	web := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer web.Close()
 	check(t, client.WriteServers(filepath.Join(dir, "written"), []string{"a:1", "[::1]:2"}))
@@ -45,8 +47,19 @@ func TestSources(t *testing.T) {
 	}
 }
 
-// serveDNS gives every name two A records, and an SRV record with port 7500.
-func serveDNS(t *testing.T) string {
+func TestALostDNSPacketIsNotWaitedOut(t *testing.T) {
+	for _, source := range []client.Source{client.DNS("tenure.test.:7400", serveDNS(t, 2)), client.SRV("_tenure._tcp.test.", serveDNS(t, 1))} {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // The resolver would ask again after 5 s.
+		defer cancel()
+		if addresses, err := source.Addresses(ctx); len(addresses) != 2 || err != nil {
+			t.Errorf("found %v, and %v", addresses, err)
+		}
+	}
+}
+
+// serveDNS gives every name two A records, and an SRV record with port 7500. It loses the first
+// few questions.
+func serveDNS(t *testing.T, lose int) string {
 	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -60,6 +73,9 @@ func serveDNS(t *testing.T) string {
 			n, from, err := conn.ReadFrom(packet)
 			if err != nil || m.Unpack(packet[:n]) != nil {
 				return
+			}
+			if lose--; lose >= 0 {
+				continue
 			}
 			m.Response, m.Authoritative = true, true
 			for _, body := range records[m.Questions[0].Type] {

@@ -41,8 +41,8 @@ type gossip struct {
 
 	hint     *wire.EntryID // The newest configuration entry that another server knows to be committed.
 	download *pb.Download
-	// When only the leader was first found able to give a snapshot.
-	onlyLeaderSince mono.Instant
+	// When only some of the voters were first found able to give a snapshot.
+	fewSourcesSince mono.Instant
 }
 
 // A peer is what we know about another server.

@@ -184,17 +184,21 @@ func (r *Replica) orderSnapshot(index uint64) {
 		return cost<<32 | (s.Id^r.id)*0x9e3779b97f4a7c15>>32 // Newcomers that tie choose differently.
 	}
 	slices.SortFunc(order.Sources, func(a, b *pb.Server) int { return cmp.Compare(cost(a), cost(b)) })
-	// Until the leader has been heard, any source could be it.
-	if len(order.Sources) > 0 && leader != raft.None && (order.Sources[0].Id != leader || r.waitedForFollowers()) {
+	// Until the leader has been heard, any source could be it. Until the followers have, the choice would
+	// fall on the quickest to speak, and so would that of every other newcomer.
+	unheard := func(s *pb.Server) bool {
+		return s.Role == pb.Voter && s.Id != r.id && !slices.Contains(order.Sources, s)
+	}
+	if len(order.Sources) > 0 && leader != raft.None && (!slices.ContainsFunc(r.known.Servers, unheard) || r.waitedForFollowers()) {
 		r.out.Snapshot = order
 	}
 }
 
 func (r *Replica) waitedForFollowers() bool {
-	if r.onlyLeaderSince == 0 {
-		r.onlyLeaderSince = r.now
+	if r.fewSourcesSince == 0 {
+		r.fewSourcesSince = r.now
 	}
-	return r.now.Sub(r.onlyLeaderSince) > 4*gossipEvery
+	return r.now.Sub(r.fewSourcesSince) > 4*gossipEvery
 }
 
 // Downloading notes how far the host's download has got; nil if there is none.

@@ -91,6 +91,10 @@ func (r *Replica) tickElection(gap time.Duration) {
 }
 
 func (r *Replica) campaignIfDue() {
+	// Our ballot or our vote has not left yet, so that election has not had its chance.
+	if r.synced.GetTerm() < r.term {
+		r.campaignAt = max(r.campaignAt, r.now.Add(r.timeout()/2))
+	}
 	if r.now >= r.campaignAt && r.now >= r.campaignAt.Add(r.myTurn()) {
 		_ = r.raft.Campaign() // A pre-vote, which disturbs nobody. A learner's does nothing.
 		r.campaignAt = r.now.Add(2*r.turn() + r.upTo(2*r.turn()))

@@ -137,6 +137,11 @@ func (n *plainNode) lead(c claim) {
 	case 2: // Restart, and leave the old process running.
 		n.register()
 		n.use(c)
+	case 3: // Renew by asking again, and have a copy of that arrive after the release.
+		again := c.acquire(n.nextID())
+		n.persist(again)
+		n.persist(c.release())
+		n.once(again)
 	default:
 		n.persist(c.release())
 	}

@@ -59,8 +59,12 @@ func (r *Replica) noteSilence(p *peer, silence time.Duration) {
 	}
 }
 
+// pace is what the waits within an election are measured in. They come one after another, so they stretch
+// less than the timeout, or a single hiccup would make the next election take over 2 s.
+func (r *Replica) pace() time.Duration { return min(r.timeout(), 2*r.opts.ElectionTimeout) }
+
 // turn is the time between two voters' campaigns: enough for a pre-vote and a sync between nearby zones.
-func (r *Replica) turn() time.Duration { return r.timeout() / 10 }
+func (r *Replica) turn() time.Duration { return r.pace() / 10 }
 
 // myTurn is how long to leave to the voters ahead of us. Those that a change removes go last.
 func (r *Replica) myTurn() time.Duration {
@@ -93,7 +97,7 @@ func (r *Replica) tickElection(gap time.Duration) {
 func (r *Replica) campaignIfDue() {
 	// Our ballot or our vote has not left yet, so that election has not had its chance.
 	if r.synced.GetTerm() < r.term {
-		r.campaignAt = max(r.campaignAt, r.now.Add(r.timeout()/2))
+		r.campaignAt = max(r.campaignAt, r.now.Add(r.pace()/2))
 	}
 	if r.now >= r.campaignAt && r.now >= r.campaignAt.Add(r.myTurn()) {
 		_ = r.raft.Campaign() // A pre-vote, which disturbs nobody. A learner's does nothing.
@@ -153,7 +157,7 @@ func (r *Replica) followLeader() {
 		// apart, or votes that split once would split again. But we may be the only one that can win the
 		// next, so the whole wait stays within a second.
 		doublings, most := min(r.campaigns, 3), maxStretch/2*r.opts.ElectionTimeout
-		patience, turns := min(r.timeout()/2<<doublings, most), min(8*r.myTurn()<<doublings, most)
+		patience, turns := min(r.pace()/2<<doublings, most), min(8*r.myTurn()<<doublings, most)
 		r.campaignAt, r.campaigns = r.now.Add(patience+turns+r.upTo(patience/2)), r.campaigns+1
 	}
 	r.leader, r.term = leader, term

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/wire"
 )
@@ -152,10 +154,14 @@ func TestARetiredServerRestartsAndTrimsItsLog(t *testing.T) {
 func TestAHandoverThatFailsIsMadeToAnotherVoter(t *testing.T) {
 	s := newStory(t)
 	s.reshape("s4", "s5", "s6")
-	for _, other := range s.Servers {
-		if other != s.Leader() {
-			s.Cut(&s.Server("s4").Machine, &other.Machine)
+	// Nobody gets the ballots of s4, the first choice, and the other newcomers do not stand unasked.
+	s.Intercept = func(m *Message) Fate {
+		for _, r := range m.Raft() {
+			if r.GetType() == raftpb.MsgVote && m.From.Name == "s4" || r.GetType() == raftpb.MsgPreVote && m.From.Name >= "s4" {
+				return Drop
+			}
 		}
+		return Pass
 	}
 	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
 }

@@ -281,6 +281,9 @@ func (r *Replica) reconfigure(before membership.State) {
 		r.raft.ApplyConfChange(change)
 	}
 	r.learn(config)
+	if before.Config().Server(r.leader) != nil && r.known.Server(r.leader) == nil {
+		r.loseLeader(r.leader) // It was elected just in time to commit its own removal.
+	}
 	r.note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
 }
 

@@ -114,6 +114,9 @@ func (r *Replica) watchElection(m *raftpb.Message) {
 			r.clock.Served(r.now)
 		}
 	case raftpb.MsgPreVote:
+		if m.GetTerm() > r.term {
+			r.loseLeader(m.GetFrom()) // It would not stand if it still led.
+		}
 		// A candidate with a shorter log is about to be refused, and must not hold us back.
 		if term, _ := r.log.Term(r.log.last); m.GetLogTerm() > term || m.GetLogTerm() == term && m.GetIndex() > r.log.last {
 			r.campaignAt = max(r.campaignAt, min(r.now.Add(r.turn()), r.heardLeader.Add(2*r.timeout())))
@@ -130,7 +133,7 @@ func (r *Replica) deserted(p *peer) bool {
 		g := r.peer(id).gossip
 		return id == r.id && !r.ailing() || r.live(id) && g.GetStage() == pb.Description_MEMBER && !g.Ailing
 	}
-	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.timeout() &&
+	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.pace() &&
 		membership.Margin(well, membership.Deciders(r.known)...) >= 0
 }
 
@@ -138,6 +141,11 @@ func (r *Replica) deserted(p *peer) bool {
 // there is no need to wait. If it is not, the pre-vote fails and its next heartbeat restores it.
 func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 	r.now = now
+	r.loseLeader(id)
+}
+
+// loseLeader ends the wait for a server that has ceased to lead, if it is the one that we follow.
+func (r *Replica) loseLeader(id uint64) {
 	if r.member() && r.lead == nil && id == r.leader {
 		_ = r.raft.ForgetLeader()
 		r.campaignAt = r.now.Add(time.Millisecond) // For the others to hear of it too.

@@ -209,3 +209,22 @@ func TestSplitVotesDoNotRepeat(t *testing.T) {
 		t.Errorf("%d of %d elections took over a second", slow, seeds)
 	}
 }
+
+func TestALeaderThatStandsForElectionIsNotWaitedFor(t *testing.T) {
+	s := newStory(t)
+	s.Replica.ElectionTimeout = 800 * time.Millisecond // As after a hiccup.
+	for _, follower := range s.followers() {
+		follower.Kill()
+		follower.Start()
+	}
+	s.Run(time.Second)
+	leader := s.Leader()
+	s.Intercept = func(m *Message) Fate {
+		if m.To == leader || m.Envelope.Gossip.GetAiling() {
+			return Drop
+		}
+		return Pass
+	}
+	s.await("the deaf leader to step down", Promptly, func() bool { return !leader.InOffice() })
+	s.await("another", 500*time.Millisecond, func() bool { return s.Leader() != nil })
+}

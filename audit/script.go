@@ -231,8 +231,11 @@ func (s *script) rollBack() {
 		func() { a.signal(syscall.SIGSTOP); time.Sleep(100 * time.Millisecond); run("", "cp", "-a", a.dir, old) },
 		func() { a.signal(syscall.SIGCONT) })
 	s.during(fault{name: "cut off a follower", silent: names(c)}, calmTime, func() { cut(ips(c), ips(a, b)) }, func() {})
-	s.during(fault{name: "roll back one of the two that know", outage: true, absent: names(a, b), silent: names(a, c)}, faultTime,
-		func() { s.kill(a, b); heal(); s.replaceDisk(a, id, old) }, func() { s.restart(b) })
+	s.during(fault{name: "roll back one of the two that know", outage: true, absent: names(b), silent: names(a, c)}, faultTime,
+		func() {
+			s.during(fault{name: "put the copy back", absent: names(a)}, 0,
+				func() { s.kill(a, b); heal() }, func() { s.replaceDisk(a, id, old) })
+		}, func() { s.restart(b) })
 	s.awaitRepair(id)
 }
 

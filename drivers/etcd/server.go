@@ -23,6 +23,9 @@ import (
 	"tenure/internal/lab/system"
 )
 
+// movingTime is how long a stopping server goes on serving, so that its nodes have left when it ends.
+const movingTime = 3 * time.Second
+
 // serve runs one etcd server until it is told to stop.
 //
 // The lab starts a server first and names it in a change afterwards, while etcd must be told its
@@ -104,9 +107,12 @@ func runEtcd(ctx context.Context, s system.Server) error {
 	case err = <-etcd.Err():
 		return err
 	case <-ctx.Done():
+		// Close would shut its nodes out for seconds before it handed over. An operator moves the leader first.
+		_ = etcd.Server.TryTransferLeadershipOnShutdown() // If it fails, there is an election.
+		time.Sleep(movingTime)
 	case <-etcd.Server.StopNotify(): // It was removed. The lab decides when the process ends.
 	}
-	etcd.Close() // A leader hands over first.
+	etcd.Close()
 	<-ctx.Done()
 	return nil
 }

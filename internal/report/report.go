@@ -185,7 +185,8 @@ func secondsDocument(r *judge.Result) []object {
 	all := []object{}
 	for _, s := range r.Seconds {
 		all = append(all, object{
-			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)), "renew_p99_ms": finite(ms(s.Renew.P99)),
+			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)),
+			"renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
 		})
 	}
 	return all

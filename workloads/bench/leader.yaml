@@ -2,7 +2,7 @@
 # for each shard, so that etcd loads it in seconds.
 name: leader
 seed: 1
-duration_s: 80
+duration_s: 66
 servers: 3
 server_cores: 4
 nodes: 4000

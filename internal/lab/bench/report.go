@@ -30,6 +30,7 @@ type second struct {
 	Writes   float64
 	WriteP99 float64 `json:"write_p99_ms"`
 	RenewP99 float64 `json:"renew_p99_ms"`
+	RenewMax float64 `json:"renew_max_ms"`
 }
 
 func readReports(dir string) ([]report, error) {
@@ -54,9 +55,21 @@ func (r report) figure(name string) (values []float64) {
 		return []float64{r.borneWrites()}
 	}
 	for _, e := range r.events(strings.TrimPrefix(name, "@")) {
+		if name == "@term" {
+			e.RenewMax = r.handover(e)
+		}
 		values = append(values, e.RenewMax)
 	}
 	return values
+}
+
+// handover counts only the renewals due in a SIGTERM's second and the next two. etcd's process ends later,
+// and its watches then move, which is no part of handing over.
+func (r report) handover(e event) (longest float64) {
+	for _, s := range r.Seconds[int(*e.Fired):min(int(*e.Fired)+3, len(r.Seconds))] {
+		longest = max(longest, s.RenewMax)
+	}
+	return longest
 }
 
 func (r report) events(prefix string) (fired []event) {

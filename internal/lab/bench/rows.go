@@ -19,7 +19,8 @@ const (
 	etcdNode  = "--system etcd --style node"
 	etcdShard = "--system etcd --style shard"
 
-	etcdsLoad    = "writes_per_s=2000 reads_per_s=200 " // It cannot carry the brief's through a fault.
+	// With more, and with a watch for each of three replicas, etcd has not got over one fault by the next.
+	etcdsLoad    = "writes_per_s=1000 reads_per_s=100 replicas=1 duration_s=86"
 	renewalsOnly = "writes_per_s=0 reads_per_s=0 handovers_per_s=0 stale_per_s=0 "
 )
 
@@ -50,7 +51,7 @@ var rows = []row{
 		{"etcd", "bench/steady", etcdNode, renewalsOnly + "duration_s=10"},
 	}},
 	{"batched", []string{"renewals_per_s", "renew_p99_ms"}, []entrant{
-		batched(1_200_000), batched(2_400_000), batched(4_800_000), unbatched(30_000), unbatched(45_000), unbatched(60_000),
+		batched(1_200_000), batched(2_400_000), unbatched(30_000), unbatched(45_000), unbatched(60_000),
 	}},
 	{"writes", []string{"borne_writes_per_s", "catchup_max_s", "@swap", "memory_max_mb"}, []entrant{
 		{"tenure", "bench/writes", riding, ""},
@@ -63,6 +64,7 @@ var rows = []row{
 }
 
 // batched has each node renew all its leases in one message, so often as to make that rate.
+// At 4,800,000 a second the lab itself, which records each renewal, swamps the machine.
 func batched(perSecond float64) entrant {
 	changes := fmt.Sprintf("duration_s=4 nodes=1000 renew_batch=256 renew_align=node renew_interval_s=%g", 120_000/perSecond)
 	return entrant{fmt.Sprintf("tenure-%.0f", perSecond), "bench/steady", "", renewalsOnly + changes}

@@ -26,7 +26,8 @@ type election struct {
 	campaignAt  mono.Instant
 	hiccup      time.Duration // The longest that a voter has lately been late, as of hiccupAt.
 	hiccupAt    mono.Instant
-	campaigns   int // Real ones, since there was a leader.
+	outrankedIn uint64 // The last term in which a rival had the better claim.
+	campaigns   int    // Real ones, since there was a leader.
 }
 
 const (
@@ -113,6 +114,10 @@ func (r *Replica) watchElection(m *raftpb.Message) {
 			r.heardLeader, r.campaignAt, r.campaigns = r.now, r.now.Add(r.timeout()), 0
 			r.clock.Served(r.now)
 		}
+	case raftpb.MsgVote:
+		if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() == m.GetTerm() {
+			r.meetRival(m)
+		}
 	case raftpb.MsgPreVote:
 		if m.GetTerm() > r.term {
 			r.loseLeader(m.GetFrom()) // It would not stand if it still led.
@@ -121,6 +126,17 @@ func (r *Replica) watchElection(m *raftpb.Message) {
 		if term, _ := r.log.Term(r.log.last); m.GetLogTerm() > term || m.GetLogTerm() == term && m.GetIndex() > r.log.last {
 			r.campaignAt = max(r.campaignAt, min(r.now.Add(r.turn()), r.heardLeader.Add(2*r.timeout())))
 		}
+	}
+}
+
+// meetRival settles who stands next, should the vote split. Both rivals come to the same answer, where
+// their turns may differ with what each has applied and heard.
+func (r *Replica) meetRival(ballot *raftpb.Message) {
+	term, _ := r.log.Term(r.log.last)
+	if slices.Compare([]uint64{term, r.log.last, ballot.GetFrom()}, []uint64{ballot.GetLogTerm(), ballot.GetIndex(), r.id}) < 0 {
+		r.campaignAt, r.outrankedIn = max(r.campaignAt, r.now.Add(3*r.pace())), ballot.GetTerm()
+	} else if r.outrankedIn != ballot.GetTerm() {
+		r.campaignAt = min(r.campaignAt, r.now.Add(r.pace()/2))
 	}
 }
 
@@ -161,12 +177,9 @@ func (r *Replica) followLeader() {
 	}
 	if leader == raft.None && (term != r.term || r.lead != nil) {
 		// An election is under way. Give it time, and more each time, in case links or disks are slow.
-		// The turns widen by more than one doubling of that, since rivals may have counted one election
-		// apart, or votes that split once would split again. But we may be the only one that can win the
-		// next, so the whole wait stays within a second.
-		doublings, most := min(r.campaigns, 3), maxStretch/2*r.opts.ElectionTimeout
-		patience, turns := min(r.pace()/2<<doublings, most), min(8*r.myTurn()<<doublings, most)
-		r.campaignAt, r.campaigns = r.now.Add(patience+turns+r.upTo(patience/2)), r.campaigns+1
+		// But we may be the only one that can win the next, so the wait stays well within a second.
+		patience := min(r.pace()/2<<min(r.campaigns, 3), maxStretch/2*r.opts.ElectionTimeout)
+		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(patience/2)), r.campaigns+1
 	}
 	r.leader, r.term = leader, term
 	if r.lead != nil {

@@ -62,3 +62,47 @@ list is closed after a minute, and the next page was then read from it. A closed
 
 **Two commands that would panic at every replay.** An unmark of an unknown node, and a call that changes nothing.
 No leader proposes either; they are seeds of `FuzzEntry`. Both now do nothing.
+
+## Found by the simulator
+
+None was a wrong answer: all but one crash cost progress. The tests named are in `internal/sim/world`, and each
+fails with its fix taken out. The search also found, by itself, three that the second reader had: the leader that could
+never take office (8 of its first 1,000 seeds), the stalled leader that nobody could succeed, and the refused write
+that took effect.
+
+**A stalled leader held the cluster.** Writes stopped for good with a healthy majority up, in 6 of 6,000 seeds. Some
+were the successor's bug above. But a leader with a stalled disk hands over only if *it* hears a majority without
+itself, and behind a partial cut it does not, while its heartbeats keep the one follower that it reaches from voting.
+Having it abdicate would end renewals when there really is no other majority. The followers know better: one that
+sees a well majority without its ailing leader now stops listening to it (`TestAStalledLeaderThatCannotHandOverIsDeserted`).
+The first version counted by the follower's applied configuration, which such a leader never brings up to date
+(`TestAVoterThatMissedAChangeDesertsAStalledLeader`).
+
+**A retired server panicked after a restart.** It starts no Raft, and the host told it that its log had been trimmed
+(`TestARetiredServerRestartsAndTrimsItsLog`).
+
+**A newcomer was never invited again.** A reshape stayed catching up. The newcomer had gossiped that it knew the
+configuration, and then came back on a disk from before that: a silent spare, to which nobody sent the configuration,
+since it was known to have it. The seed needed a rollback, but a power cut before the identity is saved does the same.
+A silent server is now sent it again (`TestANewcomerThatForgotItsInvitationIsInvitedAgain`).
+
+**Handing over to the same server for ever.** The leader chose a successor that only it could hear. That one deposed
+it and lost, the old leader won again, and chose the same one. It now prefers those that it has tried least
+(`TestAHandoverThatFailsIsMadeToAnotherVoter`).
+
+**A snapshot made a voter doubt its own disk.** It restarted as PROVING and waited half a second for a leader's word,
+while the leader waited for it. That took service past 2 s once in 20,000 seeds; with strict restarts it would have
+waited for a third server. A member now takes part at once
+(`TestAVoterThatANewLeaderWaitsForTakesPartStraightAfterItsSnapshot`).
+
+**Elections that took over 2 s**, about one seed in 20,000, for several reasons in turn:
+- After a failed election the only voter that could win waited up to 1.6 s. The wait is now capped.
+- With 15 ms links and 20 ms syncs, turns 10 ms apart overlap, and the same two rivals split five votes running. Wider
+  turns after each failure took elections over a second from 288 in 20,000 to none, but the search found two ways
+  for the widths to tie again, and they were slow when they did not. Now the rivals see each other's ballots, and agree
+  by log and id who goes next (`TestSplitVotesDoNotRepeat`).
+- A candidate campaigned again while its ballot was still waiting for its disk (`ballot_waits_for_the_disk`).
+- A hiccup stretches the timeout to as much as 800 ms, and every wait within an election stretched with it. Those
+  now stop at twice the usual. This has no story; seed 20 failed at once.
+- Followers waited a whole stretched timeout for a leader that had stepped down. They no longer wait for one that
+  asks for votes (`TestALeaderThatStandsForElectionIsNotWaitedFor`), or that has committed its own removal (no story).

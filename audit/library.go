@@ -56,7 +56,7 @@ func (l libraryNode) live(ctx context.Context) {
 	var node *client.Node
 	l.do(&pb.RegisterRequest{Node: l.name()}, func(ctx context.Context) (_ proto.Message, err error) {
 		node, err = client.Join(ctx, client.Config{Cluster: l.finder(l.ip()), Name: l.name(), TTL: shortTTL,
-			OnLease: l.lead, Tuning: client.Tuning{Spread: l.number%2 == 0}})
+			OnLease: l.lead})
 		if err != nil {
 			return nil, err
 		}

@@ -48,8 +48,6 @@ type Tuning struct {
 	// RenewPhase, if set, takes renewals off the heartbeats: a shard's are sent whenever [Now] is a
 	// whole number of intervals past its phase.
 	RenewPhase func(shard string) time.Duration
-	// Spread leaves the node with whichever voter it has, to be relayed, and not with the leader.
-	Spread bool
 	// Observer is told of all that the node does.
 	Observer Observer
 }
@@ -89,7 +87,7 @@ const (
 func (c *Config) deciding() holder.Config {
 	return holder.Config{
 		Name: c.Name, Address: c.Address, Zone: c.Zone,
-		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID, Spread: c.Tuning.Spread,
+		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID,
 		TTL: c.TTL, Margin: c.Margin, Positions: c.Position != nil,
 		HeartbeatInterval: c.Tuning.HeartbeatInterval, RenewInterval: c.Tuning.RenewInterval,
 		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase,

@@ -161,9 +161,6 @@ func (n *Node) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	}
 	s.view, s.member = view, n.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= n.term {
-		if view.Term > n.term && n.term != 0 {
-			n.leaveLeaderAt = now.Add(n.between(minLeisure, maxLeisure))
-		}
 		n.leader, n.term = view.Leader, view.Term
 	}
 	if !view.Serving {
@@ -214,7 +211,7 @@ func (n *Node) needs() need {
 		return needAny
 	case n.count((*session).stays) == 0:
 		return needRefuge
-	case !n.cfg.Spread && n.count(n.leads) == 0 && n.leaderStays():
+	case n.count(n.leads) == 0 && n.leaderStays():
 		return needLeader
 	case healthy == 1:
 		return needStandby
@@ -348,7 +345,7 @@ func (n *Node) prune() {
 		case s.member == nil:
 		case healthy < 2 || healthy == 2 && s.healthy():
 			continue
-		case n.leads(s) && !n.cfg.Spread, s.stays() && n.count((*session).stays) == 1:
+		case n.leads(s), s.stays() && n.count((*session).stays) == 1:
 			continue
 		}
 		if worst == nil || n.worth(s) < n.worth(worst) {

@@ -48,7 +48,6 @@ type Config struct {
 	Servers   []string
 	ClusterID string
 	Known     *pb.Configuration // The last one saved, if any.
-	Spread    bool
 	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
 	Positions bool
 

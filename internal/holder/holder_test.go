@@ -29,23 +29,17 @@ func settled(t testing.TB, seed uint64, cfg Config) *world {
 const fleet = 400
 
 func TestStandbysAreSpreadEvenly(t *testing.T) {
-	for _, spread := range []bool{false, true} {
-		active, standby := map[string]int{}, map[string]int{}
-		for seed := range uint64(fleet) {
-			sessions := settled(t, seed, Config{Spread: spread}).sessions()
-			if len(sessions) != 2 {
-				t.Fatalf("seed %d has sessions %v", seed, sessions)
-			}
-			active[sessions[0]]++
-			standby[sessions[1]]++
+	active, standby := map[string]int{}, map[string]int{}
+	for seed := range uint64(fleet) {
+		sessions := settled(t, seed, Config{}).sessions()
+		if len(sessions) != 2 {
+			t.Fatalf("seed %d has sessions %v", seed, sessions)
 		}
-		t.Logf("spread=%v: active %v, standby %v", spread, active, standby)
-		if spread && min(active["s1"], active["s2"], active["s3"]) < fleet/4 {
-			t.Errorf("the active sessions are at %v", active)
-		}
-		if !spread && (active["s1"] != fleet || min(standby["s2"], standby["s3"]) < fleet*4/10) {
-			t.Errorf("the active sessions are at %v and the standbys at %v", active, standby)
-		}
+		active[sessions[0]]++
+		standby[sessions[1]]++
+	}
+	if active["s1"] != fleet || min(standby["s2"], standby["s3"]) < fleet*4/10 {
+		t.Errorf("the active sessions are at %v and the standbys at %v", active, standby)
 	}
 }
 

@@ -109,10 +109,9 @@ type sessions struct {
 	active *session
 	proven bool // The active session has served since it took over from one that failed.
 
-	leader, term  uint64 // From the view with the highest term.
-	leaveLeaderAt mono.Instant
-	basePatience  time.Duration
-	roundTrip     time.Duration
+	leader, term uint64 // From the view with the highest term.
+	basePatience time.Duration
+	roundTrip    time.Duration
 }
 
 func (n *Node) session(id SessionID) *session {
@@ -246,7 +245,7 @@ func (n *Node) tendSessions(now mono.Instant) {
 			n.challenge(now, s)
 		}
 	}
-	if best := n.best(now); best != n.active {
+	if best := n.best(); best != n.active {
 		n.activate(best)
 		if best != nil && !n.proven && n.ready[vital].len() == 0 && n.incarnation != 0 {
 			n.beat(now, now, nil) // For it to prove itself with.
@@ -271,7 +270,7 @@ func (n *Node) challenge(now mono.Instant, s *session) {
 }
 
 // best returns the session that should carry the calls, or nil if none can.
-func (n *Node) best(now mono.Instant) (best *session) {
+func (n *Node) best() (best *session) {
 	top := 0
 	for _, s := range n.open {
 		rank := 0
@@ -281,14 +280,12 @@ func (n *Node) best(now mono.Instant) (best *session) {
 			rank = 1
 		case !s.healthy():
 			rank = 2
-		case n.leads(s) && !n.cfg.Spread:
-			rank = 6
-		case n.leads(s) && (s != n.active || s.idle() && now >= n.leaveLeaderAt):
-			rank = 3
-		case s == n.active:
+		case n.leads(s):
 			rank = 5
-		default:
+		case s == n.active:
 			rank = 4
+		default:
+			rank = 3
 		}
 		if rank > top {
 			best, top = s, rank

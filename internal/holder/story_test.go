@@ -105,7 +105,7 @@ func (s *story) callNode() {
 }
 
 func (s *story) start() {
-	cfg := Config{Servers: s.list("servers"), ClusterID: s.text("id"), Positions: true, Spread: s.d.HasArg("spread")}
+	cfg := Config{Servers: s.list("servers"), ClusterID: s.text("id"), Positions: true}
 	cfg.Margin, cfg.RenewInterval = s.duration(s.text("margin")), 3*time.Second
 	if cfg.RenewBatch = int(s.number("batch")); s.d.HasArg("phase") {
 		phase := s.duration(s.text("phase"))

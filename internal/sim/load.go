@@ -38,7 +38,7 @@ func (r *run) startLoad(founders []string) {
 func (r *run) startNode(i int) {
 	cfg := holder.Config{
 		Name: fmt.Sprint("n", i+1), Servers: r.seeds, TTL: ttl,
-		Spread: r.Chance(0.3), Positions: r.Chance(0.5), Margin: pick(r, 0, 0, 0, 200*ms),
+		Positions: r.Chance(0.5), Margin: pick(r, 0, 0, 0, 200*ms),
 	}
 	if last := r.fleet[i]; last != nil && r.Chance(0.5) {
 		cfg.Known = last.Known()

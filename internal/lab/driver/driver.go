@@ -35,25 +35,16 @@ const foundPatience = 10 * time.Second
 type tenure struct {
 	system.Settings
 	// riding puts renewals on the heartbeats, as the client does by default, whatever renew_align says.
-	// spread leaves each node with the voter that it found.
-	riding, spread bool
-	discovery      client.Source
-	authority      *certs.Authority // Nil for plain text.
-	operatorTLS    func() (*tls.Config, error)
+	riding      bool
+	discovery   client.Source
+	authority   *certs.Authority // Nil for plain text.
+	operatorTLS func() (*tls.Config, error)
 }
 
 func open(s system.Settings) (_ system.System, err error) {
-	t := &tenure{Settings: s}
-	for style := range strings.SplitSeq(s.Style, ",") {
-		switch style {
-		case "":
-		case "riding":
-			t.riding = true
-		case "spread":
-			t.spread = true
-		default:
-			return nil, fmt.Errorf("tenure has no style %q, only riding and spread", style)
-		}
+	t := &tenure{Settings: s, riding: s.Style == "riding"}
+	if s.Style != "" && !t.riding {
+		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
 	}
 	if s.Discovery != "" {
 		if t.discovery, err = client.ParseSource(s.Discovery); err != nil {

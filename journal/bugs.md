@@ -106,3 +106,13 @@ waited for a third server. A member now takes part at once
   now stop at twice the usual. This has no story; seed 20 failed at once.
 - Followers waited a whole stretched timeout for a leader that had stepped down. They no longer wait for one that
   asks for votes (`TestALeaderThatStandsForElectionIsNotWaitedFor`), or that has committed its own removal (no story).
+
+## A late copy of a renewing acquire won a new lease
+
+**How it showed.** The independent audit saw one request id answered with two tokens, 554 times in five runs. A holder had
+asked again under a new id, which renews, and then released. A late copy of that request was then granted.
+
+**Cause.** A lease remembered only the id that won it. Renewals are not logged, so a renewing id left no trace.
+
+**Fix.** An acquire that renews under a new id goes through the log first (`Table.Unrecorded`). It never made two holders,
+only a lease that its holder did not know of. The audit's `acquire-acts-once` is the regression test.

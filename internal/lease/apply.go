@@ -152,12 +152,23 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 	return nil
 }
 
+// Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
+// must go through the log before it is answered, or a late copy could win the shard again after a release.
+func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
+	n, _ := t.Current(r.Node, r.Incarnation)
+	s := &t.shards[t.shardIDs[r.Shard]]
+	return n != nil && s.heldBy(n) && r.RequestId > s.request
+}
+
 func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {
 		return refusal.Answer()
 	}
 	s := &t.shards[t.shardIDs[r.Shard]]
+	if t.Unrecorded(r) {
+		t.editShard(t.shardIDs[r.Shard]).request = r.RequestId
+	}
 	if refusal := t.refuseAcquire(n, s, r); refusal != nil || s.heldBy(n) || n.marked() {
 		return refused(refusal)
 	}

@@ -424,7 +424,7 @@ func (r *Replica) noteRoute(c *call) {
 
 func (r *Replica) acquire(c *call, req *pb.AcquireRequest) {
 	switch l := r.lead; {
-	case r.mayGrant(req):
+	case r.mayGrant(req), l.office.Unrecorded(req):
 		r.propose(c)
 	case l.office.Grantable(r.leaseTime(), req):
 		r.refuse(c, pb.Refuse(pb.Reason_RESERVED, "shard %s has live candidates; stand for it and wait to be invited", req.Shard))

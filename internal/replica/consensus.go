@@ -29,8 +29,10 @@ const (
 	// flight. Heartbeats carry the commit index too, so those that closely follow another are dropped.
 	emptyAppendGap = 10 * time.Millisecond
 
-	maxMessageBytes  = 512 << 10
-	maxInflightBytes = 8 << 20 // 400 MB/s to a follower 20 ms away.
+	maxMessageBytes = 512 << 10
+	// 100 MB/s to a follower 20 ms away. More would let one that is catching up fill the queues of the
+	// leader's network, ahead of the renewals.
+	maxInflightBytes = 2 << 20
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
 	// still answers its heartbeats.
 	maxApplyBytes = 128 << 10

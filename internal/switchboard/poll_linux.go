@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +29,7 @@ const (
 )
 
 // pollers read with one goroutine for every eight cores, and write, which costs the kernel twice as much,
-// with four. However many lines are ready, the scheduler has only these few to put ahead of Raft.
+// with six. However many lines are ready, the scheduler has only these few to put ahead of Raft.
 type pollers struct {
 	readers  []*reader
 	writers  []*writer
@@ -81,7 +82,7 @@ func startPollers(passed func()) (*pollers, error) {
 		ps.readers = append(ps.readers, r)
 		ps.running.Go(func() { r.read(ps.stopping, passed) })
 	}
-	for range (cores + 1) / 2 {
+	for range max(1, cores*3/4) {
 		w := &writer{wake: make(chan struct{}, 1)}
 		ps.writers = append(ps.writers, w)
 		ps.running.Go(func() { w.write(ps.stopping) })
@@ -225,7 +226,7 @@ func (l *line) HangUp() {
 
 // receive reads from the kernel once, and hands the session every frame that this completes.
 func (l *line) receive(now time.Time, arrived, plain []byte) error {
-	n, err := unix.Read(l.fd, arrived)
+	n, err := transfer(unix.SYS_RECVFROM, l.fd, arrived, 0)
 	switch {
 	case err == unix.EAGAIN || err == unix.EINTR:
 		return nil
@@ -359,9 +360,19 @@ func (l *line) resume() {
 }
 
 func (l *line) send(b []byte) (rest []byte, err error) {
-	n, err := unix.SendmsgN(l.fd, b, nil, nil, unix.MSG_NOSIGNAL)
+	n, err := transfer(unix.SYS_SENDTO, l.fd, b, unix.MSG_NOSIGNAL)
 	if err == unix.EAGAIN || err == unix.EINTR {
 		return b, nil
 	}
 	return b[n:], err
+}
+
+// transfer sends or receives without telling the scheduler. The socket never blocks, but a send can take
+// long enough for the runtime to think that it has, and to hand the core to another thread.
+func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }

@@ -9,12 +9,15 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/lease"
+	"tenure/internal/wire"
 )
 
 const (
-	// Enough for every one of Harrowgate's shards to fall vacant and be granted again: about 50 MB.
+	// Enough for every one of Harrowgate's shards to fall vacant and be granted again: 20 MB.
 	keptChanges = 256 << 10
 	// With the longest names, under 1 MiB.
 	maxBatch = 1000
@@ -22,10 +25,18 @@ const (
 
 type Feed struct {
 	mu       sync.RWMutex
-	changes  []*pb.WatchResponse_Change // All that are after floor, up to revision.
+	changes  []change // All that are after floor, up to revision.
 	floor    uint64
 	revision uint64
 	grown    chan struct{}
+}
+
+// A change is kept flat, with strings that the lease table has anyway. As messages, the changes would be
+// most of what the garbage collector has to walk.
+type change struct {
+	revision, token        uint64
+	ttl                    time.Duration
+	shard, holder, address string
 }
 
 // NewFeed starts a feed after the given revision.
@@ -41,9 +52,12 @@ func (f *Feed) Add(revision uint64, changes []*pb.WatchResponse_Change) {
 	if len(changes) == 0 {
 		return
 	}
-	f.changes = append(f.changes, changes...)
+	for _, c := range changes {
+		l := c.Lease
+		f.changes = append(f.changes, change{c.Revision, l.Token, l.Ttl.AsDuration(), l.Shard, l.Holder, l.Address})
+	}
 	if excess := len(f.changes) - keptChanges; excess > keptChanges/8 {
-		f.floor, f.changes = f.changes[excess-1].Revision, slices.Clone(f.changes[excess:])
+		f.floor, f.changes = f.changes[excess-1].revision, slices.Clone(f.changes[excess:])
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
@@ -59,15 +73,16 @@ func (f *Feed) After(revision uint64, prefix string) (*pb.WatchResponse, <-chan 
 			"the changes after revision %d are gone, and this server's start after %d; watch from revision 0 to list again", revision, f.floor)
 	}
 	next, more := &pb.WatchResponse{Revision: max(revision, f.revision)}, f.grown
-	changes := f.changes[sort.Search(len(f.changes), func(i int) bool { return f.changes[i].Revision > revision }):]
+	changes := f.changes[sort.Search(len(f.changes), func(i int) bool { return f.changes[i].revision > revision }):]
 	if len(changes) > maxBatch {
 		changes, more = changes[:maxBatch], make(chan struct{})
-		next.Revision = changes[maxBatch-1].Revision
+		next.Revision = changes[maxBatch-1].revision
 		close(more)
 	}
 	for _, c := range changes {
-		if strings.HasPrefix(c.Lease.Shard, prefix) {
-			next.Changes = append(next.Changes, c)
+		if strings.HasPrefix(c.shard, prefix) {
+			l := &wire.Shard{Name: c.shard, Holder: c.holder, Token: c.token, TtlNs: int64(c.ttl), Address: c.address}
+			next.Changes = append(next.Changes, &pb.WatchResponse_Change{Revision: c.revision, Lease: lease.Describe(l)})
 		}
 	}
 	return next, more, nil

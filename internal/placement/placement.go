@@ -23,10 +23,13 @@ const (
 	gatherTime = 150 * time.Millisecond
 	// A notice is lost when a node changes sessions, so it is repeated at this interval.
 	repeatEvery = 400 * time.Millisecond
-	// A live node that leaves a canvass or an invitation unanswered for this long is passed over.
-	patience = 3 * repeatEvery
+	// A live node is passed over when it has left this many unanswered.
+	timesTold = 3
 	// How often vacancies are looked at for timeouts. Bids and releases are acted on at once.
 	scanEvery = 25 * time.Millisecond
+	// So many are looked at each time, in turn: a few milliseconds' work, or 80,000 a second. Looking at a
+	// whole fleet's would leave the leader no time for the answers that fill them.
+	scanAtOnce = 2048
 )
 
 // A Chooser fills vacancies during one leader's term.
@@ -35,7 +38,7 @@ type Chooser struct {
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 
-	vacancies []*vacancy
+	vacancies []*vacancy // In the order of their turns.
 	byShard   map[lease.ShardID]*vacancy
 	invited   map[lease.NodeID]int // Open invitations, which count as load.
 	moving    map[lease.ShardID]bool
@@ -151,10 +154,7 @@ func (c *Chooser) Permits(now mono.Instant, shard, node string) bool {
 func (c *Chooser) Tick(now mono.Instant) {
 	if now.Sub(c.scannedAt) >= scanEvery {
 		c.scannedAt = now
-		c.vacancies = slices.DeleteFunc(c.vacancies, func(v *vacancy) bool { return v.shard == 0 })
-		for _, v := range c.vacancies {
-			c.advance(now, v)
-		}
+		c.scan(now)
 	}
 	if now.Sub(c.yieldedAt) >= repeatEvery {
 		c.yieldedAt = now
@@ -165,6 +165,23 @@ func (c *Chooser) Tick(now mono.Instant) {
 			c.Drain(now, n)
 		}
 	}
+}
+
+// scan advances the vacancies whose turn it is, and forgets those among them that are filled.
+func (c *Chooser) scan(now mono.Instant) {
+	for left, budget := len(c.vacancies), scanAtOnce; left > 0 && budget > 0; left-- {
+		v := c.vacancies[0]
+		if c.vacancies = c.vacancies[1:]; v.shard != 0 {
+			c.advance(now, v)
+			c.vacancies, budget = append(c.vacancies, v), budget-1
+		}
+	}
+}
+
+// patience is how long a live node may leave a canvass or an invitation unanswered before it is passed
+// over. It grows with the time between a vacancy's turns, so that the node is always told as often.
+func (c *Chooser) patience() time.Duration {
+	return timesTold * (repeatEvery + time.Duration(len(c.byShard)/scanAtOnce)*scanEvery)
 }
 
 // Drain asks a drained node to yield what others can take, and counts the leases that nobody can.
@@ -230,7 +247,7 @@ func (c *Chooser) advance(now mono.Instant, v *vacancy) {
 	}
 	for i := range v.bids {
 		b := &v.bids[i]
-		if unanswered := b.stage != offered && now.Sub(b.since) > patience; unanswered || !c.eligible(now, s.Candidate(b.node)) {
+		if unanswered := b.stage != offered && now.Sub(b.since) > c.patience(); unanswered || !c.eligible(now, s.Candidate(b.node)) {
 			c.enter(now, b, out)
 		}
 	}

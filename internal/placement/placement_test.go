@@ -184,7 +184,7 @@ func TestAnInvitationPassesOn(t *testing.T) {
 	f.expect("n1 invite a")
 	f.decline("n1", "a")
 	f.expect("n2 invite a")
-	f.run(patience)
+	f.run(f.chooser.patience())
 	f.expect("n2 invite a") // Repeated, in case it was lost.
 	f.run(scanEvery)
 	f.expect("n3 invite a")
@@ -257,4 +257,31 @@ func TestADrainedNodeKeepsWhatNobodyElseCanTake(t *testing.T) {
 		t.Errorf("%d leases are stranded, want 1", stranded)
 	}
 	f.expect("n1 yield 1")
+}
+
+func TestManyVacanciesTakeTurns(t *testing.T) {
+	const shards = 40 * scanAtOnce // A second for each to have its turn.
+	f := newFleet(t)
+	for i := range shards {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
+	}
+	told := map[string]int{}
+	for end := f.now.Add(gatherTime + 3*time.Second - scanEvery); f.now < end; {
+		f.run(scanEvery)
+		f.chooser.TakeNotices(func(_ lease.NodeID, n *pb.Notice) {
+			if len(n.Canvass) > scanAtOnce {
+				t.Fatalf("one tick went through %d vacancies", len(n.Canvass))
+			}
+			for _, shard := range n.Canvass {
+				told[shard]++
+			}
+		})
+	}
+	for i := range shards {
+		if n := told[fmt.Sprint(i)]; n != timesTold {
+			t.Fatalf("n1 was canvassed %d times for shard %d", n, i)
+		}
+	}
+	f.bid("20000", 1) // Late, but no later than the leader is with its questions.
+	f.expect("n1 invite 20000")
 }

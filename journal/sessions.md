@@ -32,7 +32,7 @@ alternate runs each. The second commit also halved the election timeout and boun
 | renewal p50, ms | 16.2, 12.7, 15.1 | 3.1, 3.1, 3.6 |
 | renewal p99, ms | 187, 139, 134 | 24, 17, 25 |
 | longest renewal, ms | 370, 360, 308 | 183, 183, 190 |
-| needless elections | 3, 0, 2 | 0, 0, 0 |
+| needless elections | 3, 0, 0 | 0, 0, 0 |
 | leader's memory, MB | 714, 761, 780 | 508, 504, 505 |
 | cores, all servers | 5.1, 5.0, 5.0 | 5.2, 5.2, 5.2 |
 
@@ -40,7 +40,7 @@ alternate runs each. The second commit also halved the election timeout and boun
 
 We expected the CPU to fall by half. It did not move. A server that is no longer behind runs more quorum rounds and smaller entries, and pays for each.
 Taking calls in once for each pass of the poller, and dropping Raft's empty appends, later brought a follower from about 1.0 core to 0.8. On the leader
-the largest item is now the kernel's `send`, a third of its profile, once for each answer. Only fewer messages would cure that, which is why the client
+the largest item is now the kernel's `send`, over a quarter of its profile, once for each answer. Only fewer messages would cure that, which is why the client
 puts renewals on heartbeats by default.
 
 ## What it costs

@@ -24,7 +24,7 @@ type election struct {
 	lastLeader  uint64 // The last that was not raft.None.
 	heardLeader mono.Instant
 	campaignAt  mono.Instant
-	hiccup      time.Duration // The longest that a voter has lately been late, as of hiccupAt.
+	hiccup      time.Duration // The longest silence that a leader has lately come back from, as of hiccupAt.
 	hiccupAt    mono.Instant
 	outrankedIn uint64 // The last term in which a rival had the better claim.
 	campaigns   int    // Real ones, since there was a leader.
@@ -44,25 +44,21 @@ const (
 )
 
 // timeout is how long the leader may be silent. A short one ends an outage sooner, but on a busy machine
-// it deposes leaders that were only late. So it stretches to twice the latest hiccup.
+// it deposes leaders that were only late. So it stretches to half as much again as a recent hiccup.
 func (r *Replica) timeout() time.Duration {
-	return min(max(r.opts.ElectionTimeout, 2*r.recentHiccup()), maxStretch*r.opts.ElectionTimeout)
+	return min(max(r.opts.ElectionTimeout, r.recentHiccup()*3/2), maxStretch*r.opts.ElectionTimeout)
 }
 
 func (r *Replica) recentHiccup() time.Duration {
 	return r.hiccup >> (r.now.Sub(r.hiccupAt) / hiccupHalfLife)
 }
 
-// noteSilence learns from a voter that has spoken again after a silence.
-func (r *Replica) noteSilence(p *peer, silence time.Duration) {
-	if late := silence - gossipEvery; late > r.recentHiccup() && silence < maxHiccup && r.known.Server(p.id).GetRole() == pb.Voter {
-		r.hiccup, r.hiccupAt = late, r.now
+// noteSilence learns from a leader that has spoken again, whether or not it has been deposed meanwhile.
+func (r *Replica) noteSilence(silence time.Duration) {
+	if silence > r.recentHiccup() && silence < maxHiccup {
+		r.hiccup, r.hiccupAt = silence, r.now
 	}
 }
-
-// pace is what the waits within an election are measured in. They come one after another, so they stretch
-// less than the timeout, or a single hiccup would make the next election take over 2 s.
-func (r *Replica) pace() time.Duration { return min(r.timeout(), 2*r.opts.ElectionTimeout) }
 
 // turn is the time between two voters' campaigns: enough for a pre-vote and a sync between nearby zones.
 func (r *Replica) turn() time.Duration { return r.pace() / 10 }

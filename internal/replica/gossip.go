@@ -51,6 +51,7 @@ type peer struct {
 	address string // From its own gossip, for when no configuration of ours has it.
 	heard   bool
 	heardAt mono.Instant
+	led     bool // It was our leader then.
 	boot    uint64
 	knows   uint64 // Its newest configuration's number.
 	gossip  *wire.Gossip
@@ -102,9 +103,10 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	if e.Boot != p.boot {
 		p.boot, p.knows, p.gossip, p.owed = e.Boot, 0, nil, true
 		r.gossipNow = true // It is waiting to be confirmed.
-	} else {
-		r.noteSilence(p, r.now.Sub(p.heardAt))
+	} else if p.led {
+		r.noteSilence(r.now.Sub(p.heardAt))
 	}
+	p.led = p.id == r.leader
 	p.heard, p.heardAt, p.knows = true, r.now, max(p.knows, e.Config)
 	g := e.Gossip
 	if g == nil {

@@ -60,6 +60,10 @@ func (r *Replica) noteSilence(silence time.Duration) {
 	}
 }
 
+// pace is what the waits within an election are measured in. They come one after another, so they stretch
+// less than the timeout, or a single hiccup would make the next election take over 2 s.
+func (r *Replica) pace() time.Duration { return min(r.timeout(), 2*r.opts.ElectionTimeout) }
+
 // turn is the time between two voters' campaigns: enough for a pre-vote and a sync between nearby zones.
 func (r *Replica) turn() time.Duration { return r.pace() / 10 }
 

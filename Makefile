@@ -1,7 +1,7 @@
 # Everything here needs only Go, except `acceptance`, which installs Debian packages.
 export CGO_ENABLED := 0
 
-.PHONY: build drivers bench test sim mutants race acceptance lint generate tools audit
+.PHONY: build drivers bench test sim mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -34,6 +34,14 @@ mutants:
 SEED ?= 1
 audit: build
 	go run ./audit -seed $(SEED)
+
+# Each workload of reshaping/ and fleet/, by the command in its opening comment: a quarter of an hour, as
+# root on 32 cores. It runs them all, and then fails if any did not pass.
+SCENARIOS ?= workloads/reshaping/*.yaml workloads/fleet/*.yaml
+scenarios: build
+	@failed=; for w in $(SCENARIOS); do \
+		$$(sed -n 's/^#   //p' $$w | grep . || echo false) || failed="$$failed $$w"; \
+	done; test -z "$$failed" || { echo "did not pass:$$failed"; exit 1; }
 
 race:
 	CGO_ENABLED=1 go test -race -p 4 ./...

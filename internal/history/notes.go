@@ -131,6 +131,9 @@ type Limits struct {
 	RejoinMaxS  float64 `json:"rejoin_max_s"`
 	CatchupMaxS float64 `json:"catchup_max_s"`
 	MemoryMaxMB float64 `json:"memory_max_mb"`
+	// These are nil if the workload sets no such limit.
+	LeaderChanges *int `json:"leader_changes,omitempty"`
+	Grants        *int `json:"grants,omitempty"`
 }
 
 // Replicas lists the shards of which one node has a replica. Note it once for each node.

@@ -27,10 +27,12 @@ type Figures struct {
 	// FirstGrants is how long it took, before the timed period, until every shard had been granted.
 	FirstGrants   time.Duration
 	LeaderChanges int
-	Servers       []Process
-	Tool          Tool
-	Events        []Event
-	Seconds       []Second
+	// Grants counts the tokens that were first held in the timed period or after it.
+	Grants  int
+	Servers []Process
+	Tool    Tool
+	Events  []Event
+	Seconds []Second
 	// Unled counts the shards that are unled at any time in each UnledStep of the timed period.
 	Unled []int
 
@@ -107,7 +109,7 @@ func In(unit, d time.Duration) float64 {
 
 // Bounds returns the figures under `pass`, in the schema's order.
 func (f *Figures) Bounds(limits history.Limits) []Bound {
-	return []Bound{
+	bounds := []Bound{
 		{"renew_p999_ms", In(time.Millisecond, f.Load[history.Renew].Waits.P999), limits.RenewP999Ms},
 		{"wait_max_ms", In(time.Millisecond, f.WaitMax), limits.WaitMaxMs},
 		{"lost_leases", float64(f.LostLeases), float64(limits.LostLeases)},
@@ -116,6 +118,13 @@ func (f *Figures) Bounds(limits history.Limits) []Bound {
 		{"catchup_max_s", In(time.Second, f.CatchupMax), limits.CatchupMaxS},
 		{"memory_max_mb", float64(f.MemoryMax) / 1e6, limits.MemoryMaxMB},
 	}
+	if limits.LeaderChanges != nil {
+		bounds = append(bounds, Bound{"leader_changes", float64(f.LeaderChanges), float64(*limits.LeaderChanges)})
+	}
+	if limits.Grants != nil {
+		bounds = append(bounds, Bound{"grants", float64(f.Grants), float64(*limits.Grants)})
+	}
+	return bounds
 }
 
 func (f *Figures) exceeded(limits history.Limits) (found []Violation) {
@@ -162,6 +171,7 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.f.Grants += l.grants(holdings)
 	l.f.LostLeases += len(lost)
 	if len(lost) > 0 && shard < l.lostShard {
 		l.lostShard, l.f.lost = shard, []*history.Op{lost[0].last, lost[0].refused}
@@ -196,6 +206,18 @@ func (l *leaseFigures) unled(shard int32, holdings []holding) spans {
 	return union(leadable).subtract(union(led)).intersect(spans{l.period})
 }
 
+// grants counts a shard's new tokens. A holder that resumes after a lapse has its old one.
+func (l *leaseFigures) grants(holdings []holding) (n int) {
+	var highest uint64
+	for _, h := range holdings {
+		if h.token > highest && h.from >= l.period.from {
+			n++
+		}
+		highest = max(highest, h.token)
+	}
+	return n
+}
+
 // isLost reports whether a lease lapsed at, or was taken from, a healthy node.
 func (l *leaseFigures) isLost(h holding) bool {
 	counts := func(at history.Time) bool { return l.period.has(at) && l.node(h.node).healthy.has(at) }
@@ -203,7 +225,7 @@ func (l *leaseFigures) isLost(h holding) bool {
 }
 
 func (l *leaseFigures) report(f *Figures) {
-	f.LostLeases, f.lost = l.f.LostLeases, l.f.lost
+	f.Grants, f.LostLeases, f.lost = l.f.Grants, l.f.LostLeases, l.f.lost
 	f.UnledMax, f.unledShard, f.Unled = l.f.UnledMax, l.f.unledShard, l.f.Unled
 	switch seeking, ok := l.mark(history.Seeking); {
 	case l.lastFirstGrant == history.Never:

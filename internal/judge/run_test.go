@@ -119,6 +119,17 @@ func TestRun(t *testing.T) {
 		{"a slow write, unless it is shed",
 			func(s *story) { s.op(history.Write, 30).Ended = in(32.1) },
 			func(s *story) { s.op(history.Write, 30).Flags = history.Shed }, []string{"wait_max_ms"}},
+		{"a change of leader, unless the limit allows one",
+			func(s *story) { s.Setups[0].Limits.LeaderChanges = new(0) },
+			func(s *story) { s.Setups[0].Limits.LeaderChanges = new(1) }, []string{"leader_changes"}},
+		{"a grant, unless it came before the timed period",
+			func(s *story) {
+				s.Setups[0].Limits.Grants = new(0)
+				s.drop(history.Acquire, -1, -1)
+				s.drop(history.Renew, 0, 0)
+				s.ask(1, history.Op{Kind: history.Acquire, Token: 5})
+			},
+			func(s *story) { s.ask(-1, history.Op{Kind: history.Acquire, Token: 5}) }, []string{"grants"}},
 		{"a slow renewal, unless it is outstanding in an excuse",
 			func(s *story) { s.op(history.Renew, 18).Ended = in(20.1) },
 			func(s *story) { s.pauseEvent().Excuse = time.Second }, []string{"renew_p999_ms", "wait_max_ms"}},

@@ -149,6 +149,7 @@ func (t *trial) open(driver system.Driver, voters []string) (err error) {
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
 			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
+			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants,
 		},
 	}
 	if t.flags.Style != "" {

@@ -61,7 +61,7 @@ func headline(r *judge.Result) (figures []figure) {
 		figures = append(figures, figure{b.Name, b.Value})
 	}
 	renew, write := r.Load[history.Renew], r.Load[history.Write]
-	return append(figures,
+	figures = append(figures,
 		figure{"renew_p50_ms", ms(renew.Waits.P50)},
 		figure{"renew_p99_ms", ms(renew.Waits.P99)},
 		figure{"renew_max_ms", ms(renew.Waits.Max)},
@@ -69,8 +69,11 @@ func headline(r *judge.Result) (figures []figure) {
 		figure{"renewals_per_s", perSecond(r, renew.Served)},
 		figure{"writes_per_s", perSecond(r, write.Served)},
 		figure{"server_cpu_cores", serverCores(r)},
-		figure{"leader_changes", float64(r.LeaderChanges)},
 	)
+	if r.Setup.Limits.LeaderChanges == nil { // Otherwise it is among the bounds.
+		figures = append(figures, figure{"leader_changes", float64(r.LeaderChanges)})
+	}
+	return figures
 }
 
 // A finding is a violation in words, with times counted from the start of the timed period.

@@ -46,6 +46,8 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 			return c.setLoad(ctx, e, due), nil
 		case workload.Undo:
 			return c.undo(ctx, e, due)
+		case workload.Drain:
+			return c.drain(ctx, e)
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}

@@ -146,6 +146,11 @@ func (c *contact) Cancel(ctx context.Context, change system.Change) error {
 	return considered(err)
 }
 
+func (c *contact) Drain(ctx context.Context, node int32) (left int, err error) {
+	answer, err := pb.NewNodeServiceClient(c.conn).Drain(ctx, &pb.DrainRequest{Node: name(nodePrefix, node)})
+	return int(answer.GetLeases() - answer.GetStranded()), err
+}
+
 // considered marks a refusal that is about the request, and not about the server.
 func considered(err error) error {
 	if refusal := pb.RefusalOf(err); refusal != nil && !refusal.Reason.Transient() {

@@ -82,6 +82,8 @@ func (n *node) Lease(e client.LeaseEvent) {
 		n.host.Holds(l, n.at(e.Deadline))
 	case client.Lost:
 		n.host.Lost(l)
+	case client.Yield:
+		n.host.Yield(l)
 	}
 }
 

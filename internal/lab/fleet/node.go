@@ -92,6 +92,9 @@ func (n *node) Lost(l system.Lease) {
 	}
 }
 
+// Yield releases at once. The successor is the system's choice, so the node does not shun the shard.
+func (n *node) Yield(l system.Lease) { n.release(l, n.Now(), 0) }
+
 // drop stops the node from acting on a lease, and reports whether it had it.
 func (n *node) drop(l system.Lease, shunUntil history.Time) bool {
 	n.mu.Lock()
@@ -208,8 +211,10 @@ func (n *node) do(op history.Op) history.Outcome {
 	return op.Outcome
 }
 
-func (n *node) handOver(l system.Lease, due history.Time) {
-	if !n.drop(l, n.Now()+shunFor) {
+func (n *node) handOver(l system.Lease, due history.Time) { n.release(l, due, n.Now()+shunFor) }
+
+func (n *node) release(l system.Lease, due, shunUntil history.Time) {
+	if !n.drop(l, shunUntil) {
 		return
 	}
 	n.crew.open.Add(1)

@@ -56,6 +56,8 @@ type Host interface {
 	Holds(l Lease, until history.Time)
 	// Lost tells that the system has called the token dead.
 	Lost(Lease)
+	// Yield tells that the system wants the lease released.
+	Yield(Lease)
 }
 
 // Reader is the number of a node that is no part of the fleet, and makes the final reads.

@@ -117,6 +117,12 @@ type Contact interface {
 	Close()
 }
 
+// A Drainer is a Contact of a system that can move every shard off a node.
+type Drainer interface {
+	// Drain asks the leader for that, and returns how many shards have yet to move. It may be repeated.
+	Drain(ctx context.Context, node int32) (left int, err error)
+}
+
 // Refused is the system's considered answer that it will not do what an operator asked.
 type Refused struct{ Reason string }
 

@@ -17,7 +17,7 @@ func (w *Workload) NodeSide() (side *Workload, left []*Event, err error) {
 	for _, e := range w.Timeline {
 		at, fixed := w.fixedTime(e)
 		nodes := w.nodeWords(e.Target)
-		ours := len(nodes) > 0 || e.Do == SetLoad
+		ours := len(nodes) > 0 && e.Do != Drain || e.Do == SetLoad
 		if undone := w.Event(e.Undoes); undone != nil {
 			_, kept := w.fixedTime(undone)
 			ours = kept && (len(w.nodeWords(undone.Target)) > 0 || undone.Do == SetLoad)

@@ -133,6 +133,12 @@ func parseSizes(v value) (sizes []Size) {
 func parseLimits(v value) Limits {
 	f := v.fields()
 	defer f.end("pass")
+	count := func(name string) *int {
+		if v := f.optional(name); v.given() {
+			return new(v.integer(0, 1<<50))
+		}
+		return nil
+	}
 	return Limits{
 		RenewP999:   f.required("renew_p999_ms").duration(0, forever),
 		WaitMax:     f.required("wait_max_ms").duration(0, forever),
@@ -141,6 +147,9 @@ func parseLimits(v value) Limits {
 		RejoinMax:   f.required("rejoin_max_s").duration(0, forever),
 		CatchupMax:  f.required("catchup_max_s").duration(0, forever),
 		MemoryMaxMB: f.required("memory_max_mb").number(0, 1e15),
+
+		LeaderChanges: count("leader_changes"),
+		Grants:        count("grants"),
 	}
 }
 
@@ -176,7 +185,7 @@ func parseEvent(index int, v value) *Event {
 
 func parseAction(e *Event, f *fields) {
 	switch e.Do {
-	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk:
+	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk, Drain:
 		e.Target = parseTarget(f.required("target"))
 	}
 	switch e.Do {
@@ -199,7 +208,7 @@ func parseAction(e *Event, f *fields) {
 		e.Override = parseOverride(f)
 	case Undo:
 		e.Undoes = f.required("event").text()
-	case CopyDisk, Pause, StallDisk:
+	case CopyDisk, Pause, StallDisk, Drain:
 	default:
 		f.of.p.fail(e.Line, "there is no action %q", e.Do)
 	}

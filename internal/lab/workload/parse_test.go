@@ -12,10 +12,11 @@ const workloads = "../../../workloads"
 
 func TestShippedWorkloadsParse(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(workloads, "*.yaml"))
-	if len(paths) < 3 {
-		t.Fatalf("found only %v", paths)
+	nested, _ := filepath.Glob(filepath.Join(workloads, "*", "*.yaml"))
+	if len(paths) == 0 || len(nested) == 0 {
+		t.Fatalf("found only %v and %v", paths, nested)
 	}
-	for _, path := range paths {
+	for _, path := range append(paths, nested...) {
 		if _, err := Read(path); err != nil {
 			t.Error(err)
 		}
@@ -62,6 +63,7 @@ func TestRefusals(t *testing.T) {
 		{"target: [rack]", "target: [rest]", "line 24: rest can only be used in from"},
 		{"target: [rack]", "target: [five]", `line 24: the event "five" has no target`},
 		{"do: kill, target: [rack]", "do: stall_disk, target: [rack]", "line 24: stall_disk applies to servers"},
+		{"do: kill, target: [rack]", "do: drain, target: [s1]", "line 24: drain applies to groups of nodes"},
 		{"do: kill, target: [rack]", "do: start, target: [s1], disk: copy", "line 24: disk: copy needs"},
 		{"do: kill, target: [rack]", "do: undo, event: six", `line 24: event: no event has the id "six"`},
 		{"{at_s: 1, do: kill", "{do: kill", "line 24: an event needs one of at_s and after"},

@@ -92,6 +92,8 @@ func (p *parser) checkWord(w *Workload, e *Event, word string) {
 		p.fail(e.Line, "rest can only be used in from")
 	case nodes && serversOnly:
 		p.fail(e.Line, "%s applies to servers, and %q names nodes", e.Do, word)
+	case !nodes && e.Do == Drain:
+		p.fail(e.Line, "drain applies to groups of nodes, and %q is none", word)
 	case nodes, isKeyword(word), slices.Contains(w.ServerNames(), word):
 	case other == nil:
 		p.fail(e.Line, "%q is not a server, a group or an event's id", word)
@@ -110,7 +112,7 @@ func (p *parser) checkAction(w *Workload, e *Event) {
 	case e.Do != Undo:
 	case undone == nil:
 		p.fail(e.Line, "event: no event has the id %q", e.Undoes)
-	case slices.Contains([]Action{Start, CopyDisk, Undo}, undone.Do):
+	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain}, undone.Do):
 		p.fail(e.Line, "a %s cannot be undone", undone.Do)
 	}
 }

@@ -76,6 +76,8 @@ type Limits struct {
 	RejoinMax   time.Duration
 	CatchupMax  time.Duration
 	MemoryMaxMB float64
+	// These are nil if the workload sets no such limit.
+	LeaderChanges, Grants *int
 }
 
 // An Action is what an event does.
@@ -92,6 +94,7 @@ const (
 	StallDisk   Action = "stall_disk"
 	SetLoad     Action = "set_load"
 	Undo        Action = "undo"
+	Drain       Action = "drain"
 
 	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
 	Elsewhere Action = "elsewhere"

@@ -1,0 +1,32 @@
+# A third of the fleet loses power. Every shard with a live replica is led again within ttl + 2 s, and no healthy
+# node loses a lease.
+#   bin/tenure-lab run workloads/fleet/third-lost.yaml
+name: third-lost
+seed: 1
+duration_s: 22
+servers: 3
+server_cores: 4
+nodes: 4000
+groups: {third: [0, 1333]}
+shards: 120000
+replicas: 3
+lease_ttl_s: 10
+renew_interval_s: 3
+heartbeat_interval_s: 0.5
+state_mb: 200
+value_bytes: [[200, 90], [1000, 10]]
+writes_per_s: 20000
+reads_per_s: 2000
+handovers_per_s: 20
+stale_per_s: 10
+key_skew: 0.99
+timeline:
+  - {id: dark, at_s: 3, do: kill, target: [third], how: power}
+pass:
+  renew_p999_ms: 2000
+  wait_max_ms: 2000
+  lost_leases: 0
+  unled_max_s: 12
+  rejoin_max_s: 5
+  catchup_max_s: 60
+  memory_max_mb: 3000

@@ -9,13 +9,9 @@ import (
 	"tenure/internal/wire"
 )
 
-const (
-	// A copy of a Register that is older than this many others supersedes the live process. That stops
-	// a node, but cannot make two holders.
-	rememberedRegistrations = 16
-	// Far more replicas than any database keeps. It bounds a shard's record; a Stand beyond it is refused.
-	maxCandidates = 64
-)
+// A copy of a Register that is older than this many others supersedes the live process. That stops
+// a node, but cannot make two holders.
+const rememberedRegistrations = 16
 
 // Apply carries out one command, and gives it the next revision whether or not it takes effect. The
 // outcome depends on the table and the command alone: now only sets deadlines, which are not replicated.
@@ -55,6 +51,9 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Delete:
 		return refused(t.Fence(r.Delete))
 	case *pb.Call_Register:
+		if refusal := t.roomForNode(r.Register.Node); refusal != nil {
+			return refusal.Answer()
+		}
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
@@ -148,6 +147,8 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
 	case n.Drained:
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
+	case s.unused():
+		return t.roomForShards(1)
 	}
 	return nil
 }
@@ -224,10 +225,8 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	case r.RequestId != 0 && r.RequestId < n.LastStand:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
 	}
-	for _, c := range r.Candidacies {
-		if s := &t.shards[t.shardIDs[c.Shard]]; len(s.Candidates) >= maxCandidates && s.Candidate(n.ID) == nil {
-			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", c.Shard, maxCandidates)
-		}
+	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
+		return refusal
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
 	var withdrawn []ShardID
@@ -242,6 +241,7 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 		s := t.editShard(id)
 		if s.Candidate(n.ID) == nil {
 			s.Candidates, n.Stands = append(s.Candidates, Candidate{Node: n.ID}), append(n.Stands, id)
+			t.candidacies++
 		}
 		*s.Candidate(n.ID) = Candidate{n.ID, c.Priority, c.Unfit}
 	}
@@ -259,7 +259,9 @@ func (t *Table) withdraw(n *Node, shards []ShardID) {
 			s.Successor = 0
 		}
 	}
+	before := len(n.Stands)
 	n.Stands = slices.DeleteFunc(n.Stands, func(id ShardID) bool { return t.shards[id].Candidate(n.ID) == nil })
+	t.candidacies -= before - len(n.Stands)
 }
 
 // Candidate returns the node's candidacy for the shard, or nil.
@@ -275,7 +277,7 @@ func (s *Shard) Candidate(n NodeID) *Candidate {
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	id, n := t.shardIDs[r.Shard], t.NodeNamed(r.Node)
 	switch s := &t.shards[id]; {
-	case id == 0 || s.Token == 0 && len(s.Candidates) == 0:
+	case s.unused():
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
 	case n != nil && s.heldBy(n):
 		t.editShard(id).Successor = 0 // Which is how a move is called off.

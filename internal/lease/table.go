@@ -89,6 +89,9 @@ type Table struct {
 	shardIDs map[string]ShardID
 	tokens   map[Token]ShardID
 
+	candidacies int
+	limits      limits
+
 	office      *Office // Nil unless this server leads.
 	dirtyNodes  []NodeID
 	dirtyShards []ShardID
@@ -118,6 +121,7 @@ func NewTable(head *wire.Head) *Table {
 		nodeIDs:    map[string]NodeID{},
 		shardIDs:   map[string]ShardID{},
 		tokens:     map[Token]ShardID{},
+		limits:     limits{maxNodes, maxShards, maxCandidacies},
 	}
 }
 
@@ -140,6 +144,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		}
 		s.Candidates = append(s.Candidates, Candidate{n.ID, c.Priority, c.Unfit})
 		n.Stands = append(n.Stands, id)
+		t.candidacies++
 	}
 	if record.Token == 0 {
 		return true
@@ -236,6 +241,8 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	return nil
 }
 
+func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
+
 func (s *Shard) heldBy(n *Node) bool { return s.Holder == n.ID && s.incarnation == n.Incarnation }
 
 // extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
@@ -263,7 +270,7 @@ func (t *Table) TakeChanges() Changes {
 		s := &t.shards[id]
 		s.dirty = false
 		c.Shards = append(c.Shards, t.record(s))
-		if s.Token == 0 && len(s.Candidates) == 0 {
+		if s.unused() {
 			delete(t.shardIDs, s.Name)
 			*s = Shard{}
 			t.free = append(t.free, id)

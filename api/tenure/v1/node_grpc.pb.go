@@ -31,6 +31,9 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
+//
+// A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
+// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
 type NodeServiceClient interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
@@ -110,6 +113,9 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 // for forward compatibility.
 //
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
+//
+// A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
+// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
 type NodeServiceServer interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.

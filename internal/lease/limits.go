@@ -1,0 +1,59 @@
+package lease
+
+import pb "tenure/api/tenure/v1"
+
+// Every server keeps the whole table in memory, so a call that would take it past one of these is refused.
+// They decide what a command does, so servers that differed on them would come to differ on the table.
+const (
+	maxNodes       = 1 << 17       // Ten times a fleet of 12,000. A node is never forgotten.
+	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
+	maxCandidacies = 4 * maxShards // At 16 bytes each, 270 MB.
+	maxCandidates  = 64            // For one shard, which bounds its record. No database keeps so many replicas.
+)
+
+type limits struct{ nodes, shards, candidacies int }
+
+func full(of string, limit int) *pb.Refusal {
+	return pb.Refuse(pb.Reason_INVALID, "the cluster would have more than its limit of %d %s", limit, of)
+}
+
+func (t *Table) roomForNode(name string) *pb.Refusal {
+	if t.NodeNamed(name) == nil && len(t.Nodes()) >= t.limits.nodes {
+		return full("nodes", t.limits.nodes)
+	}
+	return nil
+}
+
+func (t *Table) roomForShards(added int) *pb.Refusal {
+	excess := len(t.shardIDs) + added - t.limits.shards
+	// An unused shard stays until TakeChanges, which servers call at different points in the log. It must not count.
+	for i := 0; excess > 0 && i < len(t.dirtyShards); i++ {
+		if t.shards[t.dirtyShards[i]].unused() {
+			excess--
+		}
+	}
+	if added > 0 && excess > 0 {
+		return full("shards", t.limits.shards)
+	}
+	return nil
+}
+
+// roomForCandidacies always has room for those that the node has already.
+func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
+	added, shards := 0, 0
+	for _, c := range candidacies {
+		switch s := &t.shards[t.shardIDs[c.Shard]]; {
+		case s.Candidate(n.ID) != nil:
+			continue
+		case len(s.Candidates) >= maxCandidates:
+			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", c.Shard, maxCandidates)
+		case s.unused():
+			shards++
+		}
+		added++
+	}
+	if added > 0 && t.candidacies+added > t.limits.candidacies {
+		return full("candidacies", t.limits.candidacies)
+	}
+	return t.roomForShards(shards)
+}

@@ -33,7 +33,10 @@ var (
 	}
 
 	product = []string{"tenure/cmd/tenure", "tenure/client"}
-	proof   = []string{"tenure/internal/lab", "tenure/internal/history", "tenure/internal/judge", "tenure/internal/report", "tenure/internal/sim"}
+	proof   = []string{
+		"tenure/audit", "tenure/drivers", "tenure/internal/history", "tenure/internal/judge", "tenure/internal/lab",
+		"tenure/internal/report", "tenure/internal/sim",
+	}
 )
 
 func TestPurePackagesHaveNoClockGoroutineSocketOrFile(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	pollEvery = time.Millisecond
 	// A line gets one read of this size in each pass, so none can hog its poller.
 	readBytes = 64 << 10
+	// What comes with the preface is a call or two, and a whole fleet may connect at once.
+	firstReadBytes = 512
 	// A line whose caller has acknowledged or read nothing of ours for this long is closed by the kernel.
 	sendTimeout = 30 * time.Second
 )
@@ -36,6 +38,7 @@ type pollers struct {
 	next     atomic.Uint32
 	stopping chan struct{}
 	running  sync.WaitGroup
+	passed   func()
 }
 
 type reader struct {
@@ -60,7 +63,7 @@ type line struct {
 	session Session
 	woken   atomic.Bool
 
-	// Only the reading goroutine touches these.
+	// Only the reading goroutine touches these, once it has the line.
 	arrived []byte // From the kernel, and not yet read by conn.
 	partial []byte // The start of a frame.
 	heardAt time.Time
@@ -71,7 +74,7 @@ type line struct {
 }
 
 func startPollers(passed func()) (*pollers, error) {
-	ps, cores := &pollers{stopping: make(chan struct{})}, runtime.GOMAXPROCS(0)
+	ps, cores := &pollers{stopping: make(chan struct{}), passed: passed}, runtime.GOMAXPROCS(0)
 	for range (cores + 7) / 8 {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -111,6 +114,11 @@ func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, err
 	_ = unix.SetsockoptInt(l.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(sendTimeout.Milliseconds()))
 	l.woken.Store(true) // Nothing may be sent until there is a session.
 	if l.session, err = open(l); err == nil {
+		// TLS may have read beyond the preface, and the kernel will not tell us of those bytes again.
+		err = l.takeArrived(l.heardAt, make([]byte, firstReadBytes))
+		ps.passed()
+	}
+	if err == nil {
 		err = l.reader.add(l)
 	}
 	if err != nil {
@@ -233,7 +241,12 @@ func (l *line) receive(now time.Time, arrived, plain []byte) error {
 	case n <= 0:
 		return net.ErrClosed
 	}
-	for l.arrived = arrived[:n]; ; {
+	l.arrived = arrived[:n]
+	return l.takeArrived(now, plain)
+}
+
+func (l *line) takeArrived(now time.Time, plain []byte) error {
+	for {
 		n, err := l.conn.Read(plain)
 		if err == os.ErrDeadlineExceeded {
 			return nil

@@ -93,6 +93,18 @@ func (s story) write(via *Server) {
 	s.await("a write", Promptly, func() bool { return answer.GetRegister() != nil })
 }
 
+func TestANewLeaderWhoseMajorityNeedsASnapshotTakesOffice(t *testing.T) {
+	s := newStory(t)
+	s.KeepEntries, s.LimitEntries, s.FlushEvery = 0, 0, 0
+	leader, behind := s.Leader(), s.followers()[0]
+	behind.Kill()
+	s.write(leader)
+	s.Run(time.Second)
+	leader.Kill()
+	behind.Start()
+	s.write(behind)
+}
+
 func TestAVoterThatANewLeaderWaitsForTakesPartStraightAfterItsSnapshot(t *testing.T) {
 	s := newStory(t)
 	s.KeepEntries, s.LimitEntries, s.FlushEvery = 0, 0, 0
@@ -149,6 +161,17 @@ func TestARetiredServerRestartsAndTrimsItsLog(t *testing.T) {
 	if stage := retired.Status().Description.Stage; stage != pb.Description_RETIRED {
 		t.Errorf("it is %v", stage)
 	}
+}
+
+func TestAReshapeEndsThoughOnlyTheLeaderHearsItsFirstChoice(t *testing.T) {
+	s := newStory(t)
+	s.reshape("s4", "s5", "s6")
+	for _, other := range s.Servers {
+		if other != s.Leader() {
+			s.Cut(&s.Server("s4").Machine, &other.Machine)
+		}
+	}
+	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
 }
 
 func TestAHandoverThatFailsIsMadeToAnotherVoter(t *testing.T) {

@@ -43,6 +43,23 @@ Taking calls in once for each pass of the poller, and dropping Raft's empty appe
 the largest item is now the kernel's `send`, over a quarter of its profile, once for each answer. Only fewer messages would cure that, which is why the client
 puts renewals on heartbeats by default.
 
+## What a second reader found
+
+Tests that hold a caller's bytes back and choose where to cut them (`switchboard_test.go`) found the first of these; reading suggested the rest.
+
+- **Calls that came with the preface waited for more bytes.** TLS had already read them from the kernel, so epoll had nothing to report.
+  Plain text was not affected. A line now reads what TLS holds before it joins its poller.
+- **An honest node could break its own session.** 64 reads of 1 MiB at once, over a gigabit link, passed the 16 MiB that a session may
+  have unsent: servers hung up 8, 6 and 5 times in three runs. A read whose answer would leave more than 8 MiB unsent is now refused with a
+  hint, and there were no hang-ups in five runs. The reads take about 3 s either way. The refused value has been read from disk for nothing,
+  but weighing every read as a megabyte beforehand would have throttled the small ones, which are nearly all.
+- **One frame could stop a poller for a second.** 4 MiB holds two million empty calls, and taking them in took 0.99 s on a busy machine.
+  Calls are now counted before they are decoded. One call with millions of empty parts is still decoded before it is refused.
+- **A gRPC stream outlived its certificate** if its caller stopped reading, since the goroutine that would end it was stuck in a send.
+  Each call is now checked against the expiry.
+
+Memory is bounded for each connection (4 MiB of a frame, 16 MiB of answers), and connections by open files, but there is no bound on the product.
+
 ## What it costs
 
 Two ways to carry one session. The gRPC stream stays, for other languages, and both share everything above the socket (`server/stream.go`).

@@ -161,8 +161,11 @@ func (s *server) identify(proof credentials.AuthInfo) (*certs.Caller, *pb.Refusa
 }
 
 func may(caller *certs.Caller, call *pb.Call) *pb.Refusal {
-	if caller == nil {
+	switch {
+	case caller == nil:
 		return nil
+	case time.Now().After(caller.Expires):
+		return errExpired // A gRPC stream cannot be ended while it is stuck in a send, and still brings calls.
 	}
 	return caller.May(call)
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// A session whose caller has left this much unread is ended.
 	maxUnsentBytes = 16 << 20
+	// A read can be asked again, so one whose answer would leave more than this unsent is refused. The rest
+	// has room for small answers to twice the 16,384 calls that a node may have open.
+	maxUnsentReadBytes = maxUnsentBytes / 2
 	// A delivery ends after this much. With one more answer of the largest size it is within a message.
 	maxDeliveryBytes = 1 << 20
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
@@ -98,11 +101,20 @@ func (all *sessions) show(v *pb.View) {
 
 func (s *session) push(reply replica.Reply) {
 	s.mu.Lock()
+	if a := reply.Answer; mayBeLarge(a) && s.unsentBytes+reply.Size() > maxUnsentReadBytes {
+		reply.Answer = pb.Refuse(pb.Reason_OVERLOADED, "the session is behind with the answers to earlier reads").After(retryHint()).Answer()
+		reply.Answer.Id = a.Id
+	}
 	if s.unsentBytes <= maxUnsentBytes {
 		s.unsent, s.unsentBytes = append(s.unsent, reply), s.unsentBytes+reply.Size()
 	}
 	s.mu.Unlock()
 	s.wake()
+}
+
+// mayBeLarge reports whether an answer is to one of the reads that can return a megabyte.
+func mayBeLarge(a *pb.Answer) bool {
+	return a.GetGetMeta() != nil || a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil
 }
 
 // take fills a delivery. It reports false if replies have been dropped because the caller does not read.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
@@ -14,6 +15,10 @@ import (
 	"tenure/internal/replica"
 	"tenure/internal/switchboard"
 )
+
+// Other nodes' renewals wait while a poller takes in a frame. The largest has room for two million empty
+// calls, a second's work; this is twice what a node may have open. A frame with more ends its line.
+const maxCallsInFrame = 1 << 15
 
 // A stream is a node's session, whether gRPC or the switchboard carries it.
 type stream struct {
@@ -70,12 +75,27 @@ func (c *stream) Next() (proto.Message, error) {
 }
 
 func (c *stream) Receive(payload []byte) error {
+	if hasMoreFields(payload, maxCallsInFrame) {
+		return errors.New("a frame has too many calls")
+	}
 	var calls pb.Calls
 	err := decodeRequest(payload, &calls)
 	if err == nil {
 		c.submit(&calls)
 	}
 	return err
+}
+
+// hasMoreFields counts without decoding, and leaves it to the decoder to complain of nonsense.
+func hasMoreFields(message []byte, limit int) bool {
+	for range limit + 1 {
+		_, _, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return false
+		}
+		message = message[size:]
+	}
+	return true
 }
 
 func (s *server) openLine(line switchboard.Line, proof credentials.AuthInfo) (switchboard.Session, error) {

@@ -30,12 +30,14 @@ const (
 //
 // A session may be opened to any member. One that is not the leader relays the calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
-// connection. Every call is answered within 2 s, in any order.
+// connection. Every call is answered within 2 s, in any order. While 8 MiB of answers wait to be sent,
+// reads of metadata and lists are refused as OVERLOADED; at 16 MiB the session is ended.
 //
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
-// the message. Such a session is closed after a minute without a frame from the caller.
+// the message. Such a session is closed after a minute without a frame from the caller, or by a frame
+// of more than 32,768 calls.
 type SessionServiceClient interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Delivery], error)
@@ -70,12 +72,14 @@ type SessionService_OpenClient = grpc.BidiStreamingClient[Calls, Delivery]
 //
 // A session may be opened to any member. One that is not the leader relays the calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
-// connection. Every call is answered within 2 s, in any order.
+// connection. Every call is answered within 2 s, in any order. While 8 MiB of answers wait to be sent,
+// reads of metadata and lists are refused as OVERLOADED; at 16 MiB the session is ended.
 //
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
-// the message. Such a session is closed after a minute without a frame from the caller.
+// the message. Such a session is closed after a minute without a frame from the caller, or by a frame
+// of more than 32,768 calls.
 type SessionServiceServer interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(grpc.BidiStreamingServer[Calls, Delivery]) error

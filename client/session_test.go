@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// Together the answers are several times what a server keeps for one session.
+func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
+	c, ctx := newCluster(t), patient(t)
+	var broken atomic.Int64
+	way := c.way()
+	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return watchedConn{conn, &broken}, err
+	}
+	node := c.join(t, client.Config{Name: "n", Cluster: way})
+	lease := acquire(t, node, "s")
+	_, err := lease.Put(ctx, "k", make([]byte, pb.MaxValueBytes))
+	check(t, err)
+
+	var readers sync.WaitGroup
+	for range 64 {
+		readers.Go(func() {
+			if item, err := node.Get(ctx, "s", "k"); len(item.Value) != pb.MaxValueBytes {
+				t.Errorf("read %d bytes, and %v", len(item.Value), err)
+			}
+		})
+	}
+	if readers.Wait(); broken.Load() > 0 || !lease.Held() {
+		t.Errorf("servers hung up %d times, and the lease says %v", broken.Load(), lease.Err())
+	}
+}
+
+// A watchedConn counts the times that the other end hangs up. It reads as a gigabit link does.
+type watchedConn struct {
+	net.Conn
+	broken *atomic.Int64
+}
+
+func (w watchedConn) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		w.broken.Add(1)
+	}
+	time.Sleep(time.Duration(n) * 8 * time.Nanosecond)
+	return n, err
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/metrics"
+	"tenure/internal/replica"
+	"tenure/internal/wire"
+)
+
+func idleServer() *server {
+	s := &server{}
+	s.metrics = metrics.New(s.reading)
+	s.inbox.open()
+	return s
+}
+
+// delivered takes all that the stream has to send.
+func delivered(t *testing.T, c *stream) (answers []*pb.Answer) {
+	for {
+		d, err := c.Next()
+		if err != nil {
+			t.Fatal(err)
+		} else if d == nil {
+			return answers
+		}
+		answers = append(answers, d.(*pb.Delivery).Answers...)
+	}
+}
+
+// A gRPC stream whose caller does not read is stuck in a send, and cannot be ended when the certificate does.
+func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
+	later := time.Now().Add(time.Hour)
+	for caller, want := range map[certs.Caller]pb.Reason{
+		{Role: certs.Node, Name: "n", Expires: later}:                        pb.Reason_REASON_UNSPECIFIED,
+		{Role: certs.Node, Name: "other", Expires: later}:                    pb.Reason_FORBIDDEN,
+		{Role: certs.Reader, Name: "n", Expires: later}:                      pb.Reason_FORBIDDEN,
+		{Role: certs.Node, Name: "n", Expires: time.Now().Add(-time.Second)}: pb.Reason_UNAUTHENTICATED,
+	} {
+		s := idleServer()
+		c := s.openStream(&caller, func() {}, func() {})
+		c.submit(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})
+		var got []pb.Reason
+		s.inbox.drain(func(replica.Request) { got = append(got, pb.Reason_REASON_UNSPECIFIED) })
+		for _, answer := range delivered(t, c) {
+			got = append(got, answer.GetRefusal().GetReason())
+		}
+		if c.Close(); len(got) != 1 || got[0] != want {
+			t.Errorf("the put of %v, who expires at %v, met %v; want %v", caller, caller.Expires, got, want)
+		}
+	}
+}
+
+func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
+	const reads = 4 * maxUnsentBytes / pb.MaxValueBytes
+	c, value := idleServer().openStream(nil, func() {}, nil), make([]byte, pb.MaxValueBytes)
+	for id := range uint64(reads) {
+		c.session.push(replica.Reply{Answer: &pb.Answer{Id: id, Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
+	}
+	c.session.push(replica.Reply{Answer: &pb.Answer{Id: reads}})
+	answers := delivered(t, c)
+	if len(answers) != reads+1 || answers[0].GetGetMeta() == nil || answers[reads].GetRefusal() != nil {
+		t.Fatalf("there are %d answers, or the first or last is refused", len(answers))
+	}
+	for id, a := range answers[:reads] {
+		if a.Id != uint64(id) || a.GetGetMeta() == nil && a.GetRefusal().GetReason() != pb.Reason_OVERLOADED {
+			t.Errorf("answer %d has id %d, and refusal %v", id, a.Id, a.GetRefusal())
+		}
+	}
+}
+
+func TestAStreamThatIsNeverReadIsEnded(t *testing.T) {
+	c, reply := idleServer().openStream(nil, func() {}, nil), replica.Reply{Answer: &pb.Answer{}}
+	fit := maxUnsentBytes / reply.Size()
+	for range 2 * fit {
+		c.session.push(reply)
+	}
+	if _, err := c.Next(); err == nil || len(c.session.unsent) > fit+1 {
+		t.Errorf("it keeps %d answers, and says %v", len(c.session.unsent), err)
+	}
+}
+
+func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
+	for calls, want := range map[int]int{maxCallsInFrame: maxCallsInFrame, maxCallsInFrame + 1: 0} {
+		s, taken := idleServer(), 0
+		err := s.openStream(nil, func() {}, nil).Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
+		for s.inbox.drain(func(replica.Request) { taken++ }) {
+		}
+		if taken != want || (err == nil) != (want > 0) {
+			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
+		}
+	}
+}
+
+type fakeLine chan struct{}
+
+func (fakeLine) Wake()     {}
+func (l fakeLine) HangUp() { close(l) }
+
+func TestALineEndsWithItsCertificate(t *testing.T) {
+	s, hungUp := idleServer(), make(fakeLine)
+	s.Certs = &certs.Store{}
+	cert := &x509.Certificate{Subject: pkix.Name{CommonName: "n", OrganizationalUnit: []string{"node"}}, NotAfter: time.Now().Add(time.Second)}
+	proof := credentials.TLSInfo{State: tls.ConnectionState{HandshakeComplete: true, PeerCertificates: []*x509.Certificate{cert}}}
+	session, err := s.openLine(hungUp, proof)
+	if err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-hungUp:
+		session.Close()
+	case <-time.After(20 * time.Second):
+		t.Fatal("the line outlived its certificate")
+	}
+	for _, proof := range []credentials.AuthInfo{proof, nil} {
+		if _, err := s.openLine(hungUp, proof); err == nil || s.sessions.count() > 0 {
+			t.Errorf("a line was opened with %v", proof)
+		}
+	}
+}

@@ -1,8 +1,8 @@
-# Four moves to three new servers, with the leader killed in another phase of each. Every move finishes.
+# Five moves to three new servers, with the leader killed in another phase of each. Every move finishes.
 #   bin/tenure-lab run workloads/reshaping/leader-killed.yaml
 name: leader-killed
 seed: 1
-duration_s: 50
+duration_s: 55
 servers: 3
 server_cores: 1
 nodes: 200
@@ -34,11 +34,16 @@ timeline:
   - {id: crash3, after: third.joint, delay_s: 0.3, do: kill, target: [leader]}
   - {after: third.done, delay_s: 0.5, do: start, target: [crash3]}
   - {after: third.done, delay_s: 2, do: kill, target: [s7, s8, s9], how: power}
-  # As the joint configuration is left.
+  # Just after it has handed over to a new server.
   - {id: fourth, after: third.done, delay_s: 3, do: reconfigure, add: [s13, s14, s15], remove: [s10, s11, s12]}
   - {id: crash4, after: fourth.joint, delay_s: 0.5, do: kill, target: [leader]}
   - {after: fourth.done, delay_s: 0.5, do: start, target: [crash4]}
   - {after: fourth.done, delay_s: 2, do: kill, target: [s10, s11, s12], how: power}
+  # As the joint configuration is left.
+  - {id: fifth, after: fourth.done, delay_s: 3, do: reconfigure, add: [s16, s17, s18], remove: [s13, s14, s15]}
+  - {id: crash5, after: fifth.joint, delay_s: 0.72, do: kill, target: [leader]}
+  - {after: fifth.done, delay_s: 0.5, do: start, target: [crash5]}
+  - {after: fifth.done, delay_s: 2, do: kill, target: [s13, s14, s15], how: power}
 pass:
   renew_p999_ms: 2000
   wait_max_ms: 2000

@@ -259,7 +259,6 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	update.head = u.Head
 	r.updates, r.out.Updates = append(r.updates, update), append(r.out.Updates, u)
 	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+update.bytes
-	r.log.evict(r.state.Applied.Index, cmp.Or(r.opts.LogCache, defaultLogCache))
 	if r.lead.inOffice() {
 		r.lead.chooser.Changed(r.leaseTime(), u.Changes)
 	}
@@ -269,6 +268,8 @@ func (r *Replica) acknowledgeApplied() {
 	if r.unstoredBytes < maxUnstoredBytes && r.appliedBytes < maxApplyBytes {
 		r.deliver(r.applyAcks...)
 		r.applyAcks = nil
+		// No sooner: to campaign, Raft reads all that it thinks is unapplied, and panics if any is gone.
+		r.log.evict(r.state.Applied.Index, cmp.Or(r.opts.LogCache, defaultLogCache))
 	}
 }
 

@@ -27,7 +27,9 @@ const (
 
 	// Raft sends an empty append for every commit, and for every round that ends while entries are in
 	// flight. Heartbeats carry the commit index too, so those that closely follow another are dropped.
-	emptyAppendGap = 10 * time.Millisecond
+	// It also probes a follower again, with a full message, for every heartbeat answered. When a cut heals
+	// a thousand answers can come at once, so a probe that closely follows its like is dropped too.
+	needlessAppendGap = 10 * time.Millisecond
 
 	maxMessageBytes = 512 << 10
 	// 100 MB/s to a follower 20 ms away. More would let one that is catching up fill the queues of the
@@ -62,6 +64,12 @@ type pendingAppend struct {
 	since     mono.Instant
 	hard      *raftpb.HardState
 	responses []*raftpb.Message // Not to be delivered before it is on disk.
+}
+
+// A sentAppend is enough of an append to know a repeat of it.
+type sentAppend struct {
+	term, after uint64
+	entries     bool
 }
 
 type pendingUpdate struct {
@@ -229,10 +237,11 @@ func (r *Replica) deliver(messages ...*raftpb.Message) {
 			lane := wire.Control
 			p := r.peer(m.GetTo())
 			if m.GetType() == raftpb.MsgApp {
-				if len(m.Entries) == 0 && r.now.Sub(p.appendedAt) < emptyAppendGap {
+				sent := sentAppend{m.GetTerm(), m.GetIndex(), len(m.Entries) > 0}
+				if (!sent.entries || sent == p.appended) && r.now.Sub(p.appendedAt) < needlessAppendGap {
 					continue
 				}
-				lane, p.appendedAt = wire.Entries, r.now
+				lane, p.appended, p.appendedAt = wire.Entries, sent, r.now
 			}
 			e := r.envelope(p, lane, sizeOf(m.Entries...))
 			e.Raft = append(e.Raft, wire.Encode(m))

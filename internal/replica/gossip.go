@@ -65,7 +65,9 @@ type peer struct {
 	// It is owed gossip, whether or not it is a member.
 	owed bool
 
-	appendedAt mono.Instant // When it was last sent an append.
+	// The last append that it was sent, and when.
+	appended   sentAppend
+	appendedAt mono.Instant
 
 	stranger   *pb.Server
 	strangerAt mono.Instant

@@ -61,6 +61,11 @@ func (s *script) disturb(c command) {
 			p.to.Do(func(r *replica.Replica, now mono.Instant) { r.Receive(now, p.envelope) })
 		}
 		s.kept = nil
+	case "count": // FILTER. It shows how many parts pass it when all that was held is released.
+		spy := s.spy(c)
+		s.disturb(command{verb: "release"})
+		s.Run(replica.TickEvery)
+		s.say("%d sent", spy.hits)
 	case "heal":
 		s.rules = nil
 	}

@@ -103,7 +103,7 @@ func (s *script) play(c command) {
 				s.say("%s from %s", words[1], words[len(words)-1])
 			}
 		}
-	case "isolate", "drop", "hold", "copy", "garble", "release", "heal":
+	case "isolate", "drop", "hold", "copy", "garble", "release", "heal", "count":
 		s.disturb(c)
 	case "ask", "send", "holds":
 		s.callOn(c)

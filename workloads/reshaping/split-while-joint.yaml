@@ -22,11 +22,11 @@ key_skew: 0.99
 timeline:
   # All the old servers against all the new.
   - {id: first, at_s: 1, do: reconfigure, add: [s4, s5, s6], remove: [s1, s2, s3]}
-  - {after: first.joint, do: cut, target: [s1, s2, s3], from: [s4, s5, s6], for_s: 4, excuse_s: 5}
+  - {after: first.joint, delay_s: 0.1, do: cut, target: [s1, s2, s3], from: [s4, s5, s6], for_s: 4, excuse_s: 5}
   - {after: first.done, do: kill, target: [s1, s2, s3], how: power}
   # Each side has a majority of one set, and a minority of the other.
   - {id: second, after: first.done, delay_s: 5, do: reconfigure, add: [s7, s8, s9], remove: [s4, s5, s6]}
-  - {after: second.joint, do: cut, target: [s4, s5, s7], from: [s6, s8, s9], for_s: 4, excuse_s: 5}
+  - {after: second.joint, delay_s: 0.1, do: cut, target: [s4, s5, s7], from: [s6, s8, s9], for_s: 4, excuse_s: 5}
   - {after: second.done, do: kill, target: [s4, s5, s6], how: power}
 pass:
   renew_p999_ms: 2000

@@ -66,4 +66,4 @@ wait for witnesses are wrong, and were not found in that many. The stories are n
 - A dead leader's heartbeats, up to 3 s late, kept arriving after the network was called healed, and put off the
   election. No follower can tell that from a slow link. Healing now drops envelopes that were drawn to be late.
 - A learner that gave up its id was flagged, when it had heard of a cancel just after the next change named it. The
-  leader replaces it, and it has no vote. The check now holds for voters only.
+  leader replaces it, and it has no vote. The check now excuses a learner that an earlier change let go, and no other.

@@ -344,10 +344,20 @@ func (l *Ledger) stored(s *Server, state *store) {
 	l.digests[index] = state.digest
 }
 
-// needs reports whether a server votes, or did before a change that has not ended. A learner may give up:
-// it can hear that its change was cancelled just after the next has named it, and is then replaced.
+// needs reports whether a server is a member, or was before a change that has not ended. A learner that has
+// been let go once may give up: it can hear of that just after the next change has named it, and is then replaced.
 func (l *Ledger) needs(id uint64) bool {
-	return l.Config().Server(id).GetRole() == pb.Voter || hasID(l.Change().GetFrom(), id)
+	member := l.Config().Server(id)
+	return member != nil && (member.Role == pb.Voter || !l.wasLetGo(id)) || hasID(l.Change().GetFrom(), id)
+}
+
+func (l *Ledger) wasLetGo(id uint64) bool {
+	for n := 2; n < len(l.configurations); n++ {
+		if l.configurations[n-1].Server(id) != nil && l.configurations[n].Server(id) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Ledger) ended(s *Server, end *replica.End) {

@@ -31,7 +31,7 @@ type election struct {
 }
 
 const (
-	maxStretch     = 8
+	maxStretch     = 5
 	maxHiccup      = time.Second // A longer silence was an outage, and it is right to elect in one.
 	hiccupHalfLife = 5 * time.Second
 	// A leader that hears no majority for this long calls itself ailing, so that its followers desert it.
@@ -178,7 +178,7 @@ func (r *Replica) followLeader() {
 	if leader == raft.None && (term != r.term || r.lead != nil) {
 		// An election is under way. Give it time, and more each time, in case links or disks are slow.
 		// But we may be the only one that can win the next, so the wait stays well within a second.
-		patience := min(r.pace()/2<<min(r.campaigns, 3), maxStretch/2*r.opts.ElectionTimeout)
+		patience := min(r.pace()/2<<min(r.campaigns, 3), 4*r.opts.ElectionTimeout)
 		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(patience/2)), r.campaigns+1
 	}
 	r.leader, r.term = leader, term

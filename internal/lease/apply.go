@@ -145,12 +145,20 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
 	case t.embargo:
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
-	case n.Drained:
+	case n.Drained && !t.LastResort(n, s):
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	case s.unused():
 		return t.roomForShards(1)
 	}
 	return nil
+}
+
+// LastResort reports whether n stands for a vacant shard whose fit candidates are all drained. Such a
+// shard goes to one of them all the same: its holder may have yielded to a node that was drained a moment
+// later, and a drain must not leave it unled.
+func (t *Table) LastResort(n *Node, s *Shard) bool {
+	available := func(c Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained }
+	return s.Token == 0 && s.Candidate(n.ID) != nil && !slices.ContainsFunc(s.Candidates, available)
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It

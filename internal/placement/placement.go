@@ -211,23 +211,23 @@ func (c *Chooser) TakeNotices(send func(lease.NodeID, *pb.Notice)) {
 }
 
 func (c *Chooser) askToYield(now mono.Instant, s *lease.Shard) {
-	if c.eligible(now, s.Candidate(s.Successor)) {
+	if c.eligible(now, s, s.Candidate(s.Successor)) {
 		c.notice(s.Holder).Yield = append(c.notice(s.Holder).Yield, uint64(s.Token))
 	}
 }
 
-func (c *Chooser) eligible(now mono.Instant, candidate *lease.Candidate) bool {
+func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
 	if candidate == nil || candidate.Unfit {
 		return false
 	}
 	n := c.office.Node(candidate.Node)
-	return !n.Drained && c.office.Live(now, n)
+	return (!n.Drained || c.office.LastResort(n, s)) && c.office.Live(now, n)
 }
 
 // hasOther reports whether any node but the holder could be given the shard.
 func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
 	for i := range s.Candidates {
-		if s.Candidates[i].Node != s.Holder && c.eligible(now, &s.Candidates[i]) {
+		if s.Candidates[i].Node != s.Holder && c.eligible(now, s, &s.Candidates[i]) {
 			return true
 		}
 	}
@@ -241,13 +241,13 @@ func (c *Chooser) advance(now mono.Instant, v *vacancy) {
 		return
 	}
 	for i := range s.Candidates {
-		if candidate := &s.Candidates[i]; v.bid(candidate.Node) == nil && c.eligible(now, candidate) {
+		if candidate := &s.Candidates[i]; v.bid(candidate.Node) == nil && c.eligible(now, s, candidate) {
 			v.bids = append(v.bids, bid{node: candidate.Node, since: now, noticeAt: now})
 		}
 	}
 	for i := range v.bids {
 		b := &v.bids[i]
-		if unanswered := b.stage != offered && now.Sub(b.since) > c.patience(); unanswered || !c.eligible(now, s.Candidate(b.node)) {
+		if unanswered := b.stage != offered && now.Sub(b.since) > c.patience(); unanswered || !c.eligible(now, s, s.Candidate(b.node)) {
 			c.enter(now, b, out)
 		}
 	}

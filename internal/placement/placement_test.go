@@ -259,6 +259,22 @@ func TestADrainedNodeKeepsWhatNobodyElseCanTake(t *testing.T) {
 	f.expect("n1 yield 1")
 }
 
+func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
+	f := held(t)
+	for _, node := range []string{"n1", "n2", "n3"} {
+		f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}})
+		f.chooser.Drain(f.now, f.office.NodeNamed(node))
+	}
+	f.expect("n1 yield 1")
+	f.release("a")
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	f.bid("a", 0, 9, 5)
+	f.expect("n2 invite a")
+	f.acquire("n2", "a")
+	f.run(2 * repeatEvery)
+	f.expect() // It is stranded there, and is not passed round.
+}
+
 func TestManyVacanciesTakeTurns(t *testing.T) {
 	const shards = 40 * scanAtOnce // A second for each to have its turn.
 	f := newFleet(t)

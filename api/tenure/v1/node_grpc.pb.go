@@ -45,8 +45,8 @@ type NodeServiceClient interface {
 	// and invited when one of its shards falls vacant.
 	Stand(ctx context.Context, in *StandRequest, opts ...grpc.CallOption) (*StandResponse, error)
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
-	// Drain asks a node to yield every shard that another candidate can take, and grants it no more.
-	// It returns once that is logged.
+	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
+	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 }
 
@@ -127,8 +127,8 @@ type NodeServiceServer interface {
 	// and invited when one of its shards falls vacant.
 	Stand(context.Context, *StandRequest) (*StandResponse, error)
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
-	// Drain asks a node to yield every shard that another candidate can take, and grants it no more.
-	// It returns once that is logged.
+	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
+	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }

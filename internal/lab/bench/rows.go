@@ -44,7 +44,8 @@ var rows = []row{
 	{"steady", steady, []entrant{
 		{"tenure", "bench/steady", "", ""},
 		{"echo", "bench/steady", "--system echo", ""},
-		{"etcd", "bench/steady", etcdShard, ""},
+		// The same messages a second over fewer shards: in two minutes, etcd had not granted 120,000.
+		{"etcd", "bench/steady", etcdShard, "shards=12000 renew_interval_s=0.3 state_mb=4"},
 	}},
 	{"riding", steady, []entrant{
 		{"tenure", "bench/steady", riding, renewalsOnly + "duration_s=10"},

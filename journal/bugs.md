@@ -116,3 +116,12 @@ asked again under a new id, which renews, and then released. A late copy of that
 
 **Fix.** An acquire that renews under a new id goes through the log first (`Table.Unrecorded`). It never made two holders,
 only a lease that its holder did not know of. The audit's `acquire-acts-once` is the regression test.
+
+## A full disk at start could be a panic
+
+**How it showed.** `TestARefusalByTheSystemCondemnsNothing` panicked inside Pebble, in about half of its runs under the race detector on a busy machine.
+
+**Cause.** Pebble's `Open` flushes, which can start a compaction. If a later step of `Open` fails, it frees its caches under that compaction.
+
+**Fix.** Our own compaction scheduler, which grants nothing until `Open` has returned (`disk/compactions.go`). The first guess was that only replaying a
+write-ahead log causes that flush, and opening twice would avoid it. It did not: the store has no such log, and failed as before.

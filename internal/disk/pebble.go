@@ -25,14 +25,16 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		BackgroundError: d.backgroundError,
 	})
+	turn := &compactions{}
+	o.Experimental.CompactionScheduler = turn
 	db, err := pebble.Open(dir, o)
 	if err != nil {
 		return nil, Judge(err)
 	}
-	if o.ReadOnly {
-		if err := d.countValues(db, dir); err != nil {
-			return nil, errors.Join(err, db.Close())
-		}
+	if !o.ReadOnly {
+		turn.Done()
+	} else if err := d.countValues(db, dir); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
 }

@@ -29,7 +29,6 @@ func options() *pebble.Options {
 		L0StopWritesThreshold:       200, // Slower reads are better than a stalled state.
 		MaxManifestFileSize:         4 << 20,
 		MaxOpenFiles:                4000,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 1 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -17,7 +17,7 @@ the wrong thing to compare. Both had goroutines for each connection, and the que
 
 1. Tune gRPC. Its windows and buffers were already fixed and small.
 2. Plain frames with goroutines for each connection. That is what runs where there is no epoll. Not measured.
-3. Plain frames, read by one goroutine that polls every connection once a millisecond and written by a few. Chosen.
+3. Plain frames, read by one goroutine that polls every connection every millisecond or two and written by a few. Chosen.
 
 A library for the third (gnet, nbio, netpoll) would own the listener, and we want gRPC on the same port. Ours is one file. `crypto/tls` works
 over it unchanged, because it survives a read that times out.

@@ -21,7 +21,9 @@ import (
 const (
 	// A busy poller looks at its lines this often, rather than being woken for each message. One that
 	// found nothing waits in the kernel instead, so a lone message is not held up.
-	pollEvery = time.Millisecond
+	// Each pass costs every server a quorum round and a sync, so with a fleet to serve they come half as often.
+	pollEvery  = time.Millisecond
+	fleetLines = 4 // Ready in one pass.
 	// A line gets one read of this size in each pass, so none can hog its poller.
 	readBytes = 64 << 10
 	// What comes with the preface is a call or two, and a whole fleet may connect at once.
@@ -173,8 +175,10 @@ func (r *reader) read(stopping <-chan struct{}, passed func()) {
 		}
 		if wait = 0; n <= 0 {
 			wait = waitMillis
-		} else if n < len(events) {
+		} else if n < fleetLines {
 			time.Sleep(pollEvery - time.Since(now))
+		} else if n < len(events) {
+			time.Sleep(2*pollEvery - time.Since(now))
 		}
 	}
 	r.mu.Lock()

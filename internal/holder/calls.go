@@ -15,8 +15,9 @@ import (
 const (
 	// Ten seconds of the busiest node's writes in a skewed fleet. Beyond it, callers are refused.
 	maxUnfinished = 16_384
-	// A renewal queues behind no more than this on its stream: 30 ms at a gigabit.
-	maxWriteBytes = 4 * pb.MaxValueBytes
+	// A renewal queues behind about this much on its stream. That is 8 ms at a gigabit, but most of a second
+	// at a swamped server, which reads 64 KB from each node in turn.
+	maxWriteBytes = pb.MaxValueBytes
 	// Calls are packed up to this size. A larger call travels alone.
 	maxPackBytes = 256 << 10
 
@@ -329,7 +330,23 @@ func (n *Node) sheds(now mono.Instant, op *Op, refusal *pb.Refusal) bool {
 		return false
 	}
 	n.hold(now, classOf(op.Call), refusal)
+	if classOf(op.Call) == writing {
+		n.shedWaiting(now, refusal)
+	}
 	return op.Shed
+}
+
+// shedWaiting fails the writes that would rather not wait, and have yet to enter the window.
+func (n *Node) shedWaiting(now mono.Instant, refusal *pb.Refusal) {
+	for range n.unnumbered.len() {
+		switch op := n.unnumbered.pop(); {
+		case op.done:
+		case op.Shed:
+			n.finish(now, op, refusal)
+		default:
+			n.unnumbered.push(op)
+		}
+	}
 }
 
 func (n *Node) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {

@@ -194,6 +194,21 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	}
 }
 
+func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
+	w := settled(t, 1, Config{})
+	sent, hasty, patient := put("sent", maxWriteBytes), put("hasty", 1), put("patient", 1)
+	hasty.Shed = true
+	for _, op := range []*Op{sent, hasty, patient} {
+		w.node.Submit(w.now, op)
+	}
+	w.settle()
+	overloaded := pb.Refuse(pb.Reason_OVERLOADED, "")
+	w.answer("", "put sent ", overloaded.Answer())
+	if w.settle(); !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
+		t.Errorf("the writes ended with %v, %v and %v, and only the second should have", sent.Err, hasty.Err, patient.Err)
+	}
+}
+
 func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
 	w := settled(t, 1, Config{})
 	w.hold("a", 9)

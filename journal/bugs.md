@@ -125,3 +125,20 @@ only a lease that its holder did not know of. The audit's `acquire-acts-once` is
 
 **Fix.** Our own compaction scheduler, which grants nothing until `Open` has returned (`disk/compactions.go`). The first guess was that only replaying a
 write-ahead log causes that flush, and opening twice would avoid it. It did not: the store has no such log, and failed as before.
+
+## Found by the scenarios
+
+**A campaign that panicked.** In `leader-killed.yaml` a restarted server died with "error scanning unapplied entries".
+We pause applying by holding back Raft's acknowledgement, but dropped entries from memory as soon as we had applied them. A
+campaign reads all that Raft thinks unapplied. It takes a backlog of over 16 MB and a campaign in the middle of it. Entries now stay
+until Raft has been told (`campaign_while_applying`). The first version of that story passed without the fix, since its
+backlog built up only after applying had stopped; the planted bug showed that.
+
+**828 MB for a state of 20.** A leader's memory rose tenfold in the second in which a cut healed. Raft answers each heartbeat reply from a
+follower that it is probing with a full append, and the held-up replies come at once. That was a guess from the timing, not a
+profile; `probes_are_not_repeated` then showed 89 appends for a second's replies. A repeat within 10 ms is now dropped, which leaves 2.
+
+**A drain that left 60 shards unled for ever.** With 400 nodes drained at once, a holder yielded to a candidate whose own drain
+was logged a moment later. Delaying the yields would only narrow that race, and draining many nodes in one entry would not help two
+operators. So a vacant shard whose fit candidates are all drained now goes to one of them, and is stranded there. If an undrained
+candidate exists but is dead, the shard still waits for it or for an undo.

@@ -44,4 +44,4 @@ A needless election is also cheaper here than we first assumed. It takes a few m
   450 ms, and a leader that stops hearing a majority says so in gossip after 250 ms, so that its followers do not wait for it.
 - **The first needless elections were ours.** See [sessions.md](sessions.md): 100 ms was not possible until the server stopped starving its own loop.
 
-Servers more than about 100 ms apart should raise `--election-timeout`.
+Servers more than about 20 ms apart should raise `--election-timeout`.

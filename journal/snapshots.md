@@ -32,7 +32,7 @@ same disk. Two runs each, on a VM that other work had badly overloaded.
 | `cp` and `sync` | 2.6, 3.1 | 5.4, 6.8 | 6, 14 |
 | no limit | 3.2, 3.4 | 2.7, 3.4 | 11, 14 |
 | 600 MiB/s | 4.4, 4.5 | 3.4, 3.6 | 26, 6 |
-| 300 MiB/s, the default | 7.6, 7.6 | 3.2, 2.5 | 10, 7 |
+| 300 MiB/s, the default at the time (now 500) | 7.6, 7.6 | 3.2, 2.5 | 10, 7 |
 
 The default is 2.6 times `cp`. The guess was that the rate would decide what a sync suffers, since a trial before the design
 had seen a p99 of 305 ms. On this disk it made no difference that these runs can show, and even `cp` did little harm. The limit

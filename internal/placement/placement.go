@@ -30,6 +30,9 @@ const (
 	// So many are looked at each time, in turn: a few milliseconds' work, or 80,000 a second. Looking at a
 	// whole fleet's would leave the leader no time for the answers that fill them.
 	scanAtOnce = 2048
+	// Canvassing slows while this many invitations are open, a tenth of a second of granting. More would
+	// only queue as acquires, ahead of the same nodes\' heartbeats.
+	maxOpenInvitations = 8192
 )
 
 // A Chooser fills vacancies during one leader's term.
@@ -41,6 +44,7 @@ type Chooser struct {
 	vacancies []*vacancy // In the order of their turns.
 	byShard   map[lease.ShardID]*vacancy
 	invited   map[lease.NodeID]int // Open invitations, which count as load.
+	open      int                  // Their total.
 	moving    map[lease.ShardID]bool
 
 	scannedAt, yieldedAt mono.Instant
@@ -169,7 +173,11 @@ func (c *Chooser) Tick(now mono.Instant) {
 
 // scan advances the vacancies whose turn it is, and forgets those among them that are filled.
 func (c *Chooser) scan(now mono.Instant) {
-	for left, budget := len(c.vacancies), scanAtOnce; left > 0 && budget > 0; left-- {
+	budget := scanAtOnce
+	if c.open > maxOpenInvitations {
+		budget /= 8 // Not none: it is also how invitations time out.
+	}
+	for left := len(c.vacancies); left > 0 && budget > 0; left-- {
 		v := c.vacancies[0]
 		if c.vacancies = c.vacancies[1:]; v.shard != 0 {
 			c.advance(now, v)
@@ -325,9 +333,11 @@ func (c *Chooser) remind(now mono.Instant, b *bid, s *lease.Shard) {
 func (c *Chooser) enter(now mono.Instant, b *bid, next stage) {
 	if b.stage == invited {
 		c.invited[b.node]--
+		c.open--
 	}
 	if next == invited {
 		c.invited[b.node]++
+		c.open++
 	}
 	b.stage, b.since, b.noticeAt = next, now, now
 }

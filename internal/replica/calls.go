@@ -44,6 +44,8 @@ func Weigh(c *pb.Call) (Class, int) {
 		return Metadata, 1
 	case *pb.Call_ListMeta, *pb.Call_ListLeases, *pb.Call_ListNodes:
 		return Metadata, 1 << 10 // For the answer.
+	case *pb.Call_Register:
+		return Grants, 12 // It withdraws the candidacies of the incarnation before, typically 90.
 	case *pb.Call_Stand:
 		return Grants, 1 + (len(r.Stand.GetCandidacies())+len(r.Stand.GetWithdrawn()))>>3
 	case *pb.Call_Bid:

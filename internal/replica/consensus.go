@@ -37,7 +37,8 @@ const (
 	maxInflightBytes = 2 << 20
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
 	// still answers its heartbeats.
-	maxApplyBytes = 128 << 10
+	// An expiry is a few bytes and as much work as a grant, so each shard that changes counts as more.
+	maxApplyBytes, applyPageBytes, shardBytes = 128 << 10, 16 << 10, 64
 	// Applying stops while this much waits for the store, and appending while this much is in memory.
 	// The leader sends again what was dropped.
 	maxUnstoredBytes = 32 << 20
@@ -86,7 +87,7 @@ func (r *Replica) startRaft(disk Disk) {
 		ID: r.id, Storage: r.log, Applied: r.state.Applied.Index, AsyncStorageWrites: true,
 		// Only leaders are ticked, so this is how often one checks its quorum; see election.go.
 		ElectionTick: int(max(minQuorumCheck, 2*r.opts.ElectionTimeout) / TickEvery), HeartbeatTick: heartbeatTicks,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyBytes,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: applyPageBytes,
 		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		ReadOnlyOption: raft.ReadOnlySafe,
@@ -267,7 +268,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	u := r.state.TakeUpdate()
 	update.head = u.Head
 	r.updates, r.out.Updates = append(r.updates, update), append(r.out.Updates, u)
-	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+update.bytes
+	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+update.bytes+shardBytes*len(u.Touched)
 	if r.lead.inOffice() {
 		r.lead.chooser.Changed(r.leaseTime(), u.Changes)
 	}

@@ -29,7 +29,7 @@ const (
 	// A stopping server stays at least the first for its sessions to move, and at most the second.
 	minStopTime, maxStopTime = 300 * time.Millisecond, 2 * time.Second
 	// When this many events wait, those who post more wait too.
-	maxEvents, maxRelayed = 256, 16
+	maxEvents = 256
 )
 
 // An event is something for the replica to hear, on the loop.
@@ -44,7 +44,7 @@ type host struct {
 	feed    *watch.Feed
 
 	events chan event
-	// Relayed calls and replies are taken one envelope at a time, so that Raft never queues behind them.
+	// Relayed calls and replies are taken an intake at a time, so that Raft never queues behind them.
 	relayed chan *wire.Envelope
 	ctx     context.Context // Ends with the loop.
 	end     context.CancelFunc
@@ -76,7 +76,7 @@ func (s *server) nextHost() (*host, error) {
 			return nil, fmt.Errorf("set the data aside: %w", err)
 		}
 	}
-	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents), relayed: make(chan *wire.Envelope, maxRelayed)}
+	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents), relayed: make(chan *wire.Envelope, maxEvents)}
 	image, err := h.load()
 	if corrupt(err) {
 		s.dir.Condemn(err.Error())
@@ -161,7 +161,7 @@ func (h *host) run(stop context.Context) *ending {
 				intakeAt = h.now().Add(intakeEvery)
 			}
 		case e := <-h.relayed:
-			h.replica.Receive(h.now(), e)
+			h.takeRelayed(e)
 		case <-intake.C:
 			h.inbox.ring()
 			continue
@@ -191,6 +191,16 @@ func (h *host) hearAll() {
 	// judged a moment ago, is about to replace.
 	for n := len(h.events); n > 0 && h.ending == nil; n-- {
 		(<-h.events)(h.replica, h.now())
+	}
+}
+
+// takeRelayed goes on to the envelopes behind e. A busy loop turns far less often than they come.
+func (h *host) takeRelayed(e *wire.Envelope) {
+	for taken := 0; ; e = <-h.relayed {
+		h.replica.Receive(h.now(), e)
+		if taken += len(e.Calls) + len(e.Replies); taken >= maxIntake || len(h.relayed) == 0 {
+			return
+		}
 	}
 }
 

@@ -142,3 +142,8 @@ profile; `probes_are_not_repeated` then showed 89 appends for a second's replies
 was logged a moment later. Delaying the yields would only narrow that race, and draining many nodes in one entry would not help two
 operators. So a vacant shard whose fit candidates are all drained now goes to one of them, and is stranded there. If an undrained
 candidate exists but is dead, the shard still waits for it or for an undo.
+
+**Renewals that waited 3.5 s in an overload.** Only the busiest nodes' did. A node could have 4 MB of writes on its stream, and a swamped
+server reads 64 KB from each in turn, so a renewal could be 64 turns back. The bound is now 1 MB, and a retry hint also fails the
+writes that asked to be shed and still wait in the client. With both changes, and whatever else landed between the two runs, the
+longest renewal in `overload.yaml` fell to 367 ms.

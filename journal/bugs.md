@@ -147,3 +147,23 @@ candidate exists but is dead, the shard still waits for it or for an undo.
 server reads 64 KB from each in turn, so a renewal could be 64 turns back. The bound is now 1 MB, and a retry hint also fails the
 writes that asked to be shed and still wait in the client. With both changes, and whatever else landed between the two runs, the
 longest renewal in `overload.yaml` fell to 367 ms.
+
+## An old voter that was still needed never fetched its snapshot
+
+**How it showed.** One seed in 100,000 (69709) never served again after a power cut.
+
+**Cause.** The leave had committed, but every server lost that knowledge with the power, so the old majority was needed once more. One of its two survivors
+was behind the log. Gossip had told it of a configuration without itself, so it looked for the leader in gossip, where only a leader in office says that it
+leads. That leader could not take office without it.
+
+**Fix.** A member believes Raft about the leader whenever Raft knows one. Only the seed keeps this case (`TestSeedsThatOnceFailed`); it deserves a story.
+
+## Relayed calls starved, and a mass expiry deposed the leader
+
+**How it showed.** In `workloads/fleet/stale-record.yaml` a few nodes waited 3 s for a renewal while all the shards were granted, and one run had two elections
+at the moment that all the leases expired.
+
+**Cause,** from the records and the code. The loop took one relayed envelope a turn, and a busy loop turns far less often than they come. And applying was
+limited in bytes, so 15,000 expiries of a few bytes each went in one turn. Our first guess, too many open invitations, changed nothing that we could see.
+
+**Fix.** The loop takes a whole intake of relayed calls, and each shard that changes counts towards a turn's limit.

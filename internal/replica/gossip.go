@@ -240,7 +240,7 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 
 // believedLeader is who to send callers to. A server outside Raft has only gossip to go by.
 func (r *Replica) believedLeader() uint64 {
-	if r.member() && r.known.Server(r.id) != nil {
+	if r.member() && (r.leader != raft.None || r.known.Server(r.id) != nil) {
 		return r.leader
 	}
 	leader, term := uint64(raft.None), uint64(0)

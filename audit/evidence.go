@@ -52,6 +52,7 @@ type grant struct {
 	seen, dead moment  // The earliest by which it is known to have been granted, and to have ended.
 	releasedAt instant // When its holder first sent a release that may have worked.
 	holds      []hold
+	acquires   []call  // Those that were answered with it.
 	from, to   uint64  // The revisions at which the watch says that it began and ended.
 	lastLive   instant // The start of the last call that found it live.
 	notBefore  instant // The start of the last call that found an earlier token live.
@@ -189,7 +190,7 @@ func (e *evidence) findGrants() {
 		if f.live && (f.kind == acquired || f.kind == read) {
 			g := e.see(f.claim, moment{f.end, f.call})
 			if request, ok := f.request.(*pb.AcquireRequest); ok {
-				g.ttl = request.Ttl.AsDuration()
+				g.ttl, g.acquires = request.Ttl.AsDuration(), append(g.acquires, *f.call)
 			}
 		}
 	}

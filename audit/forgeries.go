@@ -58,6 +58,10 @@ func forgeUndyingLease(e *evidence) {
 	e.add(at+4*shortTTL, "s1", c.check(), &pb.CheckResponse{})
 }
 
+func forgeNewToken(e *evidence) {
+	first(e.holds, func(h hold) bool { return h.node == steadyName(0) }).token--
+}
+
 func forgeOldGrant(e *evidence) {
 	g, next := e.expired()
 	e.add(next.seen.at+1, "s1", g.acquire(0), &pb.AcquireResponse{Token: g.token})
@@ -112,6 +116,16 @@ func forgeSecondWin(e *evidence) {
 	request := claim{shard: "forged", node: "forged", incarnation: 1}.acquire(1)
 	e.add(0, "s1", request, &pb.AcquireResponse{Token: 1 << 60})
 	e.add(time.Minute, "s1", request, &pb.AcquireResponse{Token: 1 << 61})
+}
+
+// forgeRenewalWins has a copy of a renewing acquire win, after an earlier acquire went unanswered.
+func forgeRenewalWins(e *evidence) {
+	c := claim{shard: "forged", node: "forged", incarnation: 1}
+	renewal := c.acquire(3)
+	e.add(0, "s1", c.acquire(1), nil)
+	e.add(time.Second, "s1", c.acquire(2), &pb.AcquireResponse{Token: 1 << 60})
+	e.add(2*time.Second, "s1", renewal, &pb.AcquireResponse{Token: 1 << 60})
+	e.add(time.Minute, "s1", renewal, &pb.AcquireResponse{Token: 1 << 61})
 }
 
 func forgeLostWrite(e *evidence) {

@@ -54,6 +54,24 @@ func leaseExpires(e *evidence, t *tally) {
 	}
 }
 
+// holdersResume: a node that never fails leads under one token from first to last. Its lease lapses only while
+// a majority may be missing, and resumes within the time limit of its return.
+func holdersResume(e *evidence, t *tally) {
+	holds, lapses, longest := groupBy(e.holds, func(h hold) string { return h.node }), 0, time.Duration(0)
+	for number := range steadyNodes {
+		own := holds[steadyName(number)]
+		t.expect(len(own) > 0 && own[len(own)-1].end > e.calls[len(e.calls)-1].start, steadyName(number), "did not lead at the end")
+		for i := 1; i < len(own); i++ {
+			if gap := (span{own[i-1].end, own[i].start}); gap.start < gap.end || own[i].token != own[i-1].token {
+				excused := e.charged(span{gap.start - shortTTL, gap.end}) < gap.end-gap.start+shortTTL
+				t.expect(own[i].token == own[i-1].token && excused && e.charged(gap) <= timeLimit, own[i].node, "lapsed", gap, own[i-1].token, own[i].token)
+				lapses, longest = lapses+1, max(longest, e.charged(gap))
+			}
+		}
+	}
+	t.remark = fmt.Sprintf("%d lapses, the longest for %v beyond its outage", lapses, longest.Round(time.Millisecond))
+}
+
 // tokensRise: a grant never has a lower token than one that its shard was known to have had.
 func tokensRise(e *evidence, t *tally) {
 	for _, f := range e.facts {
@@ -177,6 +195,26 @@ func acquireActsOnce(e *evidence, t *tally) {
 		for _, c := range where(all[first+1:], func(c call) bool { return first >= 0 && c.final() }) {
 			renews := slices.ContainsFunc(winners[e.grants[tokenOf(c)]], func(w call) bool { return w.request != request })
 			t.expect(c.reply == nil || tokenOf(c) == tokenOf(all[first]) || renews, all[first], c)
+		}
+	}
+}
+
+// usedIDNeverWins: a grant was won by a higher request id than any that won or renewed the node's earlier
+// leases of that shard. Unlike the two checks above, it is not softened by an old acquire that had no answer.
+func usedIDNeverWins(e *evidence, t *tally) {
+	winners := e.winners()
+	for _, grants := range e.shards {
+		used := map[claim]call{}
+		for _, g := range where(grants, func(g *grant) bool { return winners[g] != nil }) {
+			holder := claim{node: g.node, incarnation: g.incarnation}
+			if before, ok := used[holder]; ok {
+				t.expect(slices.Max(each(winners[g], requestID)) > requestID(before), before, winners[g])
+			}
+			for _, c := range g.acquires {
+				if before, ok := used[holder]; !ok || requestID(c) > requestID(before) {
+					used[holder] = c
+				}
+			}
 		}
 	}
 }

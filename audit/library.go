@@ -18,6 +18,7 @@ import (
 
 const (
 	libraryNodes = 6
+	steadyNodes  = 4
 	watchers     = 2
 )
 
@@ -97,12 +98,9 @@ func (l libraryNode) read(node *client.Node, shard, key string) {
 func (l libraryNode) lead(lease *client.Lease) {
 	c := claim{shard: lease.Shard(), node: l.name(), token: lease.Token()}
 	for until := now() + rand.N(faultTime); now() < until; time.Sleep(50 * time.Millisecond) {
-		start := now()
-		remaining := lease.Remaining()
-		if !lease.Held() {
+		if !l.noteHold(c.node, lease) {
 			return
 		}
-		note(l.recorder, &l.holds, hold{span{start, start + remaining}, c.node, c.shard, c.token})
 		put := c.put(pick(keys), 0, nil)
 		l.do(put, func(ctx context.Context) (proto.Message, error) {
 			revision, err := lease.Put(ctx, put.Key, put.Value)
@@ -113,6 +111,34 @@ func (l libraryNode) lead(lease *client.Lease) {
 	sent := now()
 	note(l.recorder, &l.calls, call{span: span{sent, sent}, who: c.node, request: c.release()})
 	_ = lease.Release(context.Background())
+}
+
+// noteHold reports whether the lease is held, and records for how long.
+func (r *recorder) noteHold(node string, lease *client.Lease) bool {
+	start := now()
+	remaining := lease.Remaining()
+	held := lease.Held()
+	if held {
+		note(r, &r.holds, hold{span{start, start + remaining}, node, lease.Shard(), lease.Token()})
+	}
+	return held
+}
+
+func steadyName(number int) string { return fmt.Sprint("steady", number) }
+
+// holdSteadily starts a node that never fails or releases, and is the only candidate for a shard of its own name.
+// Its ttl is shorter than most outages.
+func holdSteadily(c *cluster, number int) *client.Node {
+	name, ctx := steadyName(number), context.Background()
+	node, err := client.Join(ctx, client.Config{Cluster: c.finder("127.0.0.1"), Name: name, TTL: shortTTL,
+		OnLease: func(lease *client.Lease) {
+			for c.noteHold(name, lease) {
+				time.Sleep(50 * time.Millisecond)
+			}
+		}})
+	must(err)
+	must(node.Stand(ctx, client.Candidacy{Shard: name}))
+	return node
 }
 
 // do records a call of the client package as the plain request that it stands for.

@@ -2,9 +2,9 @@
 // and shares no code with the lab or the judge, so that a misreading in one is not repeated in the other.
 //
 // It runs real servers in a network namespace of its own (cluster.go), breaks and reshapes them (script.go)
-// while nodes work and misbehave (nodes.go, library.go), and records every call (caller.go). Then it holds
-// the record against each promise (checks.go). A check passes only if it met some cases, found no violation,
-// and does find one in a forged copy of the record. See docs/audit.md.
+// while nodes work and misbehave (nodes.go, library.go, sessions.go), and records every call (caller.go).
+// Then it holds the record against each promise (checks.go). A check passes only if it met some cases, found
+// no violation, and does find one in a forged copy of the record. See docs/audit.md.
 package main
 
 import (
@@ -70,12 +70,16 @@ func play(dir string) *record {
 	operator := newCaller(c, "operator", false)
 	stopWatchers := startWatchers(c)
 	scribe := newScribe(c)
+	for i := range steadyNodes {
+		defer holdSteadily(c, i).Drop()
+	}
 
 	ctx, stop := context.WithCancel(context.Background())
 	var load sync.WaitGroup
 	load.Go(func() { r.timeStalls(ctx, "scheduler", func() {}) })
 	load.Go(func() { r.timeStalls(ctx, "disk", syncer(filepath.Join(dir, "sync"))) })
 	load.Go(func() { scribe.pester(ctx) })
+	load.Go(func() { scribe.dictate(ctx) })
 	load.Go(func() { meddle(ctx, operator) })
 	for i := range plainNodes {
 		load.Go(func() { newPlainNode(c, i).work(ctx) })

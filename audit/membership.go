@@ -119,7 +119,7 @@ func noMajorityNoAnswer(e *evidence, t *tally) {
 	for _, f := range where(e.faults, func(f fault) bool { return f.silent != nil }) {
 		for _, c := range e.calls {
 			if c.within(f.span) && needsLeader(c) && slices.Contains(f.silent, c.server) && c.err == nil {
-				t.expect(!c.final(), f.name, f.span, c)
+				t.expect(!c.final() || e.mayRelay(f, c), f.name, f.span, c)
 				if f.end == never {
 					removed++
 				}
@@ -127,6 +127,15 @@ func noMajorityNoAnswer(e *evidence, t *tally) {
 		}
 	}
 	t.remark = fmt.Sprint(removed, " at removed servers")
+}
+
+// mayRelay reports whether a call was sent on a session to a server that had only just been removed, and had not
+// yet called itself retired. Until it hears, it passes on the true leader's answers, as any follower does.
+func (e *evidence) mayRelay(f fault, c call) bool {
+	return c.session && f.end == never && c.start < f.start+timeLimit && !slices.ContainsFunc(e.calls, func(before call) bool {
+		d, _ := before.reply.(*pb.Description)
+		return before.server == c.server && before.end < c.start && d.GetStage() == pb.Description_RETIRED
+	})
 }
 
 // neverTwoMajorities: while old and new servers are parted in the middle of a change, at most one side serves.

@@ -38,6 +38,7 @@ type call struct {
 	span
 	who     string
 	server  string // Empty for a call of the client package, which chooses servers and retries by itself.
+	session bool   // It was sent on a session, so the server may relay it.
 	request proto.Message
 	reply   proto.Message
 	refusal *pb.Refusal

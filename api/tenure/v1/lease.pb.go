@@ -117,8 +117,8 @@ type AcquireRequest struct {
 	// From 2 s to 60 s.
 	Ttl *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Optional; rises within an incarnation and is the same in every copy of a request. Once a lease
-	// has ended, no request is granted whose id is at or below one that won or renewed it (TOO_OLD: ask
-	// with a new id).
+	// has ended, no request wins the shard whose id is at or below one that won or renewed it (TOO_OLD:
+	// ask with a new id). While the node holds a later lease of the shard, such a request renews that.
 	RequestId     uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

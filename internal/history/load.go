@@ -40,11 +40,12 @@ func Load(paths ...string) (*Record, error) {
 		total += len(p.ops)
 	}
 	r.Ops = make([]Op, 0, total)
+	slack := r.ClockError()
 	for _, p := range parts {
 		switch {
 		case p.Damage != "":
 			r.CutShort = append(r.CutShort, fmt.Sprintf("journal %s is damaged: %s", p.Name, p.Damage))
-		case !p.Closed && !r.killExplains(p):
+		case !p.Closed && !r.killExplains(p, slack):
 			r.CutShort = append(r.CutShort, fmt.Sprintf("journal %s stops, and no kill explains it", p.Name))
 		}
 		r.Ops = append(r.Ops, p.ops...)
@@ -54,7 +55,7 @@ func Load(paths ...string) (*Record, error) {
 }
 
 // killExplains reports whether each node in a journal was killed after its last request there.
-func (r *Record) killExplains(p *part) bool {
+func (r *Record) killExplains(p *part, slack Time) bool {
 	last := map[int32]Time{}
 	for i := range p.ops {
 		op := &p.ops[i]
@@ -65,7 +66,7 @@ func (r *Record) killExplains(p *part) bool {
 	}
 	for _, c := range r.NodeChanges {
 		for _, node := range c.Nodes {
-			if c.Now == Killed && c.At+r.ClockError() >= last[node] {
+			if c.Now == Killed && c.At+slack >= last[node] {
 				delete(last, node)
 			}
 		}

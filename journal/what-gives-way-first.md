@@ -1,7 +1,7 @@
 # What gives way first
 
 Harrowgate is 4,000 nodes, 120,000 shards and 2 GB. What breaks at ten times that, and at a hundred? Nothing here was run above
-Harrowgate's size. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
+Harrowgate's size, or on more than 100 machines. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
 
 ## What we guessed, and what did give way
 
@@ -12,8 +12,8 @@ handshakes. None of them showed. Three other things did, all in moments when the
    120,000 shards vacant, it granted 345 of 4,208 acquires a second, and had not recovered 40 s later. Work for each tick must be
    bounded, like every queue. We weighed a window of open canvasses instead, and did not build it: shards have no locality, so a
    small window puts one shard in each message.
-2. **DNS.** One small DNS server lost packets when 4,000 nodes asked together, and each loss cost 2 s. Mending that is what exposed
-   the first trouble: the lost packets had been spreading the fleet out.
+2. **DNS.** One small DNS server lost packets when 4,000 nodes asked together, and each loss cost 2 s. The first trouble showed in the
+   very next run, probably because the lost packets had been spreading the fleet out.
 3. **Packets, not cores.** With a message for each renewal, a bare echo had a p99.9 of 514 ms, and Tenure 682. With renewals riding on
    heartbeats the echo had 26 ms. The same 40,000 renewals cost the leader 3.8 cores one way and about 2.2 the other.
 

@@ -166,4 +166,5 @@ at the moment that all the leases expired.
 **Cause,** from the records and the code. The loop took one relayed envelope a turn, and a busy loop turns far less often than they come. And applying was
 limited in bytes, so 15,000 expiries of a few bytes each went in one turn. Our first guess, too many open invitations, changed nothing that we could see.
 
-**Fix.** The loop takes a whole intake of relayed calls, and each shard that changes counts towards a turn's limit.
+**Fix.** The loop takes a whole intake of relayed calls, and each shard that changes counts towards a turn's limit. The next run had no such election, **but a renewal
+still waited 3.3 s**, so that has another cause, which is not yet found. See [the scenarios](../docs/testing.md#scenarios).

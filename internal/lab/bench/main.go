@@ -8,6 +8,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -20,13 +22,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 )
+
+// grace is how long a lab that has run out of time gets to end its processes and remove its data.
+const grace = 10 * time.Second
 
 var (
 	runs = flag.Int("runs", 3, "of each entrant")
 	out  = flag.String("out", "lab-runs/bench", "where the reports gather")
 	only = flag.String("only", "", "run only the entrants whose names begin with this")
 	lab  = flag.String("lab", "bin/tenure-lab", "the lab's program; another commit's measures that commit")
+
+	// The load is open-loop, so a fleet that cannot keep up fills memory with its record for as long as it is let.
+	timeout = flag.Duration("timeout", 12*time.Minute, "for one run, with its loading and judging")
 )
 
 func main() {
@@ -78,11 +88,14 @@ func (e entrant) run(dir, seed string) error {
 		return err
 	}
 	defer output.Close()
-	cmd := exec.Command(*lab, append([]string{"run", workload, "--seed", seed, "--out", dir}, strings.Fields(e.flags)...)...)
+	ctx, cancel := context.WithTimeout(context.Background(), *timeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, *lab, append([]string{"run", workload, "--seed", seed, "--out", dir}, strings.Fields(e.flags)...)...)
 	cmd.Stdout, cmd.Stderr = output, output
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, grace
 	if err := cmd.Run(); err != nil {
 		if _, unmade := os.Stat(filepath.Join(dir, "report.json")); unmade != nil {
-			log.Printf("%s made no report: %v", dir, err)
+			log.Printf("%s made no report: %v", dir, cmp.Or(ctx.Err(), err))
 		}
 		return nil
 	}
@@ -109,11 +122,9 @@ func (r row) summarize() error {
 			for _, report := range reports {
 				values = append(values, report.figure(name)...)
 			}
-			if n := len(values); n > 0 {
-				slices.Sort(values)
-				median := (values[(n-1)/2] + values[n/2]) / 2
-				medians[[2]string{e.name, name}] = median
-				fmt.Printf("  %-18s %9.6g  (%.6g to %.6g, of %d)\n", name, median, values[0], values[n-1], n)
+			if len(values) > 0 {
+				medians[[2]string{e.name, name}] = median(values)
+				fmt.Printf("  %-18s %9.6g  (%.6g to %.6g, of %d)\n", name, median(values), slices.Min(values), slices.Max(values), len(values))
 			}
 		}
 	}
@@ -121,4 +132,9 @@ func (r row) summarize() error {
 		return os.WriteFile(filepath.Join(*out, "scaling.svg"), plot(r.figures, medians), 0o644)
 	}
 	return nil
+}
+
+func median(values []float64) float64 {
+	sorted, n := slices.Sorted(slices.Values(values)), len(values)
+	return (sorted[(n-1)/2] + sorted[n/2]) / 2
 }

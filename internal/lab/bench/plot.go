@@ -14,13 +14,13 @@ const panelWidth, panelHeight, margin = 230, 180, 36
 func plot(figures []string, medians map[[2]string]float64) []byte {
 	var b bytes.Buffer
 	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="11" text-anchor="middle">`+"\n",
-		panelWidth*len(series), panelHeight*len(figures))
+		panelWidth*len(allSeries), panelHeight*len(figures))
 	fmt.Fprintln(&b, `<rect width="100%" height="100%" fill="white"/>`)
 	for row, figure := range figures {
-		for column, s := range series {
+		for column, s := range allSeries {
 			var costs []float64
 			for _, v := range s.values {
-				costs = append(costs, medians[[2]string{point(s.field, v), figure}])
+				costs = append(costs, medians[[2]string{s.point(v).name, figure}])
 			}
 			fmt.Fprintf(&b, `<g transform="translate(%d %d)">`+"\n", column*panelWidth+margin, (row+1)*panelHeight-margin)
 			panel(&b, figure+" by "+s.field, s.values, costs)

@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 type row struct {
 	name     string
@@ -61,7 +64,7 @@ var rows = []row{
 	{"uneven", []string{"renew_p50_ms", "write_p99_ms", "server_cpu_cores", "@calm", "@surge", "@leader_disk", "@two_disks", "@power"}, []entrant{
 		{"tenure", "bench/uneven", "", ""},
 	}},
-	{"scaling", []string{"server_cpu_cores", "memory_max_mb"}, scaling()},
+	{"scaling", []string{"server_cpu_cores", "memory_max_mb", "first_grant_s"}, scaling()},
 }
 
 // batched has each node renew all its leases in one message, so often as to make that rate.
@@ -78,23 +81,35 @@ func unbatched(perSecond float64) entrant {
 }
 
 // Each series varies one field of steady.yaml. Renewals ride, so that nodes and shards can grow apart.
-var series = []struct {
-	field  string
-	values []int
-}{
-	{"nodes", []int{1000, 4000, 12000}},
-	{"shards", []int{30_000, 120_000, 480_000}},
-	{"state_mb", []int{35, 500, 2000}},
-	{"servers", []int{3, 5, 7}},
+var allSeries = []series{
+	{"nodes", 4000, []int{1000, 4000, 12000}},
+	{"shards", 120_000, []int{30_000, 120_000, 480_000}},
+	{"state_mb", 35, []int{35, 500, 2000}},
+	{"servers", 3, []int{3, 5, 7}},
 }
 
-func point(field string, value int) string { return fmt.Sprintf("%s=%d", field, value) }
+type series struct {
+	field  string
+	usual  int // The field's value in steady.yaml. All series share that point.
+	values []int
+}
+
+// point is the entrant for one value. Seven servers of three cores leave the fleet enough of 32.
+func (s series) point(value int) entrant {
+	e := entrant{"usual", "bench/steady", riding, "duration_s=8 server_cores=3"}
+	if value != s.usual {
+		e.name = fmt.Sprintf("%s=%d", s.field, value)
+		e.changes += " " + e.name
+	}
+	return e
+}
 
 func scaling() (entrants []entrant) {
-	for _, s := range series {
+	for _, s := range allSeries {
 		for _, v := range s.values {
-			// Seven servers of three cores leave the fleet enough of 32.
-			entrants = append(entrants, entrant{point(s.field, v), "bench/steady", riding, "duration_s=8 server_cores=3 " + point(s.field, v)})
+			if e := s.point(v); !slices.Contains(entrants, e) {
+				entrants = append(entrants, e)
+			}
 		}
 	}
 	return entrants

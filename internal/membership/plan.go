@@ -25,7 +25,11 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 	}
 	from, change := asVoters(Outgoing(s.Config())), s.Change()
 	up := func(id uint64) bool {
-		return live(id) || slices.ContainsFunc(sightings, func(seen Sighting) bool { return seen.Found.GetServer().GetId() == id })
+		// The voters wanted were looked for just now. One that died a moment ago still passes for live.
+		if slices.ContainsFunc(to, func(s *pb.Server) bool { return s.Id == id }) {
+			return slices.ContainsFunc(sightings, func(seen Sighting) bool { return seen.Found.GetServer().GetId() == id })
+		}
+		return live(id)
 	}
 	answer := &pb.ReshapeResponse{
 		Change: &pb.Change{From: from, To: to},

@@ -123,3 +123,11 @@ func TestNext(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersThatHaveJustDiedDoNotCountAsUp(t *testing.T) {
+	seen := []Sighting{member(1), silent(2), silent(3)}
+	_, step, refusal := founded(1, 2, 3, 4, 5).Plan(&pb.ReshapeRequest{}, seen, among(1, 2, 3, 4, 5))
+	if step != nil || !strings.Contains(refusal.GetMessage(), "no majority") {
+		t.Errorf("got %v and %v, want a refusal: the leader still takes s2 and s3 for live, but they did not answer", step, refusal)
+	}
+}

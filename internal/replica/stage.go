@@ -166,8 +166,7 @@ func (r *Replica) catchUp(leader *peer, trimmed uint64) {
 	_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(leader.id), To: new(r.id), Term: new(r.term)})
 }
 
-// orderSnapshot asks for a state that has reached an index. It spares the leader if it can, and then the
-// links between zones.
+// orderSnapshot asks for a state that has reached an index.
 func (r *Replica) orderSnapshot(index uint64) {
 	order, leader := &SnapshotOrder{MinIndex: index}, r.believedLeader()
 	for _, s := range r.known.Servers {
@@ -175,15 +174,7 @@ func (r *Replica) orderSnapshot(index uint64) {
 			order.Sources = append(order.Sources, s)
 		}
 	}
-	cost := func(s *pb.Server) (cost uint64) {
-		for _, bad := range []bool{r.peer(s.Id).gossip.Ailing, s.Id == leader, s.Zone != r.opts.Self.Zone} {
-			if cost <<= 1; bad {
-				cost++
-			}
-		}
-		return cost<<32 | (s.Id^r.id)*0x9e3779b97f4a7c15>>32 // Newcomers that tie choose differently.
-	}
-	slices.SortFunc(order.Sources, func(a, b *pb.Server) int { return cmp.Compare(cost(a), cost(b)) })
+	r.rankSources(order.Sources, leader)
 	// Until the leader has been heard, any source could be it. Until the followers have, the choice would
 	// fall on the quickest to speak, and so would that of every other newcomer.
 	unheard := func(s *pb.Server) bool {
@@ -191,6 +182,27 @@ func (r *Replica) orderSnapshot(index uint64) {
 	}
 	if len(order.Sources) > 0 && leader != raft.None && (!slices.ContainsFunc(r.known.Servers, unheard) || r.waitedForFollowers()) {
 		r.out.Snapshot = order
+	}
+}
+
+// rankSources puts the best first. It spares the leader if it can, and then the links between zones.
+// Equally good sources are dealt out to the newcomers in turn. All go by the configuration's order, so
+// they choose differently without a word between them.
+func (r *Replica) rankSources(sources []*pb.Server, leader uint64) {
+	cost := func(s *pb.Server) (cost int) {
+		for _, bad := range []bool{r.peer(s.Id).gossip.Ailing, s.Id == leader, s.Zone != r.opts.Self.Zone} {
+			if cost <<= 1; bad {
+				cost++
+			}
+		}
+		return cost
+	}
+	slices.SortStableFunc(sources, func(a, b *pb.Server) int { return cmp.Compare(cost(a), cost(b)) })
+	best := slices.DeleteFunc(slices.Clone(sources), func(s *pb.Server) bool { return cost(s) > cost(sources[0]) })
+	newcomers := slices.DeleteFunc(slices.Clone(r.known.Servers), func(s *pb.Server) bool { return s.Role == pb.Voter })
+	turn := max(0, slices.Index(newcomers, r.known.Server(r.id)))
+	for i := range best {
+		sources[i] = best[(turn+i)%len(best)]
 	}
 }
 

@@ -156,7 +156,7 @@ longest renewal in `overload.yaml` fell to 367 ms.
 was behind the log. Gossip had told it of a configuration without itself, so it looked for the leader in gossip, where only a leader in office says that it
 leads. That leader could not take office without it.
 
-**Fix.** A member believes Raft about the leader whenever Raft knows one. Only the seed keeps this case (`TestSeedsThatOnceFailed`); it deserves a story.
+**Fix.** A member believes Raft about the leader whenever Raft knows one. The story `leaving_voter_is_needed_again` keeps the case.
 
 ## Relayed calls starved, and a mass expiry deposed the leader
 

@@ -29,12 +29,3 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
-
-// Seeds that found a bug too intricate for a story. They hold only until a change gives them another run.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{69709} {
-		if _, err := Run(seed, nil, false); err != nil {
-			t.Errorf("tenure-lab sim --seed %d: %v", seed, err)
-		}
-	}
-}

@@ -31,6 +31,7 @@ var untilUnacknowledged = keepalive.ClientParameters{Time: time.Hour, Timeout: 3
 // A contact makes plain gRPC calls, without the client package's redirects and retries.
 type contact struct {
 	conn    *grpc.ClientConn
+	line    *line
 	cluster pb.ClusterServiceClient
 	// reported is the number of the last configuration that Describe returned, and heard that of the
 	// newest that the server has heard of.
@@ -46,12 +47,13 @@ func (t *tenure) Dial(address string) (system.Contact, error) {
 	if config != nil {
 		security = credentials.NewTLS(config)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security),
+	l := new(line)
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithContextDialer(l.dial),
 		grpc.WithConnectParams(eagerly), grpc.WithKeepaliveParams(untilUnacknowledged), grpc.WithDisableRetry(), grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}
-	return &contact{conn: conn, cluster: pb.NewClusterServiceClient(conn)}, nil
+	return &contact{conn: conn, line: l, cluster: pb.NewClusterServiceClient(conn)}, nil
 }
 
 func (c *contact) Close() { c.conn.Close() }
@@ -106,6 +108,7 @@ func (c *contact) Probe(ctx context.Context, op *history.Op) {
 		op.Outcome = history.Unreachable
 		return
 	}
+	defer time.AfterFunc(knockAfter, c.line.knock).Stop()
 	answer, err := pb.NewMetaServiceClient(c.conn).Get(ctx, getRequest(op))
 	switch refusal := pb.RefusalOf(err); {
 	case err == nil:

@@ -7,6 +7,7 @@ import (
 	"log"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -95,26 +96,18 @@ func exampleCluster() (servers []string, stop func()) {
 	}
 }
 
-var ports struct {
-	sync.Mutex
-	used map[string]bool
-}
+var (
+	firstPort  = rand.N[uint32](10_000)
+	portsTried atomic.Uint32
+)
 
-// freeAddress never returns one twice, since the first may not be listened on yet.
+// freeAddress never returns one twice, since the first may not be listened on yet. Its ports are below
+// those that the kernel hands out, so no other socket is given one meanwhile.
 func freeAddress() string {
-	ports.Lock()
-	defer ports.Unlock()
-	if ports.used == nil {
-		ports.used = map[string]bool{}
-	}
 	for {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			log.Fatal(err)
-		}
-		listener.Close()
-		if address := listener.Addr().String(); !ports.used[address] {
-			ports.used[address] = true
+		address := fmt.Sprint("127.0.0.1:", 20_000+(firstPort+portsTried.Add(1))%10_000)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			listener.Close()
 			return address
 		}
 	}

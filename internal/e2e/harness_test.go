@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -200,8 +201,16 @@ func newCluster(t *testing.T) *cluster {
 	return anotherCluster(t)
 }
 
+// Clusters take their subnets in order, so no two of one run share addresses. Where a run begins is
+// random, so that two runs on one machine seldom do.
+var (
+	firstSubnet = rand.N[uint32](1 << 16)
+	subnetsUsed atomic.Uint32
+)
+
 func anotherCluster(t *testing.T) *cluster {
-	return &cluster{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256))}
+	n := firstSubnet + subnetsUsed.Add(1)
+	return &cluster{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+n/256%250, n%256)}
 }
 
 // secured makes servers that are added from now on use mutual TLS.

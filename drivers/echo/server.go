@@ -120,6 +120,12 @@ func (e *echo) answer(call *pb.Call) *pb.Answer {
 		answer.Response = &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: 1}}
 	case *pb.Call_Acquire:
 		answer.Response = &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: e.token.Add(1)}}
+	case *pb.Call_Accept:
+		accepted := &pb.AcceptResponse{}
+		for range call.GetAccept().Shards {
+			accepted.Tokens = append(accepted.Tokens, e.token.Add(1))
+		}
+		answer.Response = &pb.Answer_Accept{Accept: accepted}
 	case *pb.Call_Put:
 		answer.Response = &pb.Answer_Write{Write: &pb.WriteResponse{Revision: answer.Revision}}
 	case *pb.Call_GetMeta:

@@ -42,7 +42,7 @@ type Op struct {
 	Started   mono.Instant // When the Node took it up.
 	Copies    int          // How many were sent.
 	FirstSent mono.Instant // Of the first copy.
-	Sent      mono.Instant // Of the copy that Answer answers.
+	Sent      mono.Instant // Of the copy that Answer answers; for an accept, of the first.
 	Ended     mono.Instant
 	Answer    *pb.Answer // Nil if it ended without a final one.
 	Err       error      // The refusal in Answer, or why there is no answer.
@@ -70,6 +70,7 @@ const (
 	toRegister
 	toRenew
 	toAcquire
+	toAccept
 	toRelease
 	toStand
 	toBid
@@ -94,7 +95,7 @@ func classOf(c *pb.Call) class {
 	switch c.Request.(type) {
 	case *pb.Call_Heartbeat, *pb.Call_Renew, *pb.Call_Register:
 		return vital
-	case *pb.Call_Acquire, *pb.Call_Release, *pb.Call_Stand, *pb.Call_Bid, *pb.Call_Move, *pb.Call_Drain:
+	case *pb.Call_Acquire, *pb.Call_Accept, *pb.Call_Release, *pb.Call_Stand, *pb.Call_Bid, *pb.Call_Move, *pb.Call_Drain:
 		return granting
 	case *pb.Call_Put, *pb.Call_Delete:
 		return writing
@@ -306,8 +307,8 @@ func (n *Node) answered(now mono.Instant, op *Op, sent mono.Instant, answer *pb.
 	switch {
 	case op.purpose == toProbe:
 	case op.done:
-		if op.purpose == toAcquire && refusal == nil {
-			n.grantedLate(now, op.Call.GetAcquire().Shard, answer.GetAcquire().GetToken())
+		for shard, token := range Won(op.Call, answer) {
+			n.grantedLate(now, shard, token)
 		}
 	case refusal == nil:
 		op.Sent, op.Answer = sent, answer
@@ -423,7 +424,7 @@ func (n *Node) finish(now mono.Instant, op *Op, err error) {
 		n.registered(now, op)
 	case toRenew:
 		n.renewed(now, op)
-	case toAcquire:
+	case toAcquire, toAccept:
 		n.acquired(now, op)
 	case toRelease:
 		n.released(op)

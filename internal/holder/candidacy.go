@@ -82,13 +82,15 @@ func (n *Node) notice(now mono.Instant, notice *pb.Notice) {
 			n.out.Canvass = append(n.out.Canvass, shard)
 		}
 	}
+	var invited []string
 	for _, shard := range notice.Invite {
 		if !n.fit[shard] {
 			n.decline(shard)
 		} else if n.held(now, shard) == nil {
-			n.seek(now, shard).invited = true
+			invited = append(invited, shard)
 		}
 	}
+	n.accept(now, invited)
 	for _, token := range notice.Yield {
 		if l := n.byToken[token]; l != nil && !l.yielding {
 			l.yielding = true

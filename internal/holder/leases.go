@@ -3,6 +3,7 @@ package holder
 import (
 	"container/heap"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // deadline is when a holder must have stopped, given when it sent the copy of an acquire or renewal
-// that succeeded. The leader counts a longer time from a later moment: when that copy arrived.
+// that succeeded, or the first copy of an accept. The leader counts a longer time from a later moment.
 func deadline(sent mono.Instant, ttl time.Duration) mono.Instant {
 	return sent.Add(mono.AtMost(ttl))
 }
@@ -64,7 +65,7 @@ type lease struct {
 // An acquisition is the wish for a shard. It may take several calls.
 type acquisition struct {
 	shard   string
-	call    *Op
+	call    *Op // An accept is shared with other shards.
 	waiters []*Op
 	invited bool
 	// No token up to this one may be acted on, whatever the answer says.
@@ -125,7 +126,10 @@ func (n *Node) Acquire(now mono.Instant, shard string) *Op {
 		op.Token = l.token
 		n.report(now, op, nil)
 	} else {
-		op.awaits = n.seek(now, shard)
+		if op.awaits = n.acquiring[shard]; op.awaits == nil {
+			op.awaits = n.seek(shard)
+			n.ask(now, op.awaits)
+		}
 		op.awaits.waiters = append(op.awaits.waiters, op)
 	}
 	return op
@@ -138,14 +142,32 @@ func (n *Node) held(now mono.Instant, shard string) *lease {
 	return nil
 }
 
-func (n *Node) seek(now mono.Instant, shard string) *acquisition {
-	a := n.acquiring[shard]
-	if a == nil {
-		a = &acquisition{shard: shard, spent: n.spent[shard]}
-		n.acquiring[shard] = a
-		n.ask(now, a)
+func (n *Node) seek(shard string) *acquisition {
+	n.acquiring[shard] = &acquisition{shard: shard, spent: n.spent[shard]}
+	return n.acquiring[shard]
+}
+
+// accept takes up invitations, in as few calls as it can.
+func (n *Node) accept(now mono.Instant, shards []string) {
+	var fresh []string
+	for _, shard := range shards {
+		if n.acquiring[shard] == nil {
+			n.seek(shard)
+			fresh = append(fresh, shard)
+		}
+		n.acquiring[shard].invited = true
 	}
-	return a
+	for some := range slices.Chunk(fresh, pb.MaxShards) {
+		n.lastAcquire++
+		call := &Op{purpose: toAccept, Call: &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
+			Shards: some, Node: n.cfg.Name, Incarnation: n.incarnation,
+			Ttl: durationpb.New(n.cfg.TTL), RequestId: n.lastAcquire,
+		}}}}
+		for _, shard := range some {
+			n.acquiring[shard].call = call
+		}
+		n.start(now, call)
+	}
 }
 
 func (n *Node) ask(now mono.Instant, a *acquisition) {
@@ -159,7 +181,7 @@ func (n *Node) ask(now mono.Instant, a *acquisition) {
 
 func (n *Node) stopWaiting(now mono.Instant, op *Op, why error) {
 	a := op.awaits
-	if len(a.waiters) == 1 && !a.invited {
+	if len(a.waiters) == 1 && !a.invited && a.call.purpose == toAcquire {
 		n.finish(now, a.call, a.call.explain(why))
 		return
 	}
@@ -173,11 +195,34 @@ var (
 	errStaleToken = pb.Refuse(pb.Reason_STALE_TOKEN, "")
 )
 
+// Won yields each shard that an acquire or an accept asks for, and its token in the answer, or zero.
+func Won(call *pb.Call, answer *pb.Answer) iter.Seq2[string, uint64] {
+	shards, tokens := call.GetAccept().GetShards(), answer.GetAccept().GetTokens()
+	if acquire := call.GetAcquire(); acquire != nil {
+		shards, tokens = []string{acquire.Shard}, []uint64{answer.GetAcquire().GetToken()}
+	}
+	if len(tokens) != len(shards) {
+		tokens = make([]uint64, len(shards))
+	}
+	return func(yield func(string, uint64) bool) {
+		for i := 0; i < len(shards) && yield(shards[i], tokens[i]); i++ {
+		}
+	}
+}
+
 func (n *Node) acquired(now mono.Instant, call *Op) {
-	a := n.acquiring[call.Call.GetAcquire().Shard]
-	token, until := call.Answer.GetAcquire().GetToken(), deadline(call.Sent, n.cfg.TTL)
-	switch {
-	case errors.Is(call.Err, errTooOld):
+	if call.purpose == toAccept && call.Answer != nil {
+		call.Sent = call.FirstSent // Any copy may be the one that was granted.
+	}
+	for shard, token := range Won(call.Call, call.Answer) {
+		n.settle(now, n.acquiring[shard], call, token)
+	}
+}
+
+// settle acts on what a call has won for one shard, and asks again if that is not yet what is wanted.
+func (n *Node) settle(now mono.Instant, a *acquisition, call *Op, token uint64) {
+	switch until := deadline(call.Sent, n.cfg.TTL); {
+	case errors.Is(call.Err, errTooOld), call.Err == nil && token == 0:
 	case call.Err != nil:
 		for _, w := range a.waiters {
 			w.Unaccounted = call.Unaccounted
@@ -187,6 +232,7 @@ func (n *Node) acquired(now mono.Instant, call *Op) {
 	case token <= a.spent:
 		n.sendRelease(now, a.shard, token)
 	case now >= n.stopAt(until): // The process was frozen, and the answer is too old to act on.
+	case call.purpose == toAccept && a.wanted() && now.Sub(call.Sent) > n.cfg.RenewInterval: // It could lapse before its turn.
 	case a.wanted() || n.byToken[token] != nil:
 		n.take(now, a.shard, token, until)
 	default:
@@ -215,7 +261,7 @@ func (n *Node) take(now mono.Instant, shard string, token uint64, until mono.Ins
 // grantedLate gives back a grant that came after its call had ended. If the shard is being sought
 // again, the new call will find it.
 func (n *Node) grantedLate(now mono.Instant, shard string, token uint64) {
-	if n.byToken[token] == nil && n.acquiring[shard] == nil {
+	if token != 0 && n.byToken[token] == nil && n.acquiring[shard] == nil {
 		n.sendRelease(now, shard, token)
 	}
 }

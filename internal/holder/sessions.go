@@ -247,8 +247,8 @@ func (n *Node) tendSessions(now mono.Instant) {
 	}
 	if best := n.best(); best != n.active {
 		n.activate(best)
-		if best != nil && !n.proven && n.ready[vital].len() == 0 && n.incarnation != 0 {
-			n.beat(now, now, nil) // For it to prove itself with.
+		if best != nil && n.ready[vital].len() == 0 && n.incarnation != 0 {
+			n.beat(now, now, nil) // For it to prove itself with, and to draw the leader's notices to it.
 		}
 	}
 	n.prune()

@@ -160,6 +160,8 @@ func (s *story) answerCall() {
 	answer := &pb.Answer{}
 	if s.d.HasArg("token") {
 		answer = grant(s.number("token"))
+	} else if s.d.HasArg("tokens") {
+		answer.Response = &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: s.numbers("tokens")}}
 	} else if s.d.HasArg("refuse") {
 		answer = pb.Refuse(pb.Reason(pb.Reason_value[s.text("refuse")]), "").After(s.duration(s.text("hint"))).Answer()
 	}

@@ -214,6 +214,8 @@ func describe(call *pb.Call) string {
 		return fmt.Sprint("renew ", r.Heartbeat.Tokens)
 	case *pb.Call_Acquire:
 		return fmt.Sprintf("acquire %s id=%d", r.Acquire.Shard, r.Acquire.RequestId)
+	case *pb.Call_Accept:
+		return fmt.Sprintf("accept %s id=%d", strings.Join(r.Accept.Shards, ","), r.Accept.RequestId)
 	case *pb.Call_Release:
 		return fmt.Sprintf("release %s#%d", r.Release.Shard, r.Release.Token)
 	case *pb.Call_Put:

@@ -29,7 +29,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		return t.applyCall(now, k.Call)
 	case *wire.Command_Expire:
 		if id := t.tokens[Token(k.Expire.Token)]; id != 0 {
-			t.vacate(id)
+			t.vacate(id, 0)
 		}
 	case *wire.Command_Mark:
 		t.mark(now, k.Mark)
@@ -57,6 +57,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
+	case *pb.Call_Accept:
+		return t.accept(now, r.Accept)
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
 	case *pb.Call_Release:
@@ -96,7 +98,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation u
 		}
 	}
 	t.freeze(now, n, func(s *Shard) time.Duration { return mono.AtLeast(s.ttl) })
-	t.withdraw(n, slices.Clone(n.Stands))
+	t.withdrawAll(n)
 
 	registrations := n.Registrations
 	if r.RequestId != 0 {
@@ -115,7 +117,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation u
 // The leader keeps the deadlines that it has: they are exact.
 func (t *Table) freeze(now mono.Instant, n *Node, remaining func(*Shard) time.Duration) {
 	for _, id := range n.Held {
-		if s := &t.shards[id]; t.office == nil && !t.frozen(s) {
+		if s := t.Shard(id); t.office == nil && !t.frozen(s) {
 			s.deadline = now.Add(remaining(s))
 		}
 	}
@@ -124,7 +126,7 @@ func (t *Table) freeze(now mono.Instant, n *Node, remaining func(*Shard) time.Du
 func (t *Table) mark(now mono.Instant, m *wire.Mark) {
 	n, refusal := t.Current(m.Node, m.Incarnation)
 	// A grant that was on its way when the mark was decided is not covered by its remaining time.
-	uncovered := func(id ShardID) bool { return t.shards[id].Token > Token(m.AsOf) }
+	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
 	if refusal != nil || n.marked() || slices.ContainsFunc(n.Held, uncovered) {
 		return
 	}
@@ -165,7 +167,7 @@ func (t *Table) LastResort(n *Node, s *Shard) bool {
 // must go through the log before it is answered, or a late copy could win the shard again after a release.
 func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	n, _ := t.Current(r.Node, r.Incarnation)
-	s := &t.shards[t.shardIDs[r.Shard]]
+	s := t.Shard(t.shardIDs[r.Shard])
 	return n != nil && s.heldBy(n) && r.RequestId > s.request
 }
 
@@ -174,20 +176,50 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
-	s := &t.shards[t.shardIDs[r.Shard]]
+	s := t.Shard(t.shardIDs[r.Shard])
 	if t.Unrecorded(r) {
 		t.editShard(t.shardIDs[r.Shard]).request = r.RequestId
 	}
 	if refusal := t.refuseAcquire(n, s, r); refusal != nil || s.heldBy(n) || n.marked() {
 		return refused(refusal)
 	}
-	id := t.addShard(r.Shard)
+	return granted(t.grant(now, t.addShard(r.Shard), n, r))
+}
+
+// grant gives a vacant shard to a node, under the present revision.
+func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
 	t.hold(id, n, Token(t.revision))
-	s = t.editShard(id)
+	s := t.editShard(id)
 	s.incarnation, s.ttl, s.address, s.request, s.Successor = n.Incarnation, r.Ttl.AsDuration(), n.Address, r.RequestId, 0
 	s.extend(now)
 	t.announce(s)
-	return granted(s.Token)
+	return s.Token
+}
+
+// accept grants those of the shards that an acquire would win, if they have candidates. It renews
+// nothing: a holder counts from the first copy that it sent, which was before any copy was granted.
+func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	tokens, terms := make([]uint64, len(r.Shards)), &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
+	for i, name := range r.Shards {
+		id := t.shardIDs[name]
+		switch s := t.Shard(id); {
+		case s.wonBy(n, r):
+			tokens[i] = uint64(s.Token)
+		case s.Token == 0 && !s.unused() && !n.marked() && t.refuseAcquire(n, s, terms) == nil:
+			t.revision++
+			tokens[i] = uint64(t.grant(now, id, n, terms))
+		}
+	}
+	return &pb.Answer{Response: &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: tokens}}}
+}
+
+// wonBy reports whether a copy of the accept has been granted the shard.
+func (s *Shard) wonBy(n *Node, r *pb.AcceptRequest) bool {
+	return s.heldBy(n) && s.request == r.RequestId && s.ttl == r.Ttl.AsDuration()
 }
 
 func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
@@ -195,15 +227,15 @@ func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
 		return refusal
 	}
 	id := t.shardIDs[r.Shard]
-	if t.changes.Released == nil {
-		t.changes.Released = map[ShardID]NodeID{}
-	}
-	t.changes.Released[id] = t.shards[id].Holder
-	t.vacate(id)
+	t.vacate(id, t.Shard(id).Holder)
 	return nil
 }
 
-func (t *Table) vacate(id ShardID) {
+func (t *Table) vacate(id ShardID, releaser NodeID) {
+	if t.changes.Vacated == nil {
+		t.changes.Vacated = map[ShardID]NodeID{}
+	}
+	t.changes.Vacated[id] = releaser
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
 	if s.heldBy(n) && s.request > n.SpentAcquire {
@@ -211,10 +243,10 @@ func (t *Table) vacate(id ShardID) {
 		t.editNode(n).SpentAcquire = s.request
 	}
 	last := n.Held[len(n.Held)-1]
-	n.Held[s.slot], t.shards[last].slot = last, s.slot
+	n.Held[s.slot], t.Shard(last).slot = last, s.slot
 	n.Held = n.Held[:len(n.Held)-1]
 	delete(t.tokens, s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: true}
+	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: true, touched: true}
 	t.announce(s)
 }
 
@@ -223,68 +255,9 @@ func (t *Table) announce(s *Shard) {
 	t.changes.Holders = append(t.changes.Holders, &pb.WatchResponse_Change{Revision: t.revision, Lease: Describe(record)})
 }
 
-func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
-	n, refusal := t.Current(r.Node, r.Incarnation)
-	switch {
-	case refusal != nil:
-		return refusal
-	case r.RequestId != 0 && r.RequestId == n.LastStand:
-		return nil
-	case r.RequestId != 0 && r.RequestId < n.LastStand:
-		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
-	}
-	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
-		return refusal
-	}
-	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
-	var withdrawn []ShardID
-	for _, name := range r.Withdrawn {
-		if id := t.shardIDs[name]; t.shards[id].Candidate(n.ID) != nil {
-			withdrawn = append(withdrawn, id)
-		}
-	}
-	t.withdraw(n, withdrawn)
-	for _, c := range r.Candidacies {
-		id := t.addShard(c.Shard)
-		s := t.editShard(id)
-		if s.Candidate(n.ID) == nil {
-			s.Candidates, n.Stands = append(s.Candidates, Candidate{Node: n.ID}), append(n.Stands, id)
-			t.candidacies++
-		}
-		*s.Candidate(n.ID) = Candidate{n.ID, c.Priority, c.Unfit}
-	}
-	return nil
-}
-
-func (t *Table) withdraw(n *Node, shards []ShardID) {
-	if len(shards) == 0 {
-		return
-	}
-	for _, id := range shards {
-		s := t.editShard(id)
-		s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
-		if s.Successor == n.ID {
-			s.Successor = 0
-		}
-	}
-	before := len(n.Stands)
-	n.Stands = slices.DeleteFunc(n.Stands, func(id ShardID) bool { return t.shards[id].Candidate(n.ID) == nil })
-	t.candidacies -= before - len(n.Stands)
-}
-
-// Candidate returns the node's candidacy for the shard, or nil.
-func (s *Shard) Candidate(n NodeID) *Candidate {
-	for i := range s.Candidates {
-		if s.Candidates[i].Node == n {
-			return &s.Candidates[i]
-		}
-	}
-	return nil
-}
-
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	id, n := t.shardIDs[r.Shard], t.NodeNamed(r.Node)
-	switch s := &t.shards[id]; {
+	switch s := t.Shard(id); {
 	case s.unused():
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
 	case n != nil && s.heldBy(n):

@@ -8,7 +8,7 @@ const (
 	maxNodes       = 1 << 17       // Ten times a fleet of 12,000. A node is never forgotten.
 	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
 	maxCandidacies = 4 * maxShards // At 16 bytes each, 270 MB.
-	maxCandidates  = 64            // For one shard, which bounds its record. No database keeps so many replicas.
+	maxCandidates  = 64            // For one shard, which bounds its canvass. No database keeps so many replicas.
 )
 
 type limits struct{ nodes, shards, candidacies int }
@@ -27,8 +27,8 @@ func (t *Table) roomForNode(name string) *pb.Refusal {
 func (t *Table) roomForShards(added int) *pb.Refusal {
 	excess := len(t.shardIDs) + added - t.limits.shards
 	// An unused shard stays until TakeChanges, which servers call at different points in the log. It must not count.
-	for i := 0; excess > 0 && i < len(t.dirtyShards); i++ {
-		if t.shards[t.dirtyShards[i]].unused() {
+	for i := 0; excess > 0 && i < len(t.touched); i++ {
+		if t.Shard(t.touched[i]).unused() {
 			excess--
 		}
 	}
@@ -42,7 +42,7 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
 	added, shards := 0, 0
 	for _, c := range candidacies {
-		switch s := &t.shards[t.shardIDs[c.Shard]]; {
+		switch s := t.Shard(t.shardIDs[c.Shard]); {
 		case s.Candidate(n.ID) != nil:
 			continue
 		case len(s.Candidates) >= maxCandidates:

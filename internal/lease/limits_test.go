@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -51,24 +50,8 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 	}
 
 	small := limits{nodes: 2, shards: 3, candidacies: 4}
-	nodes, shards := map[string]*wire.Node{}, map[string]*wire.Shard{}
-	restart := func(old *Table) *Table {
-		changes, table := old.TakeChanges(), NewTable(&wire.Head{Revision: old.Revision()})
-		for _, n := range changes.Nodes {
-			nodes[n.Name] = n
-		}
-		for _, s := range changes.Shards {
-			shards[s.Name] = s
-		}
-		maps.DeleteFunc(shards, func(_ string, s *wire.Shard) bool { return s.Token == 0 && len(s.Candidates) == 0 })
-		for _, n := range nodes {
-			table.LoadNode(n)
-		}
-		for _, s := range shards {
-			table.LoadShard(s)
-		}
-		return table
-	}
+	d := newDisk()
+	restart := func(old *Table) *Table { d.store(old.TakeChanges()); return d.load(t, old) }
 	for server, between := range map[string]func(*Table) *Table{
 		"applies all at once":  func(table *Table) *Table { return table },
 		"stores each command":  func(table *Table) *Table { table.TakeChanges(); return table },

@@ -33,13 +33,13 @@ type Office struct {
 	lifting  bool
 
 	sweptAt   mono.Instant
-	nextShard int
+	nextShard ShardID
 	nextNode  int
 }
 
 func (t *Table) TakeOffice(now mono.Instant) *Office {
-	for id := range t.shards {
-		if s := &t.shards[id]; s.Token != 0 && !t.frozen(s) {
+	for id := range t.ShardIDs {
+		if s := t.Shard(id); s.Token != 0 && !t.frozen(s) {
 			// Our predecessor may have renewed this lease just before it lost office.
 			s.extend(now)
 		}
@@ -144,7 +144,7 @@ func (o *Office) renewByToken(now mono.Instant, n *Node, tokens []uint64) *pb.An
 		if o.ending[Token(token)] > 0 {
 			return nil
 		}
-		if !o.shards[o.tokens[Token(token)]].renew(now, n, Token(token)) {
+		if !o.Shard(o.tokens[Token(token)]).renew(now, n, Token(token)) {
 			stale = append(stale, token)
 		}
 	}
@@ -160,7 +160,7 @@ func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewReques
 		if o.ending[Token(l.Token)] > 0 {
 			return nil
 		}
-		if !o.shards[o.shardIDs[l.Shard]].renew(now, n, Token(l.Token)) {
+		if !o.Shard(o.shardIDs[l.Shard]).renew(now, n, Token(l.Token)) {
 			stale = append(stale, l.Shard)
 		}
 	}
@@ -179,7 +179,7 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 // Grantable reports whether the acquire would be granted as things stand. If so it may be proposed
 // without a quorum round, since the log will judge it again.
 func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
-	s := &o.shards[o.shardIDs[r.Shard]]
+	s := o.Shard(o.shardIDs[r.Shard])
 	n, _ := o.hear(now, r.Node, r.Incarnation)
 	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil
 }
@@ -187,7 +187,7 @@ func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 // Acquire answers an acquire that is not Grantable: a renewal if the node holds the shard, and
 // otherwise a refusal. It returns nil if the call must wait for a proposal.
 func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
-	s := &o.shards[o.shardIDs[r.Shard]]
+	s := o.Shard(o.shardIDs[r.Shard])
 	n, refusal := o.hear(now, r.Node, r.Incarnation)
 	if n == nil || o.ending[s.Token] > 0 {
 		return refused(refusal)
@@ -198,15 +198,30 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	return granted(s.Token)
 }
 
+// Narrow returns the accept as it should be proposed: with a blank, which wins nothing, for each shard
+// that the node is not permitted to take and has not already won by this request.
+func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(ShardID, NodeID) bool) *pb.AcceptRequest {
+	o.hear(now, r.Node, r.Incarnation) // If that proposes an unmark, it goes ahead of the accept.
+	narrowed := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: slices.Clone(r.Shards)}
+	n := o.NodeNamed(r.Node)
+	for i, name := range r.Shards {
+		id := o.shardIDs[name]
+		if s := o.Shard(id); n == nil || !s.wonBy(n, r) && (s.Token != 0 || !permitted(id, n.ID)) {
+			narrowed.Shards[i] = ""
+		}
+	}
+	return narrowed
+}
+
 // Sweep proposes the expiries and marks that are due, in a part of the table that grows with the time
 // since the last sweep. There is no cap on their number.
 func (o *Office) Sweep(now mono.Instant) {
 	elapsed := min(now.Sub(o.sweptAt), sweepPeriod)
 	share := func(n int) int { return int((time.Duration(n)*elapsed + sweepPeriod - 1) / sweepPeriod) }
 	o.sweptAt = now
-	for range share(len(o.shards)) {
-		o.nextShard = (o.nextShard + 1) % len(o.shards)
-		if s := &o.shards[o.nextShard]; s.Token != 0 && now > s.deadline && o.ending[s.Token] == 0 {
+	for range share(int(o.lastID)) {
+		o.nextShard = o.nextShard%o.lastID + 1
+		if s := o.Shard(o.nextShard); s.Token != 0 && now > s.deadline && o.ending[s.Token] == 0 {
 			o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: uint64(s.Token)}}})
 		}
 	}
@@ -229,7 +244,7 @@ func (o *Office) LiftEmbargo(now mono.Instant, wall time.Time) {
 func (o *Office) proposeMark(now mono.Instant, n *Node) {
 	var remaining time.Duration
 	for _, id := range n.Held {
-		if s := &o.shards[id]; s.heldBy(n) {
+		if s := o.Shard(id); s.heldBy(n) {
 			remaining = max(remaining, s.deadline.Sub(now))
 		}
 	}

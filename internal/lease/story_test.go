@@ -3,7 +3,6 @@ package lease
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,9 +47,7 @@ type story struct {
 	now              time.Duration
 	leader, follower *server
 	office           *Office
-	// What the follower has stored.
-	nodes  map[string]*wire.Node
-	shards map[string]*wire.Shard
+	disk             disk // The follower's.
 }
 
 type server struct {
@@ -63,7 +60,7 @@ func (s *story) clock(of *server) mono.Instant { return mono.Instant(s.now - of.
 func (s *story) start(head *wire.Head) {
 	s.leader, s.follower = &server{NewTable(head), s.now}, &server{NewTable(head), s.now}
 	s.office = s.leader.TakeOffice(0)
-	s.nodes, s.shards = map[string]*wire.Node{}, map[string]*wire.Shard{}
+	s.disk = newDisk()
 }
 
 func (s *story) play() {
@@ -83,7 +80,7 @@ func (s *story) play() {
 		s.leader, s.follower = s.follower, s.leader
 		s.office = s.leader.TakeOffice(s.clock(s.leader))
 	case "restart": // The follower does, from its disk.
-		s.restart()
+		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
 	case "reacquire": // As acquire, but brought to the office after a round.
@@ -109,6 +106,12 @@ func (s *story) command() *wire.Command {
 		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
 	case "acquire":
 		c.Request = &pb.Call_Acquire{Acquire: s.acquire()}
+	case "accept": // NODE SHARD,SHARD [permitted=SHARD,SHARD]
+		terms, permitted := s.acquire(), strings.Split(cmp.Or(s.option("permitted"), s.words[2]), ",")
+		r := &pb.AcceptRequest{Node: node, Incarnation: terms.Incarnation, Shards: strings.Split(terms.Shard, ","), Ttl: terms.Ttl, RequestId: id}
+		c.Request = &pb.Call_Accept{Accept: s.office.Narrow(s.clock(s.leader), r, func(shard ShardID, _ NodeID) bool {
+			return slices.Contains(permitted, s.office.Shard(shard).Name)
+		})}
 	case "release":
 		c.Request = &pb.Call_Release{Release: &pb.ReleaseRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
 	case "put":
@@ -175,13 +178,7 @@ func (s *story) commit() {
 		s.report(cmd, answer)
 	}
 	s.leader.TakeChanges()
-	changes := s.follower.TakeChanges()
-	for _, n := range changes.Nodes {
-		s.nodes[n.Name] = n
-	}
-	for _, shard := range changes.Shards {
-		s.shards[shard.Name] = shard
-	}
+	s.disk.store(s.follower.TakeChanges())
 }
 
 // report rounds times down to a tenth of a second, which is the period of the sweep.
@@ -206,18 +203,6 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 	}
 }
 
-func (s *story) restart() {
-	s.follower = &server{NewTable(&wire.Head{Revision: s.leader.Revision(), Embargo: s.leader.Embargoed()}), s.now}
-	for _, name := range slices.Sorted(maps.Keys(s.nodes)) {
-		s.follower.LoadNode(s.nodes[name])
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.shards)) {
-		if !s.follower.LoadShard(s.shards[name]) {
-			s.t.Fatalf("shard %s does not load", name)
-		}
-	}
-}
-
 func (s *story) show(shard *Shard) {
 	var candidates []string
 	for _, c := range shard.Candidates {
@@ -237,6 +222,8 @@ func describe(a *pb.Answer) string {
 		return fmt.Sprint("incarnation ", a.GetRegister().Incarnation)
 	case a.GetAcquire() != nil:
 		return fmt.Sprint("token ", a.GetAcquire().Token)
+	case a.GetAccept() != nil:
+		return fmt.Sprint("tokens ", a.GetAccept().Tokens)
 	case len(a.GetHeartbeat().GetStale())+len(a.GetRenew().GetStale()) > 0:
 		return "stale"
 	}

@@ -64,7 +64,8 @@ type Shard struct {
 	address     string
 	request     uint64
 	slot        int32 // Its place in the holder's Held.
-	dirty       bool
+	dirty       bool  // Its record has changed...
+	touched     bool  // ...or at least its candidates have.
 
 	// Not replicated. It is right on the leader, and for a frozen lease on every server.
 	deadline mono.Instant
@@ -74,7 +75,12 @@ type Candidate struct {
 	Node     NodeID
 	Priority int32
 	Unfit    bool
+
+	slot int32 // The shard's place in the node's Stands.
 }
+
+// Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
+const shardsInBlock = 256
 
 // A Table is the replicated state of nodes and shards.
 type Table struct {
@@ -83,7 +89,8 @@ type Table struct {
 	embargoEnd mono.Instant
 
 	nodes    []*Node
-	shards   []Shard
+	shards   []*[shardsInBlock]Shard
+	lastID   ShardID
 	free     []ShardID
 	nodeIDs  map[string]NodeID
 	shardIDs map[string]ShardID
@@ -94,30 +101,34 @@ type Table struct {
 
 	office      *Office // Nil unless this server leads.
 	dirtyNodes  []NodeID
-	dirtyShards []ShardID
+	dirtySlates []slate
+	touched     []ShardID
 	changes     Changes
 }
 
 // Changes is what commands have done to a Table since it was last asked.
 type Changes struct {
-	// The records to store. A shard with no token and no candidates is to be deleted.
-	Nodes  []*wire.Node
-	Shards []*wire.Shard
+	// The records to store, and the shards whose records to delete. An empty slate is deleted too.
+	Nodes   []*wire.Node
+	Shards  []*wire.Shard
+	Slates  []*wire.Slate
+	Removed []string
 	// Every change of holder, in order.
 	Holders []*pb.WatchResponse_Change
-	// The shards behind the records, and who gave up those that were released.
-	Touched  []ShardID
-	Released map[ShardID]NodeID
+	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
+	// it released.
+	Touched []ShardID
+	Vacated map[ShardID]NodeID
 }
 
-// NewTable starts a table that LoadNode and then LoadShard fill from disk, at the Clock's zero.
+// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadSlate, in that order, fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
 		revision:   max(head.GetRevision(), 1), // To a watcher, zero means no revision.
 		embargo:    head.GetEmbargo(),
 		embargoEnd: mono.Instant(0).Add(mono.AtLeast(pb.MaxTTL)),
 		nodes:      make([]*Node, 1),
-		shards:     make([]Shard, 1),
+		shards:     []*[shardsInBlock]Shard{{}},
 		nodeIDs:    map[string]NodeID{},
 		shardIDs:   map[string]ShardID{},
 		tokens:     map[Token]ShardID{},
@@ -135,17 +146,8 @@ func (t *Table) LoadNode(record *wire.Node) *Node {
 // LoadShard reports false if the record names a node that the table lacks.
 func (t *Table) LoadShard(record *wire.Shard) bool {
 	id := t.addShard(record.Name)
-	s := &t.shards[id]
+	s := t.Shard(id)
 	s.Successor = t.nodeIDs[record.Successor]
-	for _, c := range record.Candidates {
-		n := t.NodeNamed(c.Node)
-		if n == nil {
-			return false
-		}
-		s.Candidates = append(s.Candidates, Candidate{n.ID, c.Priority, c.Unfit})
-		n.Stands = append(n.Stands, id)
-		t.candidacies++
-	}
 	if record.Token == 0 {
 		return true
 	}
@@ -174,20 +176,21 @@ func (t *Table) NodeNamed(name string) *Node { return t.nodes[t.nodeIDs[name]] }
 
 // ShardIDs yields the id of every shard.
 func (t *Table) ShardIDs(yield func(ShardID) bool) {
-	for id := range t.shards {
-		if t.shards[id].Name != "" && !yield(ShardID(id)) {
+	for id := range t.lastID + 1 {
+		if t.Shard(id).Name != "" && !yield(id) {
 			return
 		}
 	}
 }
 
 // Shard is good until the next command. The shard with id zero is vacant and has no candidates.
-func (t *Table) Shard(id ShardID) *Shard        { return &t.shards[id] }
+func (t *Table) Shard(id ShardID) *Shard { return &t.shards[id/shardsInBlock][id%shardsInBlock] }
+
 func (t *Table) ShardNamed(name string) ShardID { return t.shardIDs[name] }
 
 // Lease describes a shard to a caller.
 func (t *Table) Lease(shard string) *pb.Lease {
-	record := t.record(&t.shards[t.shardIDs[shard]])
+	record := t.record(t.Shard(t.shardIDs[shard]))
 	record.Name = shard
 	return Describe(record)
 }
@@ -203,7 +206,7 @@ func Describe(s *wire.Shard) *pb.Lease {
 
 // Check refuses every token but the shard's live one.
 func (t *Table) Check(shard string, token Token) *pb.Refusal {
-	if token == 0 || t.shards[t.shardIDs[shard]].Token != token {
+	if token == 0 || t.Shard(t.shardIDs[shard]).Token != token {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "%d is not the live token of shard %s", token, shard)
 	}
 	return nil
@@ -235,7 +238,7 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if s := &t.shards[t.shardIDs[c.GetShard()]]; s.Token != Token(c.GetToken()) || !s.heldBy(n) {
+	if s := t.Shard(t.shardIDs[c.GetShard()]); s.Token != Token(c.GetToken()) || !s.heldBy(n) {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "node %s does not hold shard %s under token %d", n.Name, c.GetShard(), c.GetToken())
 	}
 	return nil
@@ -266,30 +269,28 @@ func (t *Table) TakeChanges() Changes {
 		t.nodes[id].dirty = false
 		c.Nodes = append(c.Nodes, proto.CloneOf(t.nodes[id].Node))
 	}
-	for _, id := range t.dirtyShards {
-		s := &t.shards[id]
-		s.dirty = false
-		c.Shards = append(c.Shards, t.record(s))
-		if s.unused() {
+	for _, id := range t.touched {
+		s := t.Shard(id)
+		switch {
+		case s.unused():
+			c.Removed, t.free = append(c.Removed, s.Name), append(t.free, id)
 			delete(t.shardIDs, s.Name)
 			*s = Shard{}
-			t.free = append(t.free, id)
+		case s.dirty:
+			c.Shards = append(c.Shards, t.record(s))
 		}
+		s.dirty, s.touched = false, false
 	}
-	c.Touched = slices.Clone(t.dirtyShards)
-	t.changes, t.dirtyNodes, t.dirtyShards = Changes{}, t.dirtyNodes[:0], t.dirtyShards[:0]
+	c.Slates, c.Touched = t.takeSlates(), slices.Clone(t.touched)
+	t.changes, t.dirtyNodes, t.touched = Changes{}, t.dirtyNodes[:0], t.touched[:0]
 	return c
 }
 
 func (t *Table) record(s *Shard) *wire.Shard {
-	r := &wire.Shard{
+	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: s.incarnation,
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor),
 	}
-	for _, c := range s.Candidates {
-		r.Candidates = append(r.Candidates, &wire.Shard_Candidate{Node: t.name(c.Node), Priority: c.Priority, Unfit: c.Unfit})
-	}
-	return r
 }
 
 func (t *Table) name(id NodeID) string {
@@ -307,14 +308,17 @@ func (t *Table) addShard(name string) ShardID {
 	if last := len(t.free) - 1; last >= 0 {
 		id, t.free = t.free[last], t.free[:last]
 	} else {
-		id, t.shards = ShardID(len(t.shards)), append(t.shards, Shard{})
+		t.lastID++
+		if id = t.lastID; id%shardsInBlock == 0 {
+			t.shards = append(t.shards, new([shardsInBlock]Shard))
+		}
 	}
-	t.shards[id].Name, t.shardIDs[name] = name, id
+	t.Shard(id).Name, t.shardIDs[name] = name, id
 	return id
 }
 
 func (t *Table) hold(id ShardID, n *Node, token Token) {
-	s := &t.shards[id]
+	s := t.Shard(id)
 	s.Token, s.Holder, s.slot = token, n.ID, int32(len(n.Held))
 	n.Held = append(n.Held, id)
 	t.tokens[token] = id
@@ -322,9 +326,15 @@ func (t *Table) hold(id ShardID, n *Node, token Token) {
 
 // editShard and editNode are the way to anything that a command changes, so that it gets stored.
 func (t *Table) editShard(id ShardID) *Shard {
-	s := &t.shards[id]
-	if !s.dirty {
-		s.dirty, t.dirtyShards = true, append(t.dirtyShards, id)
+	s := t.touch(id)
+	s.dirty = true
+	return s
+}
+
+func (t *Table) touch(id ShardID) *Shard {
+	s := t.Shard(id)
+	if !s.touched {
+		s.touched, t.touched = true, append(t.touched, id)
 	}
 	return s
 }

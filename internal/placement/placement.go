@@ -2,7 +2,7 @@
 // drain.
 //
 // When a shard falls vacant, the leader canvasses its live candidates for their positions, and invites
-// the best. The invitation carries no token: the node answers with an ordinary acquire, or the
+// the best. The invitation carries no token: the node answers with an accept or an acquire, or the
 // invitation passes on. Nothing here is logged and nothing here can make two holders, so a new leader
 // simply starts again. Every instant is a reading of the lease.Clock.
 package placement
@@ -21,7 +21,9 @@ import (
 const (
 	// A shard's first candidate waits this long for the others, or it would win by starting first.
 	gatherTime = 150 * time.Millisecond
-	// A notice is lost when a node changes sessions, so it is repeated at this interval.
+	// A canvass that nobody has won is begun again after this long, and the gathering.
+	restTime = 250 * time.Millisecond
+	// A notice may be lost, so it is repeated at this interval.
 	repeatEvery = 400 * time.Millisecond
 	// A live node is passed over when it has left this many unanswered.
 	timesTold = 3
@@ -30,9 +32,14 @@ const (
 	// So many are looked at each time, in turn: a few milliseconds' work, or 80,000 a second. Looking at a
 	// whole fleet's would leave the leader no time for the answers that fill them.
 	scanAtOnce = 2048
-	// Canvassing slows while this many invitations are open, a tenth of a second of granting. More would
-	// only queue as acquires, ahead of the same nodes\' heartbeats.
-	maxOpenInvitations = 8192
+	// A tick begins this many canvasses, a few milliseconds' work...
+	beginAtOnce = 2048
+	// ...or a sixteenth as many while this many questions and invitations await an answer. That is a fifth
+	// of a second of the leader's work; more would only queue, until their patience ran out.
+	maxAwaited = 64 << 10
+	// Notices are held for a millisecond for every so many that await an answer. When a whole fleet's
+	// shards are vacant, a node is then told of dozens at a time, and accepts them in one call.
+	awaitedPerMillisecond = 2 << 10
 )
 
 // A Chooser fills vacancies during one leader's term.
@@ -41,20 +48,24 @@ type Chooser struct {
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
 
-	vacancies []*vacancy // In the order of their turns.
-	byShard   map[lease.ShardID]*vacancy
+	vacancies []*vacancy           // In the order of their turns.
+	queue     []*vacancy           // Those whose canvass is about to begin.
+	byShard   []*vacancy           // By ShardID, as far as there has been one.
+	unled     int                  // How many there are.
 	invited   map[lease.NodeID]int // Open invitations, which count as load.
-	open      int                  // Their total.
+	awaited   int                  // Bids that are asked or invited.
 	moving    map[lease.ShardID]bool
 
-	scannedAt, yieldedAt mono.Instant
-	notices              map[lease.NodeID]*pb.Notice
+	scannedAt, yieldedAt, toldAt mono.Instant
+	notices                      map[lease.NodeID]*pb.Notice
 }
 
+// A vacancy is idle, until it has a candidate who could be given it; then queued; and then has bids.
 type vacancy struct {
 	shard    lease.ShardID // Zero once it is filled.
 	releaser lease.NodeID
-	opensAt  mono.Instant
+	queued   bool
+	until    mono.Instant // It stays idle or queued at least this long.
 	bids     []bid
 }
 
@@ -69,56 +80,58 @@ type bid struct {
 type stage uint8
 
 const (
-	asked stage = iota
+	out stage = iota
+	asked
 	offered
 	invited
-	out
 )
+
+func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
 
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
 		office: office, reachable: reachable,
-		byShard: map[lease.ShardID]*vacancy{}, invited: map[lease.NodeID]int{},
-		moving: map[lease.ShardID]bool{}, notices: map[lease.NodeID]*pb.Notice{},
+		invited: map[lease.NodeID]int{}, moving: map[lease.ShardID]bool{}, notices: map[lease.NodeID]*pb.Notice{},
 	}
 	for id := range office.ShardIDs {
-		c.review(now, id, 0, 0)
+		c.review(now, id, true, 0)
 	}
 	return c
 }
 
 // Unled counts the shards that have a candidate and no holder.
-func (c *Chooser) Unled() int { return len(c.byShard) }
+func (c *Chooser) Unled() int { return c.unled }
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
-	vacated := map[string]bool{}
-	for _, change := range changes.Holders {
-		vacated[change.Lease.Shard] = true
-	}
 	for _, id := range changes.Touched {
-		wait := gatherTime
-		if vacated[c.office.Shard(id).Name] {
-			wait = 0
-		}
-		c.review(now, id, changes.Released[id], wait)
+		releaser, vacated := changes.Vacated[id]
+		c.review(now, id, vacated, releaser)
 	}
 }
 
-func (c *Chooser) review(now mono.Instant, id lease.ShardID, releaser lease.NodeID, wait time.Duration) {
+// review catches up with a change to a shard. One that has just lost its holder has its candidates
+// already, and need not gather them.
+func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, releaser lease.NodeID) {
 	s := c.office.Shard(id)
 	vacant := s.Token == 0 && len(s.Candidates) > 0
-	if v := c.byShard[id]; v != nil && (!vacant || wait == 0) {
+	if v := c.vacancy(id); v != nil && (!vacant || vacated) {
 		c.reset(v)
-		v.shard = 0
-		delete(c.byShard, id)
+		v.shard, c.byShard[id], c.unled = 0, nil, c.unled-1
 	}
-	if vacant {
-		if c.byShard[id] == nil {
-			c.byShard[id] = &vacancy{shard: id, releaser: releaser, opensAt: now.Add(wait)}
-			c.vacancies = append(c.vacancies, c.byShard[id])
-		}
-		c.advance(now, c.byShard[id])
+	if vacant && c.vacancy(id) == nil {
+		c.byShard = append(c.byShard, make([]*vacancy, max(0, int(id)+1-len(c.byShard)))...)
+		c.byShard[id] = &vacancy{shard: id, releaser: releaser}
+		c.vacancies, c.unled = append(c.vacancies, c.byShard[id]), c.unled+1
+	}
+	switch v := c.vacancy(id); {
+	case v == nil:
+	case !vacated:
+		c.advance(now, v)
+	case c.awaited < beginAtOnce:
+		c.canvass(now, v)
+	default:
+		c.enqueue(v, now)
 	}
 	if s.Token != 0 && s.Successor != 0 {
 		c.moving[id] = true
@@ -131,7 +144,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, releaser lease.Node
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
 	for _, answer := range bids {
-		v := c.byShard[c.office.ShardNamed(answer.Shard)]
+		v := c.vacancy(c.office.ShardNamed(answer.Shard))
 		switch b := v.bid(n.ID); {
 		case b == nil:
 			continue
@@ -145,21 +158,32 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	}
 }
 
-// Permits reports whether the node may take a vacant shard: it was invited, or nobody could be.
-func (c *Chooser) Permits(now mono.Instant, shard, node string) bool {
-	id := c.office.ShardNamed(shard)
-	if b := c.byShard[id].bid(c.office.NodeNamed(node).ID); b != nil && b.stage == invited {
-		return true
+// Rerouted tells a node again all that awaits its answer, since notices have had no way to it, or one that
+// it has left.
+func (c *Chooser) Rerouted(now mono.Instant, n *lease.Node) {
+	for i := 0; i < len(n.Stands) && c.awaited > 0; i++ {
+		if b := c.vacancy(n.Stands[i]).bid(n.ID); b != nil && b.awaited() {
+			b.noticeAt = now
+			c.remind(now, b, c.office.Shard(n.Stands[i]))
+		}
 	}
-	return !c.hasOther(now, c.office.Shard(id))
 }
 
-// Tick repeats notices and passes over nodes that have not answered.
+// Permits reports whether the node may take a vacant shard: it was invited, or nobody could be.
+func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
+	if b := c.vacancy(shard).bid(node); b != nil && b.stage == invited {
+		return true
+	}
+	return !c.hasOther(now, c.office.Shard(shard))
+}
+
+// Tick begins canvasses, repeats notices, and passes over nodes that have not answered.
 func (c *Chooser) Tick(now mono.Instant) {
 	if now.Sub(c.scannedAt) >= scanEvery {
 		c.scannedAt = now
 		c.scan(now)
 	}
+	c.begin(now)
 	if now.Sub(c.yieldedAt) >= repeatEvery {
 		c.yieldedAt = now
 		for _, id := range slices.Sorted(maps.Keys(c.moving)) {
@@ -173,11 +197,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 
 // scan advances the vacancies whose turn it is, and forgets those among them that are filled.
 func (c *Chooser) scan(now mono.Instant) {
-	budget := scanAtOnce
-	if c.open > maxOpenInvitations {
-		budget /= 8 // Not none: it is also how invitations time out.
-	}
-	for left := len(c.vacancies); left > 0 && budget > 0; left-- {
+	for left, budget := len(c.vacancies), scanAtOnce; left > 0 && budget > 0; left-- {
 		v := c.vacancies[0]
 		if c.vacancies = c.vacancies[1:]; v.shard != 0 {
 			c.advance(now, v)
@@ -186,10 +206,28 @@ func (c *Chooser) scan(now mono.Instant) {
 	}
 }
 
+func (c *Chooser) enqueue(v *vacancy, until mono.Instant) {
+	v.queued, v.until, c.queue = true, until, append(c.queue, v)
+}
+
+// begin canvasses for the vacancies at the head of the queue.
+func (c *Chooser) begin(now mono.Instant) {
+	budget := beginAtOnce
+	if c.awaited > maxAwaited {
+		budget /= 16 // Not none, or nodes that never answer could hold up the rest.
+	}
+	for ; budget > 0 && len(c.queue) > 0 && now >= c.queue[0].until; budget-- {
+		v := c.queue[0]
+		if c.queue, v.queued = c.queue[1:], false; v.shard != 0 {
+			c.canvass(now, v)
+		}
+	}
+}
+
 // patience is how long a live node may leave a canvass or an invitation unanswered before it is passed
 // over. It grows with the time between a vacancy's turns, so that the node is always told as often.
 func (c *Chooser) patience() time.Duration {
-	return timesTold * (repeatEvery + time.Duration(len(c.byShard)/scanAtOnce)*scanEvery)
+	return timesTold * (repeatEvery + time.Duration(c.unled/scanAtOnce)*scanEvery)
 }
 
 // Drain asks a drained node to yield what others can take, and counts the leases that nobody can.
@@ -208,10 +246,11 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 }
 
 // TakeNotices hands over the notices that are due, in the order of their nodes.
-func (c *Chooser) TakeNotices(send func(lease.NodeID, *pb.Notice)) {
-	if len(c.notices) == 0 {
+func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
+	if len(c.notices) == 0 || now.Sub(c.toldAt) < time.Duration(c.awaited/awaitedPerMillisecond)*time.Millisecond {
 		return
 	}
+	c.toldAt = now
 	for _, n := range slices.Sorted(maps.Keys(c.notices)) {
 		send(n, c.notices[n])
 	}
@@ -244,13 +283,24 @@ func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
 
 // advance takes a vacancy as far as it can go.
 func (c *Chooser) advance(now mono.Instant, v *vacancy) {
+	switch {
+	case len(v.bids) > 0:
+		c.canvass(now, v)
+	case !v.queued && now >= v.until && c.hasOther(now, c.office.Shard(v.shard)):
+		c.enqueue(v, now.Add(gatherTime))
+	}
+}
+
+// canvass asks the candidates who have not been asked, and invites the best once all have answered.
+func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	s := c.office.Shard(v.shard)
-	if now < v.opensAt || c.office.Embargoed() {
+	if c.office.Embargoed() {
 		return
 	}
 	for i := range s.Candidates {
 		if candidate := &s.Candidates[i]; v.bid(candidate.Node) == nil && c.eligible(now, s, candidate) {
-			v.bids = append(v.bids, bid{node: candidate.Node, since: now, noticeAt: now})
+			v.bids = append(v.bids, bid{node: candidate.Node})
+			c.enter(now, &v.bids[len(v.bids)-1], asked)
 		}
 	}
 	for i := range v.bids {
@@ -273,7 +323,7 @@ func (c *Chooser) advance(now mono.Instant, v *vacancy) {
 	}
 	if len(v.bids) > 0 && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage != out }) {
 		c.reset(v)
-		v.opensAt = now.Add(repeatEvery)
+		v.until = now.Add(restTime)
 	}
 }
 
@@ -331,15 +381,18 @@ func (c *Chooser) remind(now mono.Instant, b *bid, s *lease.Shard) {
 }
 
 func (c *Chooser) enter(now mono.Instant, b *bid, next stage) {
-	if b.stage == invited {
-		c.invited[b.node]--
-		c.open--
-	}
-	if next == invited {
-		c.invited[b.node]++
-		c.open++
-	}
+	c.count(b, -1)
 	b.stage, b.since, b.noticeAt = next, now, now
+	c.count(b, +1)
+}
+
+func (c *Chooser) count(b *bid, by int) {
+	if b.awaited() {
+		c.awaited += by
+	}
+	if b.stage == invited {
+		c.invited[b.node] += by
+	}
 }
 
 func (c *Chooser) reset(v *vacancy) {
@@ -354,6 +407,13 @@ func (c *Chooser) notice(n lease.NodeID) *pb.Notice {
 		c.notices[n] = &pb.Notice{}
 	}
 	return c.notices[n]
+}
+
+func (c *Chooser) vacancy(id lease.ShardID) *vacancy {
+	if int(id) >= len(c.byShard) {
+		return nil
+	}
+	return c.byShard[id]
 }
 
 func (v *vacancy) bid(n lease.NodeID) *bid {

@@ -87,6 +87,10 @@ func (f *fleet) bid(shard string, positions ...uint64) {
 	}
 }
 
+func (f *fleet) permits(shard, node string) bool {
+	return f.chooser.Permits(f.now, f.office.ShardNamed(shard), f.office.NodeNamed(node).ID)
+}
+
 func (f *fleet) decline(node, shard string) {
 	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true}})
 }
@@ -107,7 +111,7 @@ func (f *fleet) run(d time.Duration) {
 func (f *fleet) expect(want ...string) {
 	f.t.Helper()
 	var got []string
-	f.chooser.TakeNotices(func(id lease.NodeID, n *pb.Notice) {
+	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
 		name := f.office.Node(id).Name
 		for _, shard := range n.Canvass {
 			got = append(got, name+" canvass "+shard)
@@ -140,7 +144,7 @@ func TestNobodyIsInvitedUntilAllHaveBid(t *testing.T) {
 	f.expect()
 	f.bid("a", 5, 9, 7)
 	f.expect("n2 invite a")
-	if f.chooser.Permits(f.now, "a", "n1") || !f.chooser.Permits(f.now, "a", "n2") {
+	if f.permits("a", "n1") || !f.permits("a", "n2") {
 		t.Error("the shard is not kept for the node that was invited")
 	}
 	if f.acquire("n2", "a"); f.chooser.Unled() != 0 {
@@ -213,11 +217,11 @@ func TestTheDeadTheUnfitAndTheDrainedAreNotWaitedFor(t *testing.T) {
 func TestAShardWithNoLiveCandidateGoesToWhoeverAsks(t *testing.T) {
 	f := newFleet(t)
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1")
-	if f.chooser.Permits(f.now, "a", "n2") || !f.chooser.Permits(f.now, "b", "n2") {
+	if f.permits("a", "n2") || !f.permits("b", "n2") {
 		t.Error("only the shard with a candidate should be reserved")
 	}
 	f.silent = []string{"n1"}
-	if f.run(2 * time.Second); !f.chooser.Permits(f.now, "a", "n2") {
+	if f.run(2 * time.Second); !f.permits("a", "n2") {
 		t.Error("the shard is reserved for a dead node")
 	}
 }
@@ -227,6 +231,15 @@ func TestANewLeaderAsksForPositionsAgain(t *testing.T) {
 	f.bid("a", 1, 2, 3)
 	f.elect()
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+}
+
+func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 1)
+	for _, n := range f.office.Nodes()[:2] {
+		f.chooser.Rerouted(f.now, n)
+	}
+	f.expect("n2 canvass a")
 }
 
 func TestAMoveNeedsNoCanvass(t *testing.T) {
@@ -276,28 +289,53 @@ func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
 }
 
 func TestManyVacanciesTakeTurns(t *testing.T) {
-	const shards = 40 * scanAtOnce // A second for each to have its turn.
+	const shards = 30 * scanAtOnce // 750 ms for each to have its turn.
 	f := newFleet(t)
 	for i := range shards {
 		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
 	}
-	told := map[string]int{}
-	for end := f.now.Add(gatherTime + 3*time.Second - scanEvery); f.now < end; {
-		f.run(scanEvery)
-		f.chooser.TakeNotices(func(_ lease.NodeID, n *pb.Notice) {
-			if len(n.Canvass) > scanAtOnce {
-				t.Fatalf("one tick went through %d vacancies", len(n.Canvass))
+	told, ticks := map[string]int{}, 0
+	for len(told) < shards || told["20000"] < timesTold {
+		if f.run(scanEvery); f.now.Sub(0) > 4*time.Second {
+			t.Fatalf("n1 was canvassed for %d shards, and %d times for one of them", len(told), told["20000"])
+		}
+		ticks++
+		f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) {
+			if len(n.Canvass) > ticks*(scanAtOnce+beginAtOnce) {
+				t.Fatalf("%d ticks went through %d vacancies", ticks, len(n.Canvass))
 			}
 			for _, shard := range n.Canvass {
 				told[shard]++
 			}
+			ticks = 0
 		})
 	}
-	for i := range shards {
-		if n := told[fmt.Sprint(i)]; n != timesTold {
-			t.Fatalf("n1 was canvassed %d times for shard %d", n, i)
-		}
-	}
 	f.bid("20000", 1) // Late, but no later than the leader is with its questions.
-	f.expect("n1 invite 20000")
+	if !f.permits("20000", "n1") {
+		t.Error("n1 was passed over before it had time to answer")
+	}
+}
+
+func TestCanvassingSlowsWhileManyAnswersAreAwaited(t *testing.T) {
+	f := newFleet(t)
+	for i := range maxAwaited {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1", "n2")
+	}
+	f.run(gatherTime + 30*scanEvery)
+	if got := f.chooser.awaited; got <= maxAwaited+2*beginAtOnce || got > maxAwaited+4*beginAtOnce {
+		t.Errorf("%d answers are awaited, want a little over %d, and still rising", got, maxAwaited)
+	}
+}
+
+func TestAReturningFleetIsGatheredToo(t *testing.T) {
+	f := canvassed(t)
+	f.silent = []string{"n1", "n2", "n3"}
+	f.run(2 * time.Second)
+	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
+	f.silent = []string{"n2", "n3"}
+	f.run(gatherTime - scanEvery)
+	f.expect()
+	f.silent = []string{"n3"}
+	f.run(2 * scanEvery)
+	f.expect("n1 canvass a", "n2 canvass a")
 }

@@ -48,6 +48,8 @@ func Weigh(c *pb.Call) (Class, int) {
 		return Grants, 12 // It withdraws the candidacies of the incarnation before, typically 90.
 	case *pb.Call_Stand:
 		return Grants, 1 + (len(r.Stand.GetCandidacies())+len(r.Stand.GetWithdrawn()))>>3
+	case *pb.Call_Accept:
+		return Grants, 1 + len(r.Accept.GetShards())>>2
 	case *pb.Call_Bid:
 		return Grants, 1 + len(r.Bid.GetBids())>>3
 	}
@@ -228,7 +230,7 @@ func (r *Replica) answer(c *call, a *pb.Answer) {
 // changes reports whether the call may end up in the log.
 func changes(c *pb.Call) bool {
 	switch c.Request.(type) {
-	case *pb.Call_Put, *pb.Call_Delete, *pb.Call_Acquire, *pb.Call_Release, *pb.Call_Register, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain:
+	case *pb.Call_Put, *pb.Call_Delete, *pb.Call_Acquire, *pb.Call_Accept, *pb.Call_Release, *pb.Call_Register, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain:
 		return true
 	}
 	return false
@@ -236,7 +238,7 @@ func changes(c *pb.Call) bool {
 
 // repeatable reports whether a second copy of a changing call is harmless.
 func repeatable(c *pb.Call) bool {
-	return c.GetRelease() != nil || c.GetPut().GetRequestId() != 0 || c.GetDelete().GetRequestId() != 0 ||
+	return c.GetRelease() != nil || c.GetAccept() != nil || c.GetPut().GetRequestId() != 0 || c.GetDelete().GetRequestId() != 0 ||
 		c.GetAcquire().GetRequestId() != 0 || c.GetRegister().GetRequestId() != 0 || c.GetStand().GetRequestId() != 0
 }
 

@@ -38,7 +38,7 @@ const (
 	// One flush applies about this much, a few milliseconds' work, so that a server that is catching up
 	// still answers its heartbeats.
 	// An expiry is a few bytes and as much work as a grant, so each shard that changes counts as more.
-	maxApplyBytes, applyPageBytes, shardBytes = 128 << 10, 16 << 10, 64
+	maxApplyBytes, applyPageBytes, shardBytes = 128 << 10, 16 << 10, 128
 	// Applying stops while this much waits for the store, and appending while this much is in memory.
 	// The leader sends again what was dropped.
 	maxUnstoredBytes = 32 << 20

@@ -91,6 +91,8 @@ type Effects struct {
 	End *End
 
 	Notes []Note
+	// There is more to apply, and it waits only for the next Flush.
+	More bool
 }
 
 type Send struct {
@@ -115,7 +117,7 @@ func (r Reply) Size() int {
 	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || n != nil {
 		return proto.Size(a) + proto.Size(n)
 	}
-	return 256 + len(a.GetGetMeta().GetValue()) + 10*len(a.GetHeartbeat().GetStale())
+	return 256 + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))
 }
 
 // An Append is written atomically: a commit index stored apart from its entries can be two

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/mono"
@@ -33,6 +34,7 @@ func FuzzSubmit(f *testing.F) {
 	all.Calls = append(all.Calls, &pb.Call{},
 		&pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}}}},
 		&pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard}}}}},
+		&pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{shard, shard}, Ttl: durationpb.New(pb.MinTTL), RequestId: 9}}},
 		&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Node: node, Shard: shard}}},
 		&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}},
 		&pb.Call{Request: &pb.Call_ListNodes{ListNodes: &pb.ListNodesRequest{Limit: 1}}})

@@ -23,7 +23,8 @@ const (
 	// A round waits for the one before, but on a slow network for no longer than this.
 	roundOverlap = 2 * time.Millisecond
 
-	maxBatchKiB = 1 << 10 // An entry ends after this much, by Weigh.
+	// An entry ends after this much, by Weigh. It is applied in one go, and this is a few milliseconds' work.
+	maxBatchKiB = 256
 )
 
 // leadership is what a leader has for one term. Nothing in it survives the term, which is why an expiry
@@ -146,7 +147,12 @@ func (r *Replica) mayPropose(c *call) bool {
 }
 
 func (r *Replica) mayGrant(a *pb.AcquireRequest) bool {
-	return r.lead.office.Grantable(r.leaseTime(), a) && r.lead.chooser.Permits(r.leaseTime(), a.Shard, a.Node)
+	office := r.lead.office
+	return office.Grantable(r.leaseTime(), a) && r.permits(office.ShardNamed(a.Shard), office.NodeNamed(a.Node).ID)
+}
+
+func (r *Replica) permits(shard lease.ShardID, node lease.NodeID) bool {
+	return r.lead.chooser.Permits(r.leaseTime(), shard, node)
 }
 
 // bid needs no round: it claims nothing about the state, and an invitation gives no rights.
@@ -163,7 +169,11 @@ func (r *Replica) propose(c *call) {
 		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too much of the log is waiting to commit").After(r.retryHint()))
 		return
 	}
-	cmd := &wire.Command{Kind: &wire.Command_Call{Call: &pb.Call{Request: c.Request}}}
+	logged := &pb.Call{Request: c.Request}
+	if accept := c.GetAccept(); accept != nil {
+		logged.Request = &pb.Call_Accept{Accept: r.lead.office.Narrow(r.leaseTime(), accept, r.permits)}
+	}
+	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}
 	r.lead.waiting[cmd] = c
 	r.lead.office.Propose(cmd)
 }
@@ -231,7 +241,7 @@ func (r *Replica) flushLeader() {
 		r.advanceHandover()
 	}
 	r.beginRound()
-	l.chooser.TakeNotices(func(n lease.NodeID, notice *pb.Notice) {
+	l.chooser.TakeNotices(r.leaseTime(), func(n lease.NodeID, notice *pb.Notice) {
 		if to, known := l.routes[n]; known {
 			r.notify(to, notice)
 		}
@@ -417,8 +427,11 @@ func (r *Replica) refuseAhead(c *call) {
 
 // noteRoute remembers where a node's notices should go.
 func (r *Replica) noteRoute(c *call) {
-	if n, refusal := r.lead.office.Current(c.Actor()); refusal == nil && !c.plain {
-		r.lead.routes[n.ID] = c.origin
+	l, route := r.lead, c.origin
+	route.id = 0
+	if n, refusal := l.office.Current(c.Actor()); refusal == nil && !c.plain && l.routes[n.ID] != route {
+		l.routes[n.ID] = route
+		l.chooser.Rerouted(r.leaseTime(), n)
 	}
 }
 

@@ -127,6 +127,7 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	}
 	r.flushGossip()
 	r.flushEnvelopes()
+	r.out.More = r.applying() && r.appliedBytes >= maxApplyBytes
 	out := r.out
 	r.out = Effects{}
 	return out

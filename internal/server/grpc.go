@@ -3,11 +3,9 @@ package server
 import (
 	"context"
 	"net"
-	"runtime"
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -28,10 +26,7 @@ import (
 )
 
 const (
-	// New connections come last. A handshake costs about half a millisecond of a core, so a storm of them
-	// gets under half of the machine; the rest wait in the kernel's backlog.
-	handshakesPerCore = 800
-	handshakeTimeout  = 5 * time.Second
+	handshakeTimeout = 5 * time.Second
 	// Callers may not have the open files that the disks and the other servers need.
 	reservedFiles = 2048
 	// Fixed windows and small buffers: sessions are many, and their messages small.
@@ -93,8 +88,7 @@ func (s *server) startGRPC(listener net.Listener, board *switchboard.Board) (sto
 	grpc_health_v1.RegisterHealthServer(g, checks)
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.reportHealth(ctx, checks)
-	cores := runtime.GOMAXPROCS(0)
-	go g.Serve(pacedListener{switchboard.Listen(listener, maxConnections()), rate.NewLimiter(rate.Limit(handshakesPerCore*cores), 32*cores)})
+	go g.Serve(switchboard.Listen(listener, maxConnections()))
 	return func() { cancel(); g.Stop() }
 }
 
@@ -119,16 +113,6 @@ func maxConnections() int {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	files := int(min(limit.Cur, 1<<17))
 	return max(files/2, files-reservedFiles)
-}
-
-type pacedListener struct {
-	net.Listener
-	pace *rate.Limiter
-}
-
-func (l pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(l.pace.Reserve().Delay())
-	return l.Listener.Accept()
 }
 
 var errExpired = pb.Refuse(pb.Reason_UNAUTHENTICATED, "the caller's certificate has expired; renew it and connect again")

@@ -148,6 +148,7 @@ func (h *host) run(stop context.Context) *ending {
 	defer tick.Stop()
 	stopping, stoppingSince := stop.Done(), mono.Never
 	var intakeAt mono.Instant
+	more := make(chan struct{}, 1)
 	for h.ending == nil {
 		select {
 		case event := <-h.events:
@@ -157,11 +158,12 @@ func (h *host) run(stop context.Context) *ending {
 				intake.Reset(wait)
 				continue
 			}
-			if more := h.takeIn(); !more {
+			if behind := h.takeIn(); !behind {
 				intakeAt = h.now().Add(intakeEvery)
 			}
 		case e := <-h.relayed:
 			h.takeRelayed(e)
+		case <-more:
 		case <-intake.C:
 			h.inbox.ring()
 			continue
@@ -175,7 +177,10 @@ func (h *host) run(stop context.Context) *ending {
 			h.finish(&ending{})
 		}
 		h.hearAll()
-		h.carryOut(h.replica.Flush(h.now()))
+		out := h.replica.Flush(h.now())
+		if h.carryOut(out); out.More {
+			signal(more)
+		}
 	}
 	for h.inbox.close(); h.takeIn(); {
 	}

@@ -9,6 +9,7 @@
 //	c                    wire.Membership
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
+//	t NODE 0x00 PAGE     wire.Slate; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
 package state
@@ -35,6 +36,7 @@ var membershipKey = []byte("c")
 const (
 	nodePrefix     = "n"
 	shardPrefix    = "s"
+	slatePrefix    = "t"
 	receiptsPrefix = "r"
 	metaPrefix     = "m"
 )
@@ -83,8 +85,11 @@ func Load(r Reader) (*Memory, error) {
 	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { whole = m.Leases.LoadShard(s); return whole }); err != nil {
 		return nil, err
 	}
+	if err := scan(r, slatePrefix, "", func(s *wire.Slate) bool { whole = whole && m.Leases.LoadSlate(s); return whole }); err != nil {
+		return nil, err
+	}
 	if !whole {
-		return nil, fmt.Errorf("%w: a shard names a node that is not there", ErrCorrupt)
+		return nil, fmt.Errorf("%w: a record refers to another that is not there", ErrCorrupt)
 	}
 	return m, nil
 }

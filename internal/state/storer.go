@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/lease"
 	"tenure/internal/wire"
 )
 
@@ -38,21 +39,31 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		w.Set(r.key, s.value)
 	}
 	s.dirty = s.dirty[:0]
-	for _, n := range u.Nodes {
-		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
-	}
-	for _, shard := range u.Shards {
-		if key := []byte(shardPrefix + shard.Name); shard.Token == 0 && len(shard.Candidates) == 0 {
-			w.Delete(key)
-		} else {
-			w.Set(key, wire.Encode(shard))
-		}
-	}
+	storeChanges(w, u.Changes)
 	if u.Membership != nil {
 		w.Set(membershipKey, wire.Encode(u.Membership))
 	}
 	w.Set(HeadKey, wire.Encode(u.Head))
 	return answers, nil
+}
+
+func storeChanges(w Writer, c lease.Changes) {
+	for _, n := range c.Nodes {
+		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
+	}
+	for _, shard := range c.Shards {
+		w.Set([]byte(shardPrefix+shard.Name), wire.Encode(shard))
+	}
+	for _, name := range c.Removed {
+		w.Delete([]byte(shardPrefix + name))
+	}
+	for _, slate := range c.Slates {
+		if key := binary.BigEndian.AppendUint32([]byte(slatePrefix+slate.Node+"\x00"), slate.Page); len(slate.Candidacies) == 0 {
+			w.Delete(key)
+		} else {
+			w.Set(key, wire.Encode(slate))
+		}
+	}
 }
 
 // A writeRequest is a PutRequest or a DeleteRequest.

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -57,64 +56,6 @@ func Start(open func(Line, credentials.AuthInfo) (Session, error), passed func()
 // Close hangs up every line.
 func (b *Board) Close() { b.pollers.stop() }
 
-// Listen prepares a TCP listener for a gRPC server that has the board's Credentials. While limit
-// connections are open it accepts no more.
-func Listen(l net.Listener, limit int) net.Listener {
-	return &listener{Listener: l, slots: make(chan struct{}, limit), closed: make(chan struct{})}
-}
-
-type listener struct {
-	net.Listener
-	slots   chan struct{}
-	closed  chan struct{}
-	closing sync.Once
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		<-l.slots
-		return nil, err
-	}
-	return &socket{Conn: conn, release: sync.OnceFunc(func() { <-l.slots })}, nil
-}
-
-func (l *listener) Close() error {
-	l.closing.Do(func() { close(l.closed) })
-	return l.Listener.Close()
-}
-
-// A socket is an ordinary connection until a poller takes it over. TLS sits on top of it either way.
-type socket struct {
-	net.Conn
-	polled  io.ReadWriter
-	release func()
-}
-
-func (s *socket) Read(b []byte) (int, error) {
-	if s.polled != nil {
-		return s.polled.Read(b)
-	}
-	return s.Conn.Read(b)
-}
-
-func (s *socket) Write(b []byte) (int, error) {
-	if s.polled != nil {
-		return s.polled.Write(b)
-	}
-	return s.Conn.Write(b)
-}
-
-func (s *socket) Close() error {
-	defer s.release()
-	return s.Conn.Close()
-}
-
 // Credentials makes the given handshake, and then looks at what the caller speaks.
 func (b *Board) Credentials(handshake credentials.TransportCredentials) credentials.TransportCredentials {
 	return dispatcher{handshake, b}
@@ -127,6 +68,7 @@ type dispatcher struct {
 
 func (d dispatcher) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn, caller, err := d.TransportCredentials.ServerHandshake(raw)
+	raw.(*socket).shook()
 	if err != nil {
 		return nil, nil, err
 	}

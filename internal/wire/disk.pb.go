@@ -85,7 +85,8 @@ func (Step_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{6, 0}
 }
 
-// A Batch is the data of an ordinary log entry. Each command takes a revision of its own.
+// A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
+// grant of an accept.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commands      []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -439,7 +440,7 @@ func (x *Unmark) GetNode() string {
 
 // LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed. Its revision jumps
 // to the leader's wall clock in microseconds: above every token of any earlier cluster whose own wall
-// clock was not ahead, and which took fewer than a million commands a second.
+// clock was not ahead, and which took fewer than a million revisions a second.
 type LiftEmbargo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -883,7 +884,6 @@ type Shard struct {
 	Address       string                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Successor     string                 `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
-	Candidates    []*Shard_Candidate     `protobuf:"bytes,9,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,9 +974,64 @@ func (x *Shard) GetSuccessor() string {
 	return ""
 }
 
-func (x *Shard) GetCandidates() []*Shard_Candidate {
+// A Slate is one page of a node's candidacies. They are kept by node, and not by shard, because that is
+// how they change: a node that restarts rewrites one record, and not ninety.
+type Slate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Page          uint32                 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
+	Candidacies   []*v1.Candidacy        `protobuf:"bytes,3,rep,name=candidacies,proto3" json:"candidacies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slate) Reset() {
+	*x = Slate{}
+	mi := &file_wire_disk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slate) ProtoMessage() {}
+
+func (x *Slate) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
-		return x.Candidates
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slate.ProtoReflect.Descriptor instead.
+func (*Slate) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Slate) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Slate) GetPage() uint32 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *Slate) GetCandidacies() []*v1.Candidacy {
+	if x != nil {
+		return x.Candidacies
 	}
 	return nil
 }
@@ -996,7 +1051,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1063,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1076,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1067,7 +1122,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1134,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1147,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Testimony) GetServer() uint64 {
@@ -1133,7 +1188,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1200,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,71 +1230,11 @@ func (x *Node_Registration) GetIncarnation() uint64 {
 	return 0
 }
 
-type Shard_Candidate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Priority      int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
-	Unfit         bool                   `protobuf:"varint,3,opt,name=unfit,proto3" json:"unfit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Shard_Candidate) Reset() {
-	*x = Shard_Candidate{}
-	mi := &file_wire_disk_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Shard_Candidate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Shard_Candidate) ProtoMessage() {}
-
-func (x *Shard_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Shard_Candidate.ProtoReflect.Descriptor instead.
-func (*Shard_Candidate) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
-}
-
-func (x *Shard_Candidate) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *Shard_Candidate) GetPriority() int32 {
-	if x != nil {
-		return x.Priority
-	}
-	return 0
-}
-
-func (x *Shard_Candidate) GetUnfit() bool {
-	if x != nil {
-		return x.Unfit
-	}
-	return false
-}
-
 var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x17tenure/v1/session.proto\"9\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"9\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\"\xa7\x02\n" +
 	"\aCommand\x12%\n" +
@@ -1306,7 +1301,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xea\x02\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xd9\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1316,14 +1311,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x04R\trequestId\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12<\n" +
-	"\n" +
-	"candidates\x18\t \x03(\v2\x1c.tenure.wire.Shard.CandidateR\n" +
-	"candidates\x1aQ\n" +
-	"\tCandidate\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
-	"\x05unfit\x18\x03 \x01(\bR\x05unfit\"\xaa\x01\n" +
+	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"g\n" +
+	"\x05Slate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xaa\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1363,15 +1355,16 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Membership)(nil),        // 10: tenure.wire.Membership
 	(*Node)(nil),              // 11: tenure.wire.Node
 	(*Shard)(nil),             // 12: tenure.wire.Shard
-	(*Identity)(nil),          // 13: tenure.wire.Identity
-	(*Testimony)(nil),         // 14: tenure.wire.Testimony
-	(*Node_Registration)(nil), // 15: tenure.wire.Node.Registration
-	(*Shard_Candidate)(nil),   // 16: tenure.wire.Shard.Candidate
+	(*Slate)(nil),             // 13: tenure.wire.Slate
+	(*Identity)(nil),          // 14: tenure.wire.Identity
+	(*Testimony)(nil),         // 15: tenure.wire.Testimony
+	(*Node_Registration)(nil), // 16: tenure.wire.Node.Registration
 	(*v1.Call)(nil),           // 17: tenure.v1.Call
 	(v1.Change_Phase)(0),      // 18: tenure.v1.Change.Phase
 	(*v1.Server)(nil),         // 19: tenure.v1.Server
 	(*v1.Configuration)(nil),  // 20: tenure.v1.Configuration
 	(*v1.Change)(nil),         // 21: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 22: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
@@ -1388,10 +1381,10 @@ var file_wire_disk_proto_depIdxs = []int32{
 	20, // 11: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
 	21, // 12: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	8,  // 13: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	15, // 14: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	16, // 15: tenure.wire.Shard.candidates:type_name -> tenure.wire.Shard.Candidate
+	16, // 14: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	22, // 15: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
 	20, // 16: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	14, // 17: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
+	15, // 17: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name

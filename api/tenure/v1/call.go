@@ -23,7 +23,7 @@ const (
 	MaxMessageBytes = 4 << 20
 
 	MaxRenewals = 1 << 16 // In one heartbeat or renew.
-	MaxShards   = 4096    // In one stand or bid: 1 MiB of the longest names.
+	MaxShards   = 4096    // In one stand, bid or accept: 1 MiB of the longest names.
 	MaxPage     = 1000
 
 	// WriteWindow is how many outcomes of writes are remembered for a node. One that keeps the ids of
@@ -48,6 +48,8 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 		a = r.Bid
 	case *Call_Acquire:
 		a = r.Acquire
+	case *Call_Accept:
+		a = r.Accept
 	case *Call_Renew:
 		a = r.Renew
 	case *Call_Release:
@@ -72,11 +74,13 @@ func (c *Call) Validate() *Refusal {
 	case *Call_Stand:
 		return cmp.Or(ValidName("node", r.Stand.GetNode()),
 			validShards(r.Stand.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
-			validShards(r.Stand.GetWithdrawn(), func(s string) string { return s }, MaxShards))
+			validShards(r.Stand.GetWithdrawn(), itself, MaxShards))
 	case *Call_Bid:
 		return cmp.Or(ValidName("node", r.Bid.GetNode()), validShards(r.Bid.GetBids(), (*BidRequest_Bid).GetShard, MaxShards))
 	case *Call_Acquire:
 		return cmp.Or(validPair(r.Acquire), within("ttl", r.Acquire.GetTtl(), MinTTL, MaxTTL))
+	case *Call_Accept:
+		return r.Accept.validate()
 	case *Call_Renew:
 		return cmp.Or(ValidName("node", r.Renew.GetNode()), validShards(r.Renew.GetLeases(), (*RenewRequest_Held).GetShard, MaxRenewals))
 	case *Call_Release:
@@ -133,6 +137,15 @@ func (r *RegisterRequest) validate() *Refusal {
 		atMost("bytes in the zone", len(r.GetZone()), MaxNameBytes),
 		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
 }
+
+func (r *AcceptRequest) validate() *Refusal {
+	if r.GetRequestId() == 0 {
+		return Refuse(Reason_INVALID, "an accept needs a request id")
+	}
+	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, MinTTL, MaxTTL))
+}
+
+func itself(shard string) string { return shard }
 
 func validPair(r interface {
 	GetShard() string

@@ -9,6 +9,7 @@ package tenurev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -98,6 +99,7 @@ type Call struct {
 	//	*Call_Reshape
 	//	*Call_Cancel
 	//	*Call_Transfer
+	//	*Call_Accept
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -352,6 +354,15 @@ func (x *Call) GetTransfer() *TransferRequest {
 	return nil
 }
 
+func (x *Call) GetAccept() *AcceptRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Accept); ok {
+			return x.Accept
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -444,6 +455,10 @@ type Call_Transfer struct {
 	Transfer *TransferRequest `protobuf:"bytes,24,opt,name=transfer,proto3,oneof"`
 }
 
+type Call_Accept struct {
+	Accept *AcceptRequest `protobuf:"bytes,25,opt,name=accept,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -488,6 +503,8 @@ func (*Call_Cancel) isCall_Request() {}
 
 func (*Call_Transfer) isCall_Request() {}
 
+func (*Call_Accept) isCall_Request() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -514,6 +531,7 @@ type Answer struct {
 	//	*Answer_Reshape
 	//	*Answer_Cancel
 	//	*Answer_Transfer
+	//	*Answer_Accept
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -723,6 +741,15 @@ func (x *Answer) GetTransfer() *TransferResponse {
 	return nil
 }
 
+func (x *Answer) GetAccept() *AcceptResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Accept); ok {
+			return x.Accept
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -795,6 +822,10 @@ type Answer_Transfer struct {
 	Transfer *TransferResponse `protobuf:"bytes,19,opt,name=transfer,proto3,oneof"`
 }
 
+type Answer_Accept struct {
+	Accept *AcceptResponse `protobuf:"bytes,20,opt,name=accept,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -828,6 +859,8 @@ func (*Answer_Reshape) isAnswer_Response() {}
 func (*Answer_Cancel) isAnswer_Response() {}
 
 func (*Answer_Transfer) isAnswer_Response() {}
+
+func (*Answer_Accept) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -977,7 +1010,7 @@ type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These shards are vacant: bid for each.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
-	// The node was chosen for these shards: acquire each, or bid to decline.
+	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
 	// Finish the work under these tokens, and release them.
 	Yield         []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
@@ -1099,6 +1132,133 @@ func (x *BidRequest) GetBids() []*BidRequest_Bid {
 	return nil
 }
 
+// An AcceptRequest acquires many vacant shards at once, for a fraction of the cost of asking for each.
+//
+// Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, so the holder
+// must count their ttl from when it sent the *first* copy.
+type AcceptRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// At most 4,096.
+	Shards []string `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// As in an AcquireRequest, and from the same series of ids, but the id is required.
+	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	RequestId     uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRequest) Reset() {
+	*x = AcceptRequest{}
+	mi := &file_tenure_v1_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRequest) ProtoMessage() {}
+
+func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AcceptRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AcceptRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AcceptRequest) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *AcceptRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *AcceptRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+type AcceptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each shard. Zero means not granted; an acquire will say why.
+	Tokens        []uint64 `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptResponse) Reset() {
+	*x = AcceptResponse{}
+	mi := &file_tenure_v1_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptResponse) ProtoMessage() {}
+
+func (x *AcceptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptResponse.ProtoReflect.Descriptor instead.
+func (*AcceptResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcceptResponse) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1111,7 +1271,7 @@ type BidRequest_Bid struct {
 
 func (x *BidRequest_Bid) Reset() {
 	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_session_proto_msgTypes[7]
+	mi := &file_tenure_v1_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1283,7 @@ func (x *BidRequest_Bid) String() string {
 func (*BidRequest_Bid) ProtoMessage() {}
 
 func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[7]
+	mi := &file_tenure_v1_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,9 +1324,10 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xe4\t\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x98\n" +
+	"\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
@@ -1194,8 +1355,9 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\ahistory\x18\x15 \x01(\v2\x19.tenure.v1.HistoryRequestH\x00R\ahistory\x125\n" +
 	"\areshape\x18\x16 \x01(\v2\x19.tenure.v1.ReshapeRequestH\x00R\areshape\x122\n" +
 	"\x06cancel\x18\x17 \x01(\v2\x18.tenure.v1.CancelRequestH\x00R\x06cancel\x128\n" +
-	"\btransfer\x18\x18 \x01(\v2\x1a.tenure.v1.TransferRequestH\x00R\btransferB\t\n" +
-	"\arequest\"\xec\a\n" +
+	"\btransfer\x18\x18 \x01(\v2\x1a.tenure.v1.TransferRequestH\x00R\btransfer\x122\n" +
+	"\x06accept\x18\x19 \x01(\v2\x18.tenure.v1.AcceptRequestH\x00R\x06acceptB\t\n" +
+	"\arequest\"\xa1\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -1218,7 +1380,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\ahistory\x18\x10 \x01(\v2\x1a.tenure.v1.HistoryResponseH\x00R\ahistory\x126\n" +
 	"\areshape\x18\x11 \x01(\v2\x1a.tenure.v1.ReshapeResponseH\x00R\areshape\x123\n" +
 	"\x06cancel\x18\x12 \x01(\v2\x19.tenure.v1.CancelResponseH\x00R\x06cancel\x129\n" +
-	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransferB\n" +
+	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
+	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06acceptB\n" +
 	"\n" +
 	"\bresponse\"\x89\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1243,7 +1406,16 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\adecline\x18\x03 \x01(\bR\adecline2C\n" +
+	"\adecline\x18\x03 \x01(\bR\adecline\"\xa9\x01\n" +
+	"\rAcceptRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\tR\x06shards\x12+\n" +
+	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\"(\n" +
+	"\x0eAcceptResponse\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x04R\x06tokens2C\n" +
 	"\x0eSessionService\x121\n" +
 	"\x04Open\x12\x10.tenure.v1.Calls\x1a\x13.tenure.v1.Delivery(\x010\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
@@ -1259,109 +1431,115 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_session_proto_rawDescData
 }
 
-var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tenure_v1_session_proto_goTypes = []any{
-	(*Calls)(nil),              // 0: tenure.v1.Calls
-	(*Call)(nil),               // 1: tenure.v1.Call
-	(*Answer)(nil),             // 2: tenure.v1.Answer
-	(*Delivery)(nil),           // 3: tenure.v1.Delivery
-	(*View)(nil),               // 4: tenure.v1.View
-	(*Notice)(nil),             // 5: tenure.v1.Notice
-	(*BidRequest)(nil),         // 6: tenure.v1.BidRequest
-	(*BidRequest_Bid)(nil),     // 7: tenure.v1.BidRequest.Bid
-	(*HeartbeatRequest)(nil),   // 8: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 9: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 10: tenure.v1.StandRequest
-	(*AcquireRequest)(nil),     // 11: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 12: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 13: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 14: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 15: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 16: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 17: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 18: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 19: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 20: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 21: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 22: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 23: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 24: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 25: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 26: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 27: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 28: tenure.v1.TransferRequest
-	(*Refusal)(nil),            // 29: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 30: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 31: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 32: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 33: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 34: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 35: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 36: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 37: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 38: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 39: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 40: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 41: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 42: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 43: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 44: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 45: tenure.v1.TransferResponse
-	(*Configuration)(nil),      // 46: tenure.v1.Configuration
+	(*Calls)(nil),               // 0: tenure.v1.Calls
+	(*Call)(nil),                // 1: tenure.v1.Call
+	(*Answer)(nil),              // 2: tenure.v1.Answer
+	(*Delivery)(nil),            // 3: tenure.v1.Delivery
+	(*View)(nil),                // 4: tenure.v1.View
+	(*Notice)(nil),              // 5: tenure.v1.Notice
+	(*BidRequest)(nil),          // 6: tenure.v1.BidRequest
+	(*AcceptRequest)(nil),       // 7: tenure.v1.AcceptRequest
+	(*AcceptResponse)(nil),      // 8: tenure.v1.AcceptResponse
+	(*BidRequest_Bid)(nil),      // 9: tenure.v1.BidRequest.Bid
+	(*HeartbeatRequest)(nil),    // 10: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),     // 11: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),        // 12: tenure.v1.StandRequest
+	(*AcquireRequest)(nil),      // 13: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),        // 14: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),      // 15: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),     // 16: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),        // 17: tenure.v1.CheckRequest
+	(*PutRequest)(nil),          // 18: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),       // 19: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),      // 20: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),     // 21: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),   // 22: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),    // 23: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),         // 24: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),        // 25: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),       // 26: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),      // 27: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),      // 28: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),       // 29: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),     // 30: tenure.v1.TransferRequest
+	(*Refusal)(nil),             // 31: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 32: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 33: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 34: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 35: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 36: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 37: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 38: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 39: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 40: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 41: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 42: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 43: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 44: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 45: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 46: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 47: tenure.v1.TransferResponse
+	(*Configuration)(nil),       // 48: tenure.v1.Configuration
+	(*durationpb.Duration)(nil), // 49: google.protobuf.Duration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
-	8,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
-	9,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
-	10, // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
+	10, // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
+	11, // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
+	12, // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
 	6,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
-	11, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
-	12, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
-	13, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
-	14, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
-	15, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
-	16, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
-	17, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
-	18, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
-	19, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
-	20, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
-	21, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
-	22, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
-	23, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	24, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	25, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	26, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	27, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	28, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	29, // 23: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	30, // 24: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	31, // 25: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	32, // 26: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	33, // 27: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	34, // 28: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	35, // 29: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	36, // 30: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	37, // 31: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	38, // 32: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	39, // 33: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	40, // 34: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	41, // 35: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	42, // 36: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	43, // 37: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	44, // 38: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	45, // 39: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	2,  // 40: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	5,  // 41: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	4,  // 42: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	46, // 43: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	7,  // 44: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	0,  // 45: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 46: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	46, // [46:47] is the sub-list for method output_type
-	45, // [45:46] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	13, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
+	14, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
+	15, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
+	16, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
+	17, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
+	18, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
+	19, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
+	20, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
+	21, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
+	22, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
+	23, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
+	24, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
+	25, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
+	26, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	27, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	28, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	29, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	30, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	7,  // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	31, // 24: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	32, // 25: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	33, // 26: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	34, // 27: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	35, // 28: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	36, // 29: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	37, // 30: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	38, // 31: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	39, // 32: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	40, // 33: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	41, // 34: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	42, // 35: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	43, // 36: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	44, // 37: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	45, // 38: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	46, // 39: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	47, // 40: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	8,  // 41: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	2,  // 42: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	5,  // 43: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	4,  // 44: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	48, // 45: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	9,  // 46: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	49, // 47: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	0,  // 48: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 49: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1397,6 +1575,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Reshape)(nil),
 		(*Call_Cancel)(nil),
 		(*Call_Transfer)(nil),
+		(*Call_Accept)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1416,6 +1595,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Reshape)(nil),
 		(*Answer_Cancel)(nil),
 		(*Answer_Transfer)(nil),
+		(*Answer_Accept)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1423,7 +1603,7 @@ func file_tenure_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_session_proto_rawDesc), len(file_tenure_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,30 +8,34 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/history"
+	"tenure/internal/holder"
 	"tenure/internal/lab/system"
 )
 
 // Started records an acquire or a release before it leaves, since it may take effect though the node
-// is killed the next moment.
+// is killed the next moment. An accept is recorded as an acquire of each of its shards.
 func (n *node) Started(sent *client.Op) {
 	if sent.Tag != nil {
 		return
 	}
 	op := n.begin(sent)
-	switch request := sent.Call.Request.(type) {
-	case *pb.Call_Acquire:
-		op.Kind, op.Shard = history.Acquire, number(shardPrefix, request.Acquire.Shard)
-	case *pb.Call_Release:
-		op.Kind, op.Shard, op.Token = history.Release, number(shardPrefix, request.Release.Shard), request.Release.Token
+	var begun []history.Pending
+	for shard := range holder.Won(sent.Call, nil) {
+		op.Kind, op.Shard = history.Acquire, number(shardPrefix, shard)
+		begun = append(begun, n.host.Journal().Begin(op))
+	}
+	if release := sent.Call.GetRelease(); release != nil {
+		op.Kind, op.Shard, op.Token = history.Release, number(shardPrefix, release.Shard), release.Token
 		n.mu.Lock()
 		if g := n.grants[op.Token]; g != nil {
 			op.Due, g.releaseDue = cmp.Or(g.releaseDue, op.Due), 0
 		}
 		n.mu.Unlock()
-	default:
-		return
+		begun = append(begun, n.host.Journal().Begin(op))
 	}
-	sent.Tag = n.host.Journal().Begin(op)
+	if begun != nil {
+		sent.Tag = begun
+	}
 }
 
 func (n *node) begin(sent *client.Op) history.Op {
@@ -43,10 +47,16 @@ func (n *node) Finished(sent *client.Op) {
 	switch tag := sent.Tag.(type) {
 	case *sync.WaitGroup:
 		tag.Done()
-	case history.Pending:
-		op := tag.Op()
-		n.conclude(&op, sent)
-		tag.End(op)
+	case []history.Pending:
+		tokens := sent.Answer.GetAccept().GetTokens()
+		for i, pending := range tag {
+			op := pending.Op()
+			if i < len(tokens) {
+				op.Token = tokens[i]
+			}
+			n.conclude(&op, sent)
+			pending.End(op)
+		}
 	default:
 		if beat := sent.Call.GetHeartbeat(); beat != nil && n.host.Number() != system.Reader {
 			n.recordBeat(sent, beat.Tokens)
@@ -97,7 +107,7 @@ func (n *node) conclude(op *history.Op, sent *client.Op) {
 			op.Flags |= history.Doubt
 		}
 	case op.Kind == history.Acquire:
-		op.Attempt, op.Token = n.at(sent.Sent), answer.GetAcquire().GetToken()
+		op.Attempt, op.Token = n.at(sent.Sent), cmp.Or(op.Token, answer.GetAcquire().GetToken())
 	case op.Kind == history.Renew:
 		op.Attempt = n.at(sent.Sent)
 	case op.Kind == history.Read && answer.GetRefusal() == nil:
@@ -116,6 +126,8 @@ func outcome(op *history.Op, sent *client.Op) history.Outcome {
 		return history.Unknown
 	case reason == pb.Reason_STALE_TOKEN, op.Kind == history.Renew && slices.Contains(sent.Answer.GetHeartbeat().GetStale(), op.Token):
 		return history.Stale
+	case sent.Answer.GetAccept() != nil && op.Token == 0:
+		return history.Refused
 	case reason == pb.Reason_HELD:
 		return history.Held
 	case refusal == nil, reason == pb.Reason_NOT_FOUND && op.Kind == history.Read:

@@ -97,8 +97,16 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 			w.ops = append(w.ops, renewal)
 		}
 		return
-	case *pb.Call_Acquire:
-		op.Kind, op.Shard, op.Token = history.Acquire, shard(r.Acquire.Shard), a.GetAcquire().GetToken()
+	case *pb.Call_Acquire, *pb.Call_Accept:
+		for name, token := range holder.Won(call, a) {
+			acquire := op
+			acquire.Kind, acquire.Shard, acquire.Token = history.Acquire, shard(name), token
+			if op.Outcome == history.OK && token == 0 {
+				acquire.Outcome = history.Refused
+			}
+			w.ops = append(w.ops, acquire)
+		}
+		return
 	case *pb.Call_Release:
 		op.Kind, op.Shard, op.Token = history.Release, shard(r.Release.Shard), r.Release.Token
 	case *pb.Call_GetLease:

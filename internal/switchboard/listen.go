@@ -1,0 +1,101 @@
+package switchboard
+
+import (
+	"io"
+	"net"
+	"runtime"
+	"sync"
+)
+
+// Listen prepares a TCP listener for a gRPC server that has the board's Credentials. While limit
+// connections are open it accepts no more.
+//
+// New connections come last. A handshake costs half a millisecond, and the scheduler would queue the
+// server's loop behind every one that is ready. So handshakes take turns on a third of the cores, and a
+// connection is accepted only when a turn is free; the rest wait in the kernel's backlog.
+func Listen(l net.Listener, limit int) net.Listener {
+	return &listener{
+		Listener: l, slots: make(chan struct{}, limit), closed: make(chan struct{}),
+		turns: make(chan struct{}, (runtime.GOMAXPROCS(0)+2)/3),
+	}
+}
+
+type listener struct {
+	net.Listener
+	slots   chan struct{}
+	turns   chan struct{}
+	closed  chan struct{}
+	closing sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case l.slots <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+	l.turns <- struct{}{}
+	<-l.turns
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		<-l.slots
+		return nil, err
+	}
+	return &socket{Conn: conn, turns: l.turns, release: sync.OnceFunc(func() { <-l.slots })}, nil
+}
+
+func (l *listener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
+	return l.Listener.Close()
+}
+
+// A socket is an ordinary connection until a poller takes it over. TLS sits on top of it either way.
+type socket struct {
+	net.Conn
+	polled  io.ReadWriter
+	release func()
+
+	// A handshake has a turn from when its caller has spoken until it next reads or writes, so a caller that
+	// is slow, or means to be, holds up nobody. Only the handshake's goroutine changes these.
+	turns   chan struct{} // Nil after the handshake.
+	hasTurn bool
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.polled != nil {
+		return s.polled.Read(b)
+	}
+	s.endTurn()
+	n, err := s.Conn.Read(b)
+	if s.turns != nil && err == nil {
+		s.turns <- struct{}{}
+		s.hasTurn = true
+	}
+	return n, err
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	if s.polled != nil {
+		return s.polled.Write(b)
+	}
+	s.endTurn()
+	return s.Conn.Write(b)
+}
+
+func (s *socket) endTurn() {
+	if s.hasTurn {
+		s.hasTurn = false
+		<-s.turns
+	}
+}
+
+// shook notes that the handshake is over.
+func (s *socket) shook() {
+	s.endTurn()
+	s.turns = nil
+}
+
+func (s *socket) Close() error {
+	defer s.release()
+	return s.Conn.Close()
+}

@@ -158,6 +158,10 @@ leads. That leader could not take office without it.
 
 **Fix.** A member believes Raft about the leader whenever Raft knows one. The story `leaving_voter_is_needed_again` keeps the case.
 
+Writing that story showed that the fix was half of one. If the other old survivor won the election, the cluster still never served again: both gossiped only
+with the newest configuration, which had neither of them, so the leader never said that its log was trimmed. 100,000 seeds had passed with that bug. A leader now
+also gossips with the configuration that it counts by (`leaving_leader_needs_a_leaving_voter`).
+
 ## Relayed calls starved, and a mass expiry deposed the leader
 
 **How it showed.** In `workloads/fleet/stale-record.yaml` a few nodes waited 3 s for a renewal while all the shards were granted, and one run had two elections

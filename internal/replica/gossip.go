@@ -93,8 +93,11 @@ func (r *Replica) removed(p *peer) bool {
 
 // involved returns the servers to gossip with.
 func (r *Replica) involved() []*pb.Server {
-	if r.state != nil && r.state.Members.Config().Number == r.known.Number {
+	switch {
+	case r.state != nil && r.state.Members.Config().Number == r.known.Number:
 		return r.state.Members.Involved()
+	case r.lead != nil: // It counts by the configuration that it has applied, and may need any voter of that.
+		return slices.Concat(r.known.Servers, r.state.Members.Involved())
 	}
 	return r.known.GetServers()
 }

@@ -5,14 +5,20 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "tenure/api/tenure/v1"
 )
+
+// The whole fleet hears of a configuration within milliseconds, and nodes may share machines and disks. So
+// each saves it at a random time within this. A newcomer is listed for longer than that before it votes.
+const saveWithin = time.Second
 
 // A stateFile keeps the newest configuration on disk, as JSON. It is written in the background, so
 // that a slow disk delays no renewal. Without a path it does nothing.
@@ -21,7 +27,9 @@ type stateFile struct {
 	log  *slog.Logger
 
 	mu      sync.Mutex
-	pending *pb.Configuration // Not yet being written.
+	exists  bool              // If not, the cluster's id is not on disk, and that cannot wait.
+	pending *pb.Configuration // Not yet being written...
+	timer   *time.Timer       // ...until this fires.
 	written chan struct{}     // Closed when the latest write has ended.
 }
 
@@ -44,6 +52,7 @@ func (c *Cluster) open() (*stateFile, *pb.Configuration, error) {
 	case known == nil && len(c.Servers) == 0 && c.Discovery == nil:
 		return nil, nil, errors.New("no servers are known: give their addresses or a source of them")
 	}
+	f.exists = known != nil
 	return f, known, nil
 }
 
@@ -75,8 +84,12 @@ func (f *stateFile) save(config *pb.Configuration) {
 		return
 	}
 	previous, written := f.written, make(chan struct{})
-	f.written = written
-	go func() {
+	var delay time.Duration
+	if f.exists {
+		delay = rand.N(saveWithin)
+	}
+	f.exists, f.written = true, written
+	f.timer = time.AfterFunc(delay, func() {
 		defer close(written)
 		if previous != nil {
 			<-previous
@@ -84,7 +97,7 @@ func (f *stateFile) save(config *pb.Configuration) {
 		if err := f.writePending(); err != nil {
 			f.log.Warn("could not save the list of servers", "file", f.path, "error", err)
 		}
-	}()
+	})
 }
 
 func (f *stateFile) writePending() error {
@@ -99,10 +112,13 @@ func (f *stateFile) writePending() error {
 	return replaceFile(f.path, text)
 }
 
-// wait returns once everything saved so far has been written.
+// wait writes without more delay everything saved so far, and returns when that is done.
 func (f *stateFile) wait() {
 	f.mu.Lock()
 	written := f.written
+	if f.timer != nil && f.timer.Stop() {
+		f.timer.Reset(0)
+	}
 	f.mu.Unlock()
 	if written != nil {
 		<-written

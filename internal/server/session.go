@@ -21,7 +21,8 @@ const (
 	maxDeliveryBytes = 1 << 20
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	viewsAtOnce = 256
+	// A new configuration alone is no hurry, and takes a quarter of a second.
+	urgentViewsAtOnce, viewsAtOnce = 256, 16
 )
 
 // sessions are the callers who wait for replies. A plain call is a session of one answer.
@@ -80,7 +81,10 @@ func (all *sessions) deliver(replies []replica.Reply) {
 // show makes a view the current one, if it is news.
 func (all *sessions) show(v *pb.View) {
 	old := all.view.Load()
-	if old != nil && old.Configuration == v.Configuration && old.Server == v.Server && old.Leader == v.Leader && old.Serving == v.Serving {
+	urgent, atOnce := old == nil || old.Server != v.Server || old.Leader != v.Leader || old.Serving != v.Serving, viewsAtOnce
+	if urgent {
+		atOnce = urgentViewsAtOnce
+	} else if old.Configuration == v.Configuration {
 		return
 	}
 	all.view.Store(v)
@@ -88,11 +92,11 @@ func (all *sessions) show(v *pb.View) {
 		all.mu.RLock()
 		open := slices.Collect(maps.Values(all.byID))
 		all.mu.RUnlock()
-		for some := range slices.Chunk(open, viewsAtOnce) {
+		for some := range slices.Chunk(open, atOnce) {
 			for _, s := range some {
 				s.wake()
 			}
-			if time.Sleep(time.Millisecond); all.view.Load() != v {
+			if time.Sleep(time.Millisecond); !urgent && all.view.Load() != v {
 				return // A newer view is being shown to all.
 			}
 		}

@@ -66,7 +66,7 @@ func (c *cluster) nodeFiles() (authority, cert, key string) {
 }
 
 func TestAcceptanceCurl(t *testing.T) {
-	c := newCluster(t).secured().founded()
+	c := newCluster(t).steady().secured().founded()
 	authority, cert, key := c.nodeFiles()
 	_, followers := c.roles()
 	takeALease(t, func(noun, verb, request string) (string, error) {
@@ -77,7 +77,7 @@ func TestAcceptanceCurl(t *testing.T) {
 
 // grpcurl is given no .proto: it learns the calls and the refusal from the server.
 func TestAcceptanceGrpcurl(t *testing.T) {
-	c := newCluster(t).secured().founded()
+	c := newCluster(t).steady().secured().founded()
 	authority, cert, key := c.nodeFiles()
 	takeALease(t, func(noun, verb, request string) (string, error) {
 		leader, _ := c.roles()
@@ -87,7 +87,7 @@ func TestAcceptanceGrpcurl(t *testing.T) {
 }
 
 func TestAcceptancePython(t *testing.T) {
-	c, generated := newCluster(t).founded(), t.TempDir()
+	c, generated := newCluster(t).steady().founded(), t.TempDir()
 	succeeding(t, "sh", "-c", `protoc -I api -I examples/python --plugin=protoc-gen-grpc=/usr/bin/grpc_python_plugin \
 		--python_out="$0" --grpc_out="$0" api/tenure/v1/*.proto examples/python/status.proto`, generated)
 	_, followers := c.roles()

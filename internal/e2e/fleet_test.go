@@ -33,7 +33,7 @@ func (c *cluster) candidate(name string, shards ...string) *client.Node {
 }
 
 func TestListingsSpanPages(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	var shards []string
 	for i := range tenurev1.MaxPage + 5 {
 		shards = append(shards, fmt.Sprintf("s/%04d", i))
@@ -59,7 +59,7 @@ func TestListingsSpanPages(t *testing.T) {
 }
 
 func TestMoveAndDrain(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	c.candidate("a", "x", "y", "only-a")
 	c.candidate("b", "x", "y")
 	c.candidate("dead", "x").Drop()

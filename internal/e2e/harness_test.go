@@ -95,12 +95,18 @@ func start(t *testing.T, cmd *exec.Cmd) *process {
 		close(p.exited)
 	}()
 	t.Cleanup(func() {
-		p.kill()
+		ending := "still running"
+		select {
+		case <-p.exited:
+			ending = p.cmd.ProcessState.String()
+		default:
+			p.kill()
+		}
 		if crash.MatchString(p.stderr.String()) {
 			t.Errorf("%v crashed", p)
 		}
 		if t.Failed() {
-			t.Logf("%v\n%s%s", p, &p.stdout, &p.stderr)
+			t.Logf("%v (%v)\n%s%s", p, ending, &p.stdout, &p.stderr)
 		}
 	})
 	return p
@@ -216,6 +222,13 @@ func anotherCluster(t *testing.T) *cluster {
 // secured makes servers that are added from now on use mutual TLS.
 func (c *cluster) secured() *cluster {
 	c.authority = must(certs.NewAuthority(filepath.Join(c.dir, "authority")))
+	return c
+}
+
+// steady makes servers that are added from now on bear with a leader that is late. It is for tests that
+// have no fault in them and count on one leader throughout, which a busy machine would otherwise depose.
+func (c *cluster) steady() *cluster {
+	c.env = append(c.env, "TENURE_ELECTION_TIMEOUT=1s")
 	return c
 }
 

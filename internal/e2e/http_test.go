@@ -67,7 +67,7 @@ func (c curl) post(m *member, call string, request any) reply {
 	return r
 }
 
-// ask makes a call as `curl --location --retry` would, so that an election does not disturb it.
+// ask makes a call as `curl --location --retry` would, so that it finds the leader or waits for one.
 func (c curl) ask(of *cluster, call string, request any) (r reply) {
 	c.t.Helper()
 	m := of.servers[0]
@@ -120,7 +120,7 @@ func equal(t *testing.T, got, want any) {
 func number(v any) uint64 { return must(strconv.ParseUint(v.(string), 10, 64)) }
 
 func TestTheLifeOfALeaseInJSON(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	call := func(name string, request any) reply { t.Helper(); return curl{t: t}.ask(c, name, request) }
 
 	a := call("node/register", object{"node": "a", "address": "a:5432", "zone": "east"}).ok()["incarnation"]
@@ -164,7 +164,7 @@ func TestTheLifeOfALeaseInJSON(t *testing.T) {
 }
 
 func TestStatusAndRedirectsInJSON(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	c.settles(c.servers...)
 	web := curl{t: t}
 
@@ -218,7 +218,7 @@ func TestReflectionAndHealth(t *testing.T) {
 }
 
 func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	web := curl{t: t}
 	n := web.ask(c, "node/register", object{"node": "n"}).ok()["incarnation"]
 	acquire := func(shard string, ttl any) object {

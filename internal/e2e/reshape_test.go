@@ -49,7 +49,7 @@ func TestEveryServerIsReplacedWhileALeaseIsHeld(t *testing.T) {
 }
 
 func TestShorthandsCanBeRepeated(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	c.spares(3)
 	s := c.servers
 	for _, step := range []struct {
@@ -74,7 +74,7 @@ func TestShorthandsCanBeRepeated(t *testing.T) {
 }
 
 func TestABadReshapeChangesNothing(t *testing.T) {
-	c, other := newCluster(t).founded(), anotherCluster(t).founded()
+	c, other := newCluster(t).steady().founded(), anotherCluster(t).founded()
 	c.settles(c.servers...)
 	c.spares(1)
 	at := addresses(c.servers)
@@ -113,8 +113,8 @@ func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {
 }
 
 func TestAChangeInFlightExcludesOthersUntilItIsCancelled(t *testing.T) {
-	c := newCluster(t)
-	c.env = []string{lingerFor + "=1m"}
+	c := newCluster(t).steady()
+	c.env = append(c.env, lingerFor+"=1m")
 	c.founded()
 	spares := c.spares(2)
 	waiting := c.tenure("cluster", "replace", "s1", spares[0].address())
@@ -175,7 +175,7 @@ func TestARemovedServerThatNeverHeardDisturbsNobody(t *testing.T) {
 }
 
 func TestTransfer(t *testing.T) {
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded()
 	c.settles(c.servers...)
 	_, others := c.roles()
 	c.tenure("cluster", "transfer", others[0].name).succeeds(others[0].name + " leads")

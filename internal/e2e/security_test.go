@@ -101,7 +101,7 @@ func TestEveryPortRefusesABadCertificate(t *testing.T) {
 }
 
 func TestARoleAllowsOnlyItsOwnCalls(t *testing.T) {
-	c := newCluster(t).secured().founded()
+	c := newCluster(t).steady().secured().founded()
 	ctx, forbidden := t.Context(), refusedWith(t, tenurev1.Reason_FORBIDDEN)
 	a, lease := c.holder("a", time.Minute)
 	b := c.join(client.Config{Name: "b"})

@@ -17,9 +17,10 @@ import (
 
 const (
 	// The final reads go over a few connections with many open on each, so that they share messages.
-	finalReaders, finalReadsOpen = 8, 256
-	// A final read that is given up is tried again, unless so many have been that the cluster is gone.
-	maxFinalFailures = 3 * finalReaders * finalReadsOpen
+	// A small fleet has one open for each node, since its cluster may be too small to bear more.
+	finalReaders, maxFinalReadsOpen = 8, 2048
+	// A final read that is given up is tried again. After this many for each that is open, the cluster is gone.
+	finalTries = 3
 )
 
 // Finish follows the timed period. It lets open requests end, reads every key that this machine's
@@ -71,7 +72,8 @@ func (f *Fleet) finalReads(ops []history.Op) (reads []place) {
 func (f *Fleet) read(ctx context.Context, reads []place) error {
 	c := &crew{Rig: f.rig, assignment: assignment{Config: f.cfg}}
 	readers := max(1, finalReaders/f.cfg.Parts)
-	open := max(1, finalReaders*finalReadsOpen/f.cfg.Parts/readers) // The same in all, however many machines ask.
+	open := max(1, min(maxFinalReadsOpen, f.rig.Plan.Nodes)/f.cfg.Parts/readers) // The same in all, however many machines ask.
+	maxFailures := int64(finalTries * readers * open)
 	dropped, drop := context.WithCancel(ctx)
 	drop()
 	var next, failures atomic.Int64
@@ -84,7 +86,7 @@ func (f *Fleet) read(ctx context.Context, reads []place) error {
 		defer n.driver.Close(dropped)
 		for range open {
 			reading.Go(func() {
-				going := func() bool { return ctx.Err() == nil && failures.Load()*int64(f.cfg.Parts) < maxFinalFailures }
+				going := func() bool { return ctx.Err() == nil && failures.Load() < maxFailures }
 				for i := next.Add(1) - 1; i < int64(len(reads)) && going(); i = next.Add(1) - 1 {
 					for !n.readFinal(reads[i]) && going() {
 						failures.Add(1)
@@ -94,7 +96,7 @@ func (f *Fleet) read(ctx context.Context, reads []place) error {
 		}
 	}
 	reading.Wait()
-	if failures.Load()*int64(f.cfg.Parts) >= maxFinalFailures {
+	if failures.Load() >= maxFailures {
 		return errors.Join(fmt.Errorf("%d final reads got no answer", failures.Load()), ctx.Err())
 	}
 	return ctx.Err()

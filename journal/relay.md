@@ -14,7 +14,7 @@ The second attempt keeps nodes *off* the leader. It is commit `2fbe009`, run wit
 
 ## The numbers
 
-Three servers of four cores on a 32-core VM; the brief's uneven load over a small state; three alternate runs each. The VM's host was busy during
+Three servers of four cores on a 32-core VM; Harrowgate's uneven load over a small state; three alternate runs each. The VM's host was busy during
 the first two pairs.
 
 | | with the leader | with followers |

@@ -24,7 +24,7 @@ over it unchanged, because it survives a read that times out.
 
 ## The numbers
 
-Three servers of four cores on a quiet 32-core VM; the brief's load over a small state for 18 s, with the leader losing power at 13 s. Three
+Three servers of four cores on a quiet 32-core VM; Harrowgate's load over a small state for 18 s, with the leader losing power at 13 s. Three
 alternate runs each. The second commit also halved the election timeout and bounded the loop's intake, so the tail's gain is not all the poller's.
 
 | | gRPC (`f5e6baf`) | poller (`3dede2d`) |

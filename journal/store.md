@@ -42,7 +42,7 @@ Every variant kept up, loaded the 2 GB in 8 to 11 s with no update waiting over 
 
 Values apart, depth 1,000, one compaction at a time. The guess was that 200-byte values were too small to gain from separation.
 They write a ninth as much, on little more than half the CPU, for 12% more disk. Larger memory tables would save a
-quarter of the CPU at ten times the brief's rate, for 170 MB; not taken. The peak is 345 MiB at the default setting of the collector,
+quarter of the CPU at ten times Harrowgate's rate, for 170 MB; not taken. The peak is 345 MiB at the default setting of the collector,
 above the 250 that was the aim.
 
 With 8 GB (one run, on an overloaded machine) the load took 52 s, with the same longest wait, and memory peaked at 380 MiB. In the

@@ -109,7 +109,7 @@ func (s *session) Next() (m proto.Message, _ error) {
 
 func (s *session) Close() {}
 
-// readValue is as long as the brief's values.
+// readValue is as long as Harrowgate's values.
 var readValue = make([]byte, 256)
 
 // answer says yes to everything.

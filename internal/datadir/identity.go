@@ -16,7 +16,7 @@ import (
 )
 
 // A seal is what the file system knows of a file and no copy can keep. The identity file holds its
-// own, and is replaced by a new file every second. A copy made elsewhere is another file; a copy
+// own, and is replaced by a new file twice a second. A copy made elsewhere is another file; a copy
 // written back over the original lands in a later file than the one that it describes. A reboot, a
 // change of owner and a rename leave both numbers alone.
 type seal struct {
@@ -52,7 +52,7 @@ func (d *Dir) checkSeal(file *wire.IdentityFile) error {
 	return nil
 }
 
-// SaveIdentity durably replaces the identity. A running server calls it about once a second, even
+// SaveIdentity durably replaces the identity. A running server calls it about twice a second, even
 // with no change, because it also renews the seal: an older copy can then be told from the original.
 func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	d.mu.Lock()

@@ -1,4 +1,4 @@
-# The brief's load while the leader loses power, is killed, and is stopped, four times each. One key
+# Harrowgate's load while the leader loses power, is killed, and is stopped, four times each. One key
 # for each shard, so that etcd loads it in seconds.
 name: leader
 seed: 1

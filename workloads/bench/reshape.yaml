@@ -1,4 +1,4 @@
-# The brief's load while the leader is replaced by a new server, four times.
+# Harrowgate's load while the leader is replaced by a new server, four times.
 name: reshape
 seed: 1
 duration_s: 30

@@ -1,4 +1,4 @@
-# The brief's load and no fault. One key for each shard, so that etcd loads it in seconds. The rows on
+# Harrowgate's load and no fault. One key for each shard, so that etcd loads it in seconds. The rows on
 # riding, batching and scaling vary it.
 name: steady
 seed: 1

@@ -1,5 +1,5 @@
 # Uneven traffic for comparing designs: skewed placement and keys, renewals that fall due a node at a
-# time, a surge of writes, stalled disks, and a leader's loss. A quarter of the brief's fleet.
+# time, a surge of writes, stalled disks, and a leader's loss. A quarter of Harrowgate's fleet.
 name: uneven
 seed: 1
 duration_s: 50

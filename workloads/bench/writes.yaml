@@ -1,4 +1,4 @@
-# Over 2 GB and beside the brief's renewals: a server is replaced, and then the writes climb in steps.
+# Over 2 GB and beside Harrowgate's renewals: a server is replaced, and then the writes climb in steps.
 name: writes
 seed: 1
 duration_s: 75

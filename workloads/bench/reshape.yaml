@@ -1,7 +1,8 @@
-# Harrowgate's load while the leader is replaced by a new server, four times.
+# Harrowgate's load while the leader is replaced by a new server, twice. Each server has cores of its
+# own, so with more replacements the fleet would have too few to keep up. Run it five times or more.
 name: reshape
 seed: 1
-duration_s: 30
+duration_s: 15
 servers: 3
 server_cores: 4
 nodes: 4000
@@ -22,8 +23,6 @@ key_skew: 0.99
 timeline:
   - {id: swap1, at_s: 2, do: reconfigure, add: [s4], remove: [leader]}
   - {id: swap2, after: swap1.done, delay_s: 3, do: reconfigure, add: [s5], remove: [leader]}
-  - {id: swap3, after: swap2.done, delay_s: 3, do: reconfigure, add: [s6], remove: [leader]}
-  - {id: swap4, after: swap3.done, delay_s: 3, do: reconfigure, add: [s7], remove: [leader]}
 pass:
   renew_p999_ms: 2000
   wait_max_ms: 2000

@@ -1,7 +1,7 @@
 # writes.yaml at rates that etcd can bear.
 name: writes-etcd
 seed: 1
-duration_s: 125
+duration_s: 90
 servers: 3
 server_cores: 4
 nodes: 4000
@@ -21,12 +21,12 @@ stale_per_s: 10
 key_skew: 0.99
 timeline:
   - {id: swap, at_s: 3, do: reconfigure, add: [s4], remove: [follower]}
-  - {id: step4000, at_s: 85, do: set_load, writes_per_s: 4000, for_s: 6}
-  - {id: step6000, at_s: 91, do: set_load, writes_per_s: 6000, for_s: 6}
-  - {id: step8000, at_s: 97, do: set_load, writes_per_s: 8000, for_s: 6}
-  - {id: step11000, at_s: 103, do: set_load, writes_per_s: 11000, for_s: 6}
-  - {id: step14000, at_s: 109, do: set_load, writes_per_s: 14000, for_s: 6}
-  - {id: step18000, at_s: 115, do: set_load, writes_per_s: 18000, for_s: 6}
+  - {id: step6000, at_s: 50, do: set_load, writes_per_s: 6000, for_s: 6}
+  - {id: step7000, at_s: 56, do: set_load, writes_per_s: 7000, for_s: 6}
+  - {id: step8000, at_s: 62, do: set_load, writes_per_s: 8000, for_s: 6}
+  - {id: step9500, at_s: 68, do: set_load, writes_per_s: 9500, for_s: 6}
+  - {id: step11000, at_s: 74, do: set_load, writes_per_s: 11000, for_s: 6}
+  - {id: step14000, at_s: 80, do: set_load, writes_per_s: 14000, for_s: 6}
 pass:
   renew_p999_ms: 2000
   wait_max_ms: 2000

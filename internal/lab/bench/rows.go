@@ -38,7 +38,8 @@ var (
 var rows = []row{
 	{"main-job", limits, []entrant{{"tenure", "main-job", "", ""}, {"tls", "main-job", "--tls", ""}}},
 	{"harrowgate", limits, []entrant{{"tenure", "harrowgate", "", ""}}},
-	{"headroom", limits, []entrant{{"tenure", "bench/headroom", "--sample 10", ""}}},
+	// Servers of eight cores would leave eight of 32 for the fleet, which then falls behind and voids the run.
+	{"headroom", limits, []entrant{{"tenure", "bench/headroom", "--sample 10", "server_cores=5"}}},
 	{"leader", []string{"@power", "@crash", "@term", "lost_leases"}, []entrant{
 		{"tenure", "bench/leader", "", ""},
 		{"etcd", "bench/leader", etcdNode, etcdsLoad},
@@ -55,7 +56,7 @@ var rows = []row{
 		{"etcd", "bench/steady", etcdNode, renewalsOnly + "duration_s=10"},
 	}},
 	{"batched", []string{"renewals_per_s", "renew_p99_ms"}, []entrant{
-		batched(1_200_000), batched(2_400_000), unbatched(30_000), unbatched(45_000), unbatched(60_000),
+		batched(1_200_000), batched(2_400_000), unbatched(36_000), unbatched(45_000),
 	}},
 	{"writes", []string{"borne_writes_per_s", "catchup_max_s", "@swap", "memory_max_mb"}, []entrant{
 		{"tenure", "bench/writes", riding, ""},
@@ -70,7 +71,7 @@ var rows = []row{
 // batched has each node renew all its leases in one message, so often as to make that rate.
 // At 4,800,000 a second the lab itself, which records each renewal, swamps the machine.
 func batched(perSecond float64) entrant {
-	changes := fmt.Sprintf("duration_s=4 nodes=1000 renew_batch=256 renew_align=node renew_interval_s=%g", 120_000/perSecond)
+	changes := fmt.Sprintf("duration_s=4 nodes=2000 renew_batch=256 renew_align=node renew_interval_s=%g", 120_000/perSecond)
 	return entrant{fmt.Sprintf("tenure-%.0f", perSecond), "bench/steady", "", renewalsOnly + changes}
 }
 

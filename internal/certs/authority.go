@@ -17,7 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 const (
@@ -85,7 +85,7 @@ func (a *Authority) Issue(dir string, r Request) error {
 	if !r.Role.known() {
 		return fmt.Errorf("%q is not a role; choose server, operator, node or reader", r.Role)
 	}
-	if refusal := tenurev1.ValidName(string(r.Role), r.Name); refusal != nil {
+	if refusal := pb.ValidName(string(r.Role), r.Name); refusal != nil {
 		return refusal
 	}
 	cert, key, err := sign(r.template(time.Now()), &a.own)

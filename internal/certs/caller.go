@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // A Role is what a certificate entitles its owner to be.
@@ -58,10 +58,10 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 
 // May refuses a call that is not the caller's to make. A kind of call that is not named here needs an
 // operator, so a new one is never open by oversight.
-func (c Caller) May(call *tenurev1.Call) *tenurev1.Refusal {
+func (c Caller) May(call *pb.Call) *pb.Refusal {
 	switch call.GetRequest().(type) {
-	case *tenurev1.Call_GetLease, *tenurev1.Call_Check, *tenurev1.Call_ListLeases, *tenurev1.Call_GetMeta,
-		*tenurev1.Call_ListMeta, *tenurev1.Call_ListNodes, *tenurev1.Call_Status, *tenurev1.Call_History:
+	case *pb.Call_GetLease, *pb.Call_Check, *pb.Call_ListLeases, *pb.Call_GetMeta,
+		*pb.Call_ListMeta, *pb.Call_ListNodes, *pb.Call_Status, *pb.Call_History:
 		return c.MayRead()
 	}
 	node, _ := call.Actor()
@@ -69,23 +69,23 @@ func (c Caller) May(call *tenurev1.Call) *tenurev1.Refusal {
 	case node == "":
 		return c.MayOperate()
 	case c.Role != Node || c.Name != node:
-		return tenurev1.Refuse(tenurev1.Reason_FORBIDDEN, "%v may not act as node %s; use that node's certificate", c, node)
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as node %s; use that node's certificate", c, node)
 	}
 	return nil
 }
 
 // MayRead guards what changes nothing: Describe, Watch, metrics and the status page.
-func (c Caller) MayRead() *tenurev1.Refusal {
+func (c Caller) MayRead() *pb.Refusal {
 	if !c.Role.known() {
-		return tenurev1.Refuse(tenurev1.Reason_UNAUTHENTICATED, "a certificate is needed")
+		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "a certificate is needed")
 	}
 	return nil
 }
 
 // MayOperate guards the cluster itself: Reserve, Found, backups and profiles, as well as reshapes.
-func (c Caller) MayOperate() *tenurev1.Refusal {
+func (c Caller) MayOperate() *pb.Refusal {
 	if c.Role != Operator && c.Role != Server {
-		return tenurev1.Refuse(tenurev1.Reason_FORBIDDEN, "%v may not do this; use an operator's certificate", c)
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not do this; use an operator's certificate", c)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 func must[T any](v T, err error) T {
@@ -170,9 +170,9 @@ func TestWhoMayDoWhat(t *testing.T) {
 			want[kind] = callers
 		}
 	}
-	kinds := new(tenurev1.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
+	kinds := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
 	for i := range kinds.Len() {
-		call := new(tenurev1.Call)
+		call := new(pb.Call)
 		request := call.ProtoReflect().Mutable(kinds.Get(i)).Message()
 		if node := request.Descriptor().Fields().ByName("node"); node != nil {
 			request.Set(node, protoreflect.ValueOfString("n1"))

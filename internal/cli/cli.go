@@ -19,7 +19,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/operator"
 	"tenure/internal/server"
@@ -137,12 +137,12 @@ func explain(err error) string { return wrapping.ReplaceAllString(err.Error(), "
 
 // advice says what to do about the failures that do not say so themselves.
 func (p *program) advice(err error) string {
-	switch refusal := tenurev1.RefusalOf(err); {
+	switch refusal := pb.RefusalOf(err); {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "It may have taken effect. Look, or run the same command again."
 	case refusal.GetReason().Transient():
 		return "Try again shortly. If it lasts, `tenure cluster status` shows which servers are missing."
-	case refusal.GetReason() == tenurev1.Reason_REVISION_GONE:
+	case refusal.GetReason() == pb.Reason_REVISION_GONE:
 		return "Watch without --after, to start from the present holders."
 	case refusal != nil || !errors.Is(err, operator.ErrGaveUp):
 		return ""

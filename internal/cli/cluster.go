@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/operator"
 )
 
@@ -48,23 +48,23 @@ func (c *clusterInit) Run(ctx context.Context, p *program) error {
 type clusterStatus struct{}
 
 func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err == nil {
 		return p.printStatus(status)
 	}
-	if r := tenurev1.RefusalOf(err); r == nil || r.Reason.Transient() {
+	if r := pb.RefusalOf(err); r == nil || r.Reason.Transient() {
 		p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(ctx, o))
 	}
 	return err
 }
 
-func (p *program) printStatus(s *tenurev1.StatusResponse) error {
+func (p *program) printStatus(s *pb.StatusResponse) error {
 	return p.print(s, statusSummary(s), serverTable(s))
 }
 
-func serverTable(s *tenurev1.StatusResponse) *table {
+func serverTable(s *pb.StatusResponse) *table {
 	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE")
-	byName := func(a, b *tenurev1.Server) int { return strings.Compare(a.Name, b.Name) }
+	byName := func(a, b *pb.Server) int { return strings.Compare(a.Name, b.Name) }
 	for _, server := range slices.SortedStableFunc(slices.Values(s.Servers), byName) {
 		role := server.Role
 		switch {
@@ -78,7 +78,7 @@ func serverTable(s *tenurev1.StatusResponse) *table {
 	return t
 }
 
-func statusSummary(s *tenurev1.StatusResponse) string {
+func statusSummary(s *pb.StatusResponse) string {
 	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
 		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
 		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
@@ -89,8 +89,8 @@ func statusSummary(s *tenurev1.StatusResponse) string {
 }
 
 // stateOf puts the leader's view of a server into words.
-func stateOf(s *tenurev1.StatusResponse, server *tenurev1.Server) string {
-	i := slices.IndexFunc(s.Progress, func(p *tenurev1.Progress) bool { return p.Id == server.Id })
+func stateOf(s *pb.StatusResponse, server *pb.Server) string {
+	i := slices.IndexFunc(s.Progress, func(p *pb.Progress) bool { return p.Id == server.Id })
 	switch {
 	case i < 0:
 		return ""
@@ -110,7 +110,7 @@ func stateOf(s *tenurev1.StatusResponse, server *tenurev1.Server) string {
 	return state
 }
 
-func describeDownload(d *tenurev1.Download) string {
+func describeDownload(d *pb.Download) string {
 	text := fmt.Sprintf("%.0f of %.0f MB", float64(d.Bytes)/1e6, float64(d.TotalBytes)/1e6)
 	if d.TimeLeft != nil {
 		text += fmt.Sprintf(", %v left", d.TimeLeft.AsDuration().Round(time.Second))
@@ -144,14 +144,14 @@ type clusterCancel struct{}
 
 func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	// Naming the change makes a retry harmless: it cannot cancel the next one.
-	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
 	if status.Change == nil {
 		return errors.New("no change is in flight; `tenure cluster history` shows how the last one ended")
 	}
-	response, err := o.Cluster.Cancel(ctx, &tenurev1.CancelRequest{Change: status.Change.Id})
+	response, err := o.Cluster.Cancel(ctx, &pb.CancelRequest{Change: status.Change.Id})
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (clusterCancel) Run(ctx context.Context, p *program, o *operator.Operator) 
 type clusterHistory struct{}
 
 func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+	history, err := o.Cluster.History(ctx, &pb.HistoryRequest{})
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator)
 	return p.print(history, t)
 }
 
-func describeChange(c *tenurev1.Change) string {
+func describeChange(c *pb.Change) string {
 	text := names(c.GetFrom()) + " -> " + names(c.GetTo())
 	if c.GetRepair() {
 		text += " (a repair)"
@@ -184,7 +184,7 @@ func describeChange(c *tenurev1.Change) string {
 	return text
 }
 
-func names(servers []*tenurev1.Server) string {
+func names(servers []*pb.Server) string {
 	var names []string
 	for _, s := range servers {
 		names = append(names, s.Name)
@@ -198,7 +198,7 @@ type clusterTransfer struct {
 }
 
 func (c *clusterTransfer) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	response, err := o.Cluster.Transfer(ctx, &tenurev1.TransferRequest{Name: c.Name})
+	response, err := o.Cluster.Transfer(ctx, &pb.TransferRequest{Name: c.Name})
 	if err != nil {
 		return err
 	}

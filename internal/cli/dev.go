@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/operator"
 )
@@ -198,7 +198,7 @@ func leadSample(node string, lease *client.Lease, led chan<- struct{}) {
 }
 
 func welcome(ctx context.Context, p *program, o *operator.Operator, dir string, pids map[string]int) error {
-	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func welcome(ctx context.Context, p *program, o *operator.Operator, dir string, 
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(status.Servers, func(s *tenurev1.Server) bool { return s.Name == status.Leader })
+	i := slices.IndexFunc(status.Servers, func(s *pb.Server) bool { return s.Name == status.Leader })
 	page, spare := "http://"+status.Servers[i].HttpAddress, claimAddress(ctx, "127.0.0.1:7430")
 	export := ""
 	if !slices.Equal(p.Servers, devAddresses) {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/operator"
 )
 
@@ -24,7 +24,7 @@ type leaseGet struct {
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	lease, err := o.Leases.Get(ctx, &tenurev1.GetLeaseRequest{Shard: c.Shard})
+	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
 	if err != nil {
 		return err
 	}
@@ -42,12 +42,12 @@ func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) e
 	if err != nil {
 		return err
 	}
-	return p.print(&tenurev1.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
+	return p.print(&pb.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
 }
 
-func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*tenurev1.Lease, error) {
-	return allPages((*tenurev1.ListLeasesResponse).GetLeases, func(after string) (*tenurev1.ListLeasesResponse, error) {
-		return o.Leases.List(ctx, &tenurev1.ListLeasesRequest{Prefix: prefix, After: after})
+func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*pb.Lease, error) {
+	return allPages((*pb.ListLeasesResponse).GetLeases, func(after string) (*pb.ListLeasesResponse, error) {
+		return o.Leases.List(ctx, &pb.ListLeasesRequest{Prefix: prefix, After: after})
 	})
 }
 
@@ -63,7 +63,7 @@ func allPages[Page interface{ GetNext() string }, Item any](items func(Page) []I
 	}
 }
 
-func leaseTable(leases ...*tenurev1.Lease) *table {
+func leaseTable(leases ...*pb.Lease) *table {
 	t := newTable("SHARD", "HOLDER", "TOKEN", "TTL", "ADDRESS", "MOVING TO")
 	for _, l := range leases {
 		if l.Holder == "" {
@@ -82,11 +82,11 @@ type leaseWatch struct {
 
 func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	// A watch outlasts any outage, so a wrong address has to be found out first.
-	if _, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{}); err != nil {
+	if _, err := o.Cluster.Status(ctx, &pb.StatusRequest{}); err != nil {
 		return err
 	}
 	opening := c.After == 0
-	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *tenurev1.WatchResponse) error {
+	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
 		var lines []any
 		if opening {
 			opening, lines = false, []any{leaseTable(message.Holders...), fmt.Sprintf("\nas of revision %d; then:", message.Revision)}
@@ -105,7 +105,7 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 	return err
 }
 
-func describeLeaseChange(c *tenurev1.WatchResponse_Change) string {
+func describeLeaseChange(c *pb.WatchResponse_Change) string {
 	if c.Lease.GetHolder() == "" {
 		return fmt.Sprintf("%d  %s is vacant", c.Revision, c.Lease.GetShard())
 	}
@@ -119,12 +119,12 @@ type leaseMove struct {
 }
 
 func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	if _, err := o.Leases.Move(ctx, &tenurev1.MoveRequest{Shard: c.Shard, Node: c.Node}); err != nil {
+	if _, err := o.Leases.Move(ctx, &pb.MoveRequest{Shard: c.Shard, Node: c.Node}); err != nil {
 		return err
 	}
 	var longestTTL time.Duration
 	for began := time.Now(); ; {
-		lease, err := o.Leases.Get(ctx, &tenurev1.GetLeaseRequest{Shard: c.Shard})
+		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
 		longestTTL = max(longestTTL, lease.GetTtl().AsDuration())
 		switch {
 		case err != nil:

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/operator"
 )
 
@@ -19,7 +19,7 @@ type metaGet struct {
 }
 
 func (c *metaGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	item, err := o.Meta.Get(ctx, &tenurev1.GetMetaRequest{Shard: c.Shard, Key: c.Key})
+	item, err := o.Meta.Get(ctx, &pb.GetMetaRequest{Shard: c.Shard, Key: c.Key})
 	if err != nil {
 		return err
 	}
@@ -39,8 +39,8 @@ type metaList struct {
 const shownBytes = 48
 
 func (c *metaList) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	items, err := allPages((*tenurev1.ListMetaResponse).GetItems, func(after string) (*tenurev1.ListMetaResponse, error) {
-		return o.Meta.List(ctx, &tenurev1.ListMetaRequest{Shard: c.Shard, Prefix: c.Prefix, After: after})
+	items, err := allPages((*pb.ListMetaResponse).GetItems, func(after string) (*pb.ListMetaResponse, error) {
+		return o.Meta.List(ctx, &pb.ListMetaRequest{Shard: c.Shard, Prefix: c.Prefix, After: after})
 	})
 	if err != nil {
 		return err
@@ -54,5 +54,5 @@ func (c *metaList) Run(ctx context.Context, p *program, o *operator.Operator) er
 		}
 		t.add(fmt.Sprintf("%q", item.Key), item.Revision, len(item.Value), value)
 	}
-	return p.print(&tenurev1.ListMetaResponse{Items: items}, t)
+	return p.print(&pb.ListMetaResponse{Items: items}, t)
 }

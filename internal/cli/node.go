@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/operator"
 )
 
@@ -18,8 +18,8 @@ type nodeCommands struct {
 type nodeList struct{ prefixFlag }
 
 func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	nodes, err := allPages((*tenurev1.ListNodesResponse).GetNodes, func(after string) (*tenurev1.ListNodesResponse, error) {
-		return o.Nodes.List(ctx, &tenurev1.ListNodesRequest{Prefix: c.Prefix, After: after})
+	nodes, err := allPages((*pb.ListNodesResponse).GetNodes, func(after string) (*pb.ListNodesResponse, error) {
+		return o.Nodes.List(ctx, &pb.ListNodesRequest{Prefix: c.Prefix, After: after})
 	})
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) er
 		}
 		t.add(n.Name, state, n.Leases, n.Candidacies, n.Incarnation, n.Zone, n.Address)
 	}
-	return p.print(&tenurev1.ListNodesResponse{Nodes: nodes}, t)
+	return p.print(&pb.ListNodesResponse{Nodes: nodes}, t)
 }
 
 type nodeDrain struct {
@@ -45,7 +45,7 @@ type nodeDrain struct {
 }
 
 func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	left, err := o.Nodes.Drain(ctx, &tenurev1.DrainRequest{Node: c.Node, Undo: c.Undo})
+	left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, Undo: c.Undo})
 	switch {
 	case err != nil:
 		return err
@@ -65,14 +65,14 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 
 // await returns when the node holds only shards that have nowhere to go. Only Drain can say how many
 // those are, but it is logged and would override an undo, so the routine check is a read.
-func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, left *tenurev1.DrainResponse) (*tenurev1.DrainResponse, error) {
+func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, left *pb.DrainResponse) (*pb.DrainResponse, error) {
 	progress := narrator{program: p}
 	for askedAt := time.Now(); left.Leases > left.Stranded; {
 		progress.update("draining "+c.Node, ": "+count(left.Leases, "shard")+" left")
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return nil, fmt.Errorf("the drain goes on without this command: %w", err)
 		}
-		page, err := o.Nodes.List(ctx, &tenurev1.ListNodesRequest{Prefix: c.Node, Limit: 1})
+		page, err := o.Nodes.List(ctx, &pb.ListNodesRequest{Prefix: c.Node, Limit: 1})
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +80,7 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 			return nil, fmt.Errorf("somebody undid the drain of %s", c.Node)
 		}
 		if left.Leases = page.Nodes[0].Leases; left.Leases > 0 && time.Since(askedAt) > time.Second {
-			if left, err = o.Nodes.Drain(ctx, &tenurev1.DrainRequest{Node: c.Node}); err != nil {
+			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node}); err != nil {
 				return nil, err
 			}
 			askedAt = time.Now()

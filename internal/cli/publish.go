@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/operator"
 )
@@ -53,7 +53,7 @@ func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operat
 
 // refresh publishes the servers if they differ from those published, and returns what now is.
 func (c *clusterPublish) refresh(ctx context.Context, p *program, o *operator.Operator, published []string) ([]string, error) {
-	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return published, err
 	}

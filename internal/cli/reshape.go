@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/operator"
 )
 
@@ -22,7 +22,7 @@ type clusterReshape struct {
 }
 
 func (c *clusterReshape) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	begun, err := o.Cluster.Reshape(ctx, &tenurev1.ReshapeRequest{Voters: c.Voters, DryRun: c.DryRun, IfConfig: c.IfConfig})
+	begun, err := o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: c.Voters, DryRun: c.DryRun, IfConfig: c.IfConfig})
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (f *reshapeFlags) amend(ctx context.Context, p *program, o *operator.Operat
 }
 
 // follow takes a reshape from the leader's first answer to its end.
-func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Operator, r *tenurev1.ReshapeResponse) (err error) {
+func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Operator, r *pb.ReshapeResponse) (err error) {
 	for _, warning := range r.Warnings {
 		p.say("warning: %s", warning)
 	}
@@ -80,7 +80,7 @@ func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Opera
 	}
 	p.say("change %d: %s", r.Change.Id, describeChange(r.Change))
 	progress := narrator{program: p}
-	r.Change, err = o.Await(ctx, r.Change, func(status *tenurev1.StatusResponse, err error) {
+	r.Change, err = o.Await(ctx, r.Change, func(status *pb.StatusResponse, err error) {
 		if err != nil {
 			progress.update("waiting for a leader", ": "+explain(err))
 		} else {
@@ -97,7 +97,7 @@ func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Opera
 	return p.print(r, result)
 }
 
-func toleranceTable(r *tenurev1.ReshapeResponse) *table {
+func toleranceTable(r *pb.ReshapeResponse) *table {
 	t := newTable("WHEN", "SERVERS THAT MAY FAIL", "OR ANY ONE OF THESE ZONES")
 	t.add("before", r.Before.GetServers(), strings.Join(r.Before.GetZones(), " "))
 	t.add("during", r.During.GetServers(), strings.Join(r.During.GetZones(), " "))
@@ -106,9 +106,9 @@ func toleranceTable(r *tenurev1.ReshapeResponse) *table {
 }
 
 // newcomers has a line for each server that is still a learner.
-func newcomers(status *tenurev1.StatusResponse) (lines string) {
+func newcomers(status *pb.StatusResponse) (lines string) {
 	for _, s := range status.Servers {
-		if s.Role == tenurev1.Learner {
+		if s.Role == pb.Learner {
 			lines += fmt.Sprintf("\n  %s: %s", s.Name, stateOf(status, s))
 		}
 	}
@@ -116,7 +116,7 @@ func newcomers(status *tenurev1.StatusResponse) (lines string) {
 }
 
 // removedBy goes by address, since a server that lost its data stays on under a new id.
-func removedBy(c *tenurev1.Change) []*tenurev1.Server {
+func removedBy(c *pb.Change) []*pb.Server {
 	kept := operator.Addresses(c.To)
-	return slices.DeleteFunc(slices.Clone(c.From), func(s *tenurev1.Server) bool { return slices.Contains(kept, s.Address) })
+	return slices.DeleteFunc(slices.Clone(c.From), func(s *pb.Server) bool { return slices.Contains(kept, s.Address) })
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/server"
 )
@@ -43,7 +43,7 @@ func (c *serve) Validate() error {
 }
 
 func (c *serve) Run(ctx context.Context, p *program) (err error) {
-	if refusal := tenurev1.ValidName("server", c.Name); refusal != nil {
+	if refusal := pb.ValidName("server", c.Name); refusal != nil {
 		return refusal
 	}
 	options := server.Options{

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
 )
@@ -38,7 +38,7 @@ func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
 	put(t, lease, "before", "kept")
 	file := filepath.Join(old.dir, "backup")
 	old.tenure("backup", file).succeeds("holds 1 key of cluster " + old.status().ClusterId)
-	refusedWith(t, tenurev1.Reason_FORBIDDEN)(nil, old.as(certs.Reader, "rob").Backup(t.Context(), io.Discard))
+	refusedWith(t, pb.Reason_FORBIDDEN)(nil, old.as(certs.Reader, "rob").Backup(t.Context(), io.Discard))
 	put(t, lease, "after", "lost")
 	_, later := old.holder("m", time.Minute)
 	oldID := old.status().ClusterId
@@ -66,15 +66,15 @@ func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
 	}
 	node := c.join(client.Config{Name: "n", TTL: time.Minute})
 	next, err := node.Acquire(within(t, patience), "m")
-	refusedWith(t, tenurev1.Reason_RESERVED)(next, err)
+	refusedWith(t, pb.Reason_RESERVED)(next, err)
 	if !*waitOutEmbargo {
 		return
 	}
-	for ; err != nil && time.Since(began) < tenurev1.MaxTTL+patience; time.Sleep(100 * time.Millisecond) {
+	for ; err != nil && time.Since(began) < pb.MaxTTL+patience; time.Sleep(100 * time.Millisecond) {
 		next, err = node.Acquire(within(t, patience), "m")
 	}
 	check(t, err)
-	if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < tenurev1.MaxTTL {
+	if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < pb.MaxTTL {
 		t.Fatalf("token %d came after %v, and the old cluster had issued %d", next.Token(), time.Since(began), later.Token())
 	}
 }

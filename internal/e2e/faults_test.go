@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -73,7 +73,7 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	resumed := make(chan *client.Lease, 1)
-	node := c.join(client.Config{Name: "n", TTL: tenurev1.MinTTL, OnLease: func(l *client.Lease) { resumed <- l }})
+	node := c.join(client.Config{Name: "n", TTL: pb.MinTTL, OnLease: func(l *client.Lease) { resumed <- l }})
 	lease, err := node.Acquire(t.Context(), "x")
 	check(t, err)
 	leader, others := c.roles()
@@ -110,7 +110,7 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 
 	// The holder stops on its own clock. The outage is not held against it, so it resumes.
 	await(t, "the lease to lapse", lease.Context().Done())
-	time.Sleep(tenurev1.MinTTL)
+	time.Sleep(pb.MinTTL)
 	for _, m := range others {
 		m.thaw()
 	}

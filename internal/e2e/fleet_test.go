@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -35,19 +35,19 @@ func (c *cluster) candidate(name string, shards ...string) *client.Node {
 func TestListingsSpanPages(t *testing.T) {
 	c := newCluster(t).steady().founded()
 	var shards []string
-	for i := range tenurev1.MaxPage + 5 {
+	for i := range pb.MaxPage + 5 {
 		shards = append(shards, fmt.Sprintf("s/%04d", i))
 	}
 	c.candidate("a", shards...)
-	_, lease := c.holder("b", tenurev1.MaxTTL)
+	_, lease := c.holder("b", pb.MaxTTL)
 	for _, key := range []string{"big/1", "big/2", "big/3"} {
-		_, err := lease.Put(t.Context(), key, make([]byte, tenurev1.MaxValueBytes))
+		_, err := lease.Put(t.Context(), key, make([]byte, pb.MaxValueBytes))
 		check(t, err)
 	}
 	_, err := lease.Put(t.Context(), "small", []byte("\x1b[2J"))
 	check(t, err)
 
-	equal(t, len(result(c.tenure("lease", "list", "--prefix=s/", "--json"), &tenurev1.ListLeasesResponse{}).Leases), len(shards))
+	equal(t, len(result(c.tenure("lease", "list", "--prefix=s/", "--json"), &pb.ListLeasesResponse{}).Leases), len(shards))
 	c.tenure("lease", "list").succeeds(`^SHARD +HOLDER +TOKEN`, `\ns/1004 +a +\d+ +10s +a:5432`)
 	c.tenure("lease", "get", "b", "--json").succeeds(fmt.Sprintf(`"holder":"b","token":"%d"`, lease.Token()))
 	c.tenure("lease", "get", "nobodys").succeeds(`nobodys +\(vacant\)`)

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 func (c *cluster) init(addresses ...string) *process {
@@ -20,15 +20,15 @@ func (c *cluster) init(addresses ...string) *process {
 }
 
 // reserve does what an init that is then interrupted would, to the first n servers.
-func (c *cluster) reserve(n int) *tenurev1.Configuration {
-	config := &tenurev1.Configuration{ClusterId: "interrupted", Number: 1}
+func (c *cluster) reserve(n int) *pb.Configuration {
+	config := &pb.Configuration{ClusterId: "interrupted", Number: 1}
 	for _, m := range c.servers {
 		voter := m.describe().Server
-		voter.Role = tenurev1.Voter
+		voter.Role = pb.Voter
 		config.Servers = append(config.Servers, voter)
 	}
 	for _, m := range c.servers[:n] {
-		_, err := m.direct().Reserve(c.t.Context(), &tenurev1.ReserveRequest{Configuration: config})
+		_, err := m.direct().Reserve(c.t.Context(), &pb.ReserveRequest{Configuration: config})
 		check(c.t, err)
 	}
 	return config
@@ -44,10 +44,10 @@ func TestInitRefusesWhatIsNotANewCluster(t *testing.T) {
 	c.tenure("cluster", "init", "--timeout=1s", at[0], at[1], c.subnet+"99:1").fails(`99:1 does not answer`)
 
 	// None of those reserved anybody, and a repeat finds the same cluster.
-	id := result(c.init(at[2], at[3], at[4]), &tenurev1.StatusResponse{}).ClusterId
-	equal(t, result(c.init(at[4], at[2], at[3]), &tenurev1.StatusResponse{}).ClusterId, id)
+	id := result(c.init(at[2], at[3], at[4]), &pb.StatusResponse{}).ClusterId
+	equal(t, result(c.init(at[4], at[2], at[3]), &pb.StatusResponse{}).ClusterId, id)
 	c.init(at[0], at[1], at[2]).fails("already belongs to cluster " + id)
-	equal(t, c.servers[0].describe().Configuration, (*tenurev1.Configuration)(nil))
+	equal(t, c.servers[0].describe().Configuration, (*pb.Configuration)(nil))
 }
 
 func TestAnInterruptedInitIsCompleted(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAnInterruptedInitIsCompleted(t *testing.T) {
 	c.reserve(1)
 	c.servers[0].kill() // The reservation is on its disk.
 	c.servers[0].start()
-	equal(t, result(c.init(at...), &tenurev1.StatusResponse{}).ClusterId, "interrupted")
+	equal(t, result(c.init(at...), &pb.StatusResponse{}).ClusterId, "interrupted")
 	c.settles(c.servers...)
 }
 

@@ -25,7 +25,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
 	"tenure/internal/cli"
@@ -270,15 +270,15 @@ func (m *member) wipe() {
 }
 
 // direct reaches this server alone, as an operator.
-func (m *member) direct() tenurev1.ClusterServiceClient {
-	return tenurev1.NewClusterServiceClient(must(m.cluster.operator().Conn.Server(m.address())))
+func (m *member) direct() pb.ClusterServiceClient {
+	return pb.NewClusterServiceClient(must(m.cluster.operator().Conn.Server(m.address())))
 }
 
-func (m *member) describe() (d *tenurev1.Description) {
+func (m *member) describe() (d *pb.Description) {
 	m.t.Helper()
 	direct := m.direct()
 	eventually(m.t, m.name+" to answer", func() bool {
-		d, _ = direct.Describe(within(m.t, patience), &tenurev1.DescribeRequest{})
+		d, _ = direct.Describe(within(m.t, patience), &pb.DescribeRequest{})
 		return d != nil
 	})
 	return d
@@ -327,11 +327,11 @@ func (c *cluster) as(role certs.Role, name string) *operator.Operator {
 
 func (c *cluster) operator() *operator.Operator { return c.as(certs.Operator, "ann") }
 
-func (c *cluster) status() *tenurev1.StatusResponse {
+func (c *cluster) status() *pb.StatusResponse {
 	c.t.Helper()
 	o := c.operator()
 	defer o.Close()
-	status, err := o.Cluster.Status(c.t.Context(), &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(c.t.Context(), &pb.StatusRequest{})
 	check(c.t, err)
 	return status
 }
@@ -352,7 +352,7 @@ func (c *cluster) settles(voters ...*member) {
 		return status.Change == nil && len(status.Servers) == len(voters) && int(status.Tolerates) == (len(voters)-1)/2 &&
 			!slices.ContainsFunc(voters, func(m *member) bool {
 				d := m.describe()
-				return d.Stage != tenurev1.Description_MEMBER || d.Server.Role != tenurev1.Voter || d.Configuration.Number != status.Config
+				return d.Stage != pb.Description_MEMBER || d.Server.Role != pb.Voter || d.Configuration.Number != status.Config
 			})
 	})
 }

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // An object is JSON as a script sees it, with none of our own types in between.
@@ -185,9 +185,9 @@ func TestStatusAndRedirectsInJSON(t *testing.T) {
 	equal(t, redirect.body["leader"], leader.address())
 
 	// Over gRPC the same travels as a detail of the error.
-	_, err := others[0].direct().Status(t.Context(), &tenurev1.StatusRequest{})
-	refusal := tenurev1.RefusalOf(err)
-	equal(t, []any{refusal.GetReason(), refusal.GetLeader()}, []any{tenurev1.Reason_NOT_LEADER, leader.address()})
+	_, err := others[0].direct().Status(t.Context(), &pb.StatusRequest{})
+	refusal := pb.RefusalOf(err)
+	equal(t, []any{refusal.GetReason(), refusal.GetLeader()}, []any{pb.Reason_NOT_LEADER, leader.address()})
 
 	// A spare is alive, but is not ready and knows no leader.
 	spare := c.spares(1)[0]
@@ -234,7 +234,7 @@ func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
 		"node/stand":    {object{"node": "n", "incarnation": n, "candidacies": []object{{"shard": "no good"}}}},
 		"lease/acquire": {acquire("", "10s"), acquire("y", nil), acquire("y", "1.999s"), acquire("y", "61s"), acquire("y", "-5s"), acquire("y", "soon")},
 		"lease/get":     {"{", "[]", `{"shard": 7}`, "{\"shard\": \"\xff\"}", strings.Repeat("[", 100_000)},
-		"meta/put":      {put("", 1), put(strings.Repeat("k", tenurev1.MaxKeyBytes+1), 1), put("k", tenurev1.MaxValueBytes+1)},
+		"meta/put":      {put("", 1), put(strings.Repeat("k", pb.MaxKeyBytes+1), 1), put("k", pb.MaxValueBytes+1)},
 	} {
 		for _, request := range requests {
 			web.ask(c, call, request).refused(400, "INVALID")
@@ -244,10 +244,10 @@ func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
 
 	// Over gRPC: bytes that are no message, and a message that is too large.
 	leader, _ := c.roles()
-	for _, raw := range [][]byte{{0xff, 0xff, 0xff}, make([]byte, tenurev1.MaxMessageBytes+1)} {
-		request := new(tenurev1.PutRequest)
+	for _, raw := range [][]byte{{0xff, 0xff, 0xff}, make([]byte, pb.MaxMessageBytes+1)} {
+		request := new(pb.PutRequest)
 		request.ProtoReflect().SetUnknown(raw)
-		if _, err := tenurev1.NewMetaServiceClient(leader.dial(nil)).Put(t.Context(), request); err == nil {
+		if _, err := pb.NewMetaServiceClient(leader.dial(nil)).Put(t.Context(), request); err == nil {
 			t.Errorf("%d bytes of nonsense were accepted", len(raw))
 		}
 	}
@@ -256,7 +256,7 @@ func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
 	equal(t, web.ask(c, "meta/list", object{"shard": "x"}).ok(), object{})
 
 	// The largest that is allowed goes through, and every server can replay its log.
-	largest := put(strings.Repeat("k", tenurev1.MaxKeyBytes), tenurev1.MaxValueBytes)
+	largest := put(strings.Repeat("k", pb.MaxKeyBytes), pb.MaxValueBytes)
 	web.ask(c, "meta/put", largest).ok()
 	for _, m := range c.servers {
 		m.kill()

@@ -22,7 +22,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // applicationHost is where the test's own connections come from. It can reach a node that is cut off.
@@ -229,7 +229,7 @@ func TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits(t *testing.T) {
 	ahead, behind := d.crashAheadOfOneStandby(first.node)
 	d.crash(ahead)
 	eventually(t, "the only node left to be chosen", func() bool {
-		return result(d.tenure("lease", "get", "postgres", "--json"), &tenurev1.Lease{}).Holder == behind.name
+		return result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Holder == behind.name
 	})
 	time.Sleep(3 * time.Second) // Long enough for it to be promoted, if it were going to be.
 	d.start(ahead)

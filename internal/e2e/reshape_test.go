@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -65,10 +65,10 @@ func TestShorthandsCanBeRepeated(t *testing.T) {
 		c.tenure(args...).succeeds("voters (already )?are " + step.voters + "\n")
 		c.tenure(args...).succeeds("voters already are " + step.voters + "\n")
 	}
-	equal(t, len(result(c.tenure("cluster", "history", "--json"), &tenurev1.HistoryResponse{}).Changes), 3)
+	equal(t, len(result(c.tenure("cluster", "history", "--json"), &pb.HistoryResponse{}).Changes), 3)
 
 	// A removed server that still runs points the way, and cannot simply be added again.
-	eventually(t, "s1 to retire", func() bool { return s[0].describe().Stage == tenurev1.Description_RETIRED })
+	eventually(t, "s1 to retire", func() bool { return s[0].describe().Stage == pb.Description_RETIRED })
 	c.tenure("cluster", "status", "--servers", s[0].address()).succeeds(`led by s[456]`)
 	c.tenure("cluster", "add", s[0].address()).fails("empty directory")
 }
@@ -97,7 +97,7 @@ func TestABadReshapeChangesNothing(t *testing.T) {
 	dry := c.reshape(at, "--dry-run").succeeds("would change s1 s2 s3 -> s1 s2 s3 s4", `before +1 +zone-s`, `during +1`, `after +1`)
 	matches(t, dry.stderr.String(), "warning: 4 voters")
 	equal(t, c.status().Config, uint64(1))
-	equal(t, c.servers[3].describe().Stage, tenurev1.Description_SPARE)
+	equal(t, c.servers[3].describe().Stage, pb.Description_SPARE)
 }
 
 func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {
@@ -127,13 +127,13 @@ func TestAChangeInFlightExcludesOthersUntilItIsCancelled(t *testing.T) {
 	c.tenure("cluster", "cancel").succeeds("cancelled change 2")
 	waiting.fails("change 2 was cancelled")
 	c.settles(c.servers[:3]...)
-	eventually(t, "the learner to be a spare again", func() bool { return spares[0].describe().Stage == tenurev1.Description_SPARE })
+	eventually(t, "the learner to be a spare again", func() bool { return spares[0].describe().Stage == pb.Description_SPARE })
 }
 
 // The old servers are switched off the instant that the command returns.
 func TestAReshapeOutlivesItsLeaderPastThePointOfNoReturn(t *testing.T) {
 	t.Parallel()
-	for phase := tenurev1.Change_JOINT; phase <= tenurev1.Change_LEAVING; phase++ {
+	for phase := pb.Change_JOINT; phase <= pb.Change_LEAVING; phase++ {
 		t.Run(phase.String(), func(t *testing.T) {
 			c := newCluster(t)
 			c.env = []string{lingerFor + "=500ms"}
@@ -169,8 +169,8 @@ func TestARemovedServerThatNeverHeardDisturbsNobody(t *testing.T) {
 	term := c.status().Term
 
 	removed.start()
-	eventually(t, "it to be told", func() bool { return removed.describe().Stage == tenurev1.Description_RETIRED })
-	status := result(c.tenure("cluster", "status", "--json", "--servers", removed.address()), &tenurev1.StatusResponse{})
+	eventually(t, "it to be told", func() bool { return removed.describe().Stage == pb.Description_RETIRED })
+	status := result(c.tenure("cluster", "status", "--json", "--servers", removed.address()), &pb.StatusResponse{})
 	equal(t, status.Term, term)
 }
 
@@ -180,7 +180,7 @@ func TestTransfer(t *testing.T) {
 	_, others := c.roles()
 	c.tenure("cluster", "transfer", others[0].name).succeeds(others[0].name + " leads")
 	equal(t, c.status().Leader, others[0].name)
-	chosen := result(c.tenure("cluster", "transfer", "--json"), &tenurev1.TransferResponse{}).Leader
+	chosen := result(c.tenure("cluster", "transfer", "--json"), &pb.TransferResponse{}).Leader
 	if now := c.status().Leader; now != chosen || now == others[0].name {
 		t.Fatalf("%s handed over to %s, and %s leads", others[0].name, chosen, now)
 	}

@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
 )
@@ -57,10 +57,10 @@ func (m *member) waitsForGreeting(config *tls.Config) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func refusedWith(t *testing.T, reason tenurev1.Reason) func(any, error) {
+func refusedWith(t *testing.T, reason pb.Reason) func(any, error) {
 	return func(_ any, err error) {
 		t.Helper()
-		if tenurev1.RefusalOf(err).GetReason() != reason {
+		if pb.RefusalOf(err).GetReason() != reason {
 			t.Errorf("got %v, want %v", err, reason)
 		}
 	}
@@ -75,7 +75,7 @@ func TestEveryPortRefusesABadCertificate(t *testing.T) {
 		"an expired one":      c.presenting(c.issue(certs.Request{Role: certs.Node, Name: "n", Lifetime: -time.Minute})),
 		"another authority's": c.presenting(other.issue(certs.Request{Role: certs.Node, Name: "n"})),
 	} {
-		if _, err := tenurev1.NewNodeServiceClient(leader.dial(config)).Register(t.Context(), &tenurev1.RegisterRequest{Node: "n"}); err == nil {
+		if _, err := pb.NewNodeServiceClient(leader.dial(config)).Register(t.Context(), &pb.RegisterRequest{Node: "n"}); err == nil {
 			t.Errorf("gRPC accepted %s", name)
 		}
 		if r, err := (curl{t, config}).try(leader, http.MethodPost, "/v1/node/register", `{"node": "n"}`); err == nil && r.status < 400 {
@@ -102,11 +102,11 @@ func TestEveryPortRefusesABadCertificate(t *testing.T) {
 
 func TestARoleAllowsOnlyItsOwnCalls(t *testing.T) {
 	c := newCluster(t).steady().secured().founded()
-	ctx, forbidden := t.Context(), refusedWith(t, tenurev1.Reason_FORBIDDEN)
+	ctx, forbidden := t.Context(), refusedWith(t, pb.Reason_FORBIDDEN)
 	a, lease := c.holder("a", time.Minute)
 	b := c.join(client.Config{Name: "b"})
 	spare := c.spares(1)[0]
-	release := &tenurev1.ReleaseRequest{Shard: "a", Token: lease.Token(), Node: "a", Incarnation: a.Incarnation()}
+	release := &pb.ReleaseRequest{Shard: "a", Token: lease.Token(), Node: "a", Incarnation: a.Incarnation()}
 
 	for _, role := range []certs.Role{certs.Reader, certs.Node, certs.Operator} {
 		o := c.as(role, "b")
@@ -116,31 +116,31 @@ func TestARoleAllowsOnlyItsOwnCalls(t *testing.T) {
 		equal(t, web.ask(c, "lease/get", object{"shard": "a"}).ok()["holder"], "a")
 		web.ask(c, "node/register", object{"node": "a"}).refused(403, "FORBIDDEN")
 		forbidden(o.Leases.Release(ctx, release))
-		session := must(tenurev1.NewSessionServiceClient(o.Conn).Open(ctx))
-		check(t, session.Send(&tenurev1.Calls{Calls: []*tenurev1.Call{{Id: 1, Request: &tenurev1.Call_Release{Release: release}}}}))
-		var delivery *tenurev1.Delivery
+		session := must(pb.NewSessionServiceClient(o.Conn).Open(ctx))
+		check(t, session.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Request: &pb.Call_Release{Release: release}}}}))
+		var delivery *pb.Delivery
 		for len(delivery.GetAnswers()) == 0 {
 			delivery = must(session.Recv())
 		}
-		equal(t, delivery.Answers[0].GetRefusal().GetReason(), tenurev1.Reason_FORBIDDEN)
+		equal(t, delivery.Answers[0].GetRefusal().GetReason(), pb.Reason_FORBIDDEN)
 
 		if role == certs.Operator {
 			continue
 		}
-		forbidden(o.Cluster.Reshape(ctx, &tenurev1.ReshapeRequest{Voters: addresses(c.servers)}))
-		forbidden(o.Cluster.Transfer(ctx, &tenurev1.TransferRequest{}))
-		forbidden(o.Leases.Move(ctx, &tenurev1.MoveRequest{Shard: "a", Node: "b"}))
-		forbidden(o.Nodes.Drain(ctx, &tenurev1.DrainRequest{Node: "b"}))
-		direct := tenurev1.NewClusterServiceClient(must(o.Conn.Server(spare.address())))
-		forbidden(direct.Reserve(ctx, &tenurev1.ReserveRequest{}))
-		forbidden(direct.Found(ctx, &tenurev1.FoundRequest{}))
+		forbidden(o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: addresses(c.servers)}))
+		forbidden(o.Cluster.Transfer(ctx, &pb.TransferRequest{}))
+		forbidden(o.Leases.Move(ctx, &pb.MoveRequest{Shard: "a", Node: "b"}))
+		forbidden(o.Nodes.Drain(ctx, &pb.DrainRequest{Node: "b"}))
+		direct := pb.NewClusterServiceClient(must(o.Conn.Server(spare.address())))
+		forbidden(direct.Reserve(ctx, &pb.ReserveRequest{}))
+		forbidden(direct.Found(ctx, &pb.FoundRequest{}))
 	}
 
 	// Under its own name, b can do nothing with a's token.
-	asB, stale := c.as(certs.Node, "b"), refusedWith(t, tenurev1.Reason_STALE_TOKEN)
-	stale(asB.Leases.Release(ctx, &tenurev1.ReleaseRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation()}))
-	stale(asB.Meta.Put(ctx, &tenurev1.PutRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation(), Key: "k"}))
-	beat, err := asB.Nodes.Heartbeat(ctx, &tenurev1.HeartbeatRequest{Node: "b", Incarnation: b.Incarnation(), Tokens: []uint64{lease.Token()}})
+	asB, stale := c.as(certs.Node, "b"), refusedWith(t, pb.Reason_STALE_TOKEN)
+	stale(asB.Leases.Release(ctx, &pb.ReleaseRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation()}))
+	stale(asB.Meta.Put(ctx, &pb.PutRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation(), Key: "k"}))
+	beat, err := asB.Nodes.Heartbeat(ctx, &pb.HeartbeatRequest{Node: "b", Incarnation: b.Incarnation(), Tokens: []uint64{lease.Token()}})
 	check(t, err)
 	equal(t, beat.Stale, []uint64{lease.Token()})
 	stillHeld(t, lease)
@@ -156,14 +156,14 @@ func TestAConnectionDoesNotOutliveItsCertificate(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	leader, _ := c.roles()
 	conn := leader.dial(c.presenting(c.issue(certs.Request{Role: certs.Node, Name: "n", Lifetime: 4 * time.Second})))
-	session := must(tenurev1.NewSessionServiceClient(conn).Open(within(t, patience)))
+	session := must(pb.NewSessionServiceClient(conn).Open(within(t, patience)))
 	_, err := session.Recv()
 	check(t, err)
 	for err == nil {
 		_, err = session.Recv()
 	}
-	refusedWith(t, tenurev1.Reason_UNAUTHENTICATED)(nil, err)
-	if _, err := tenurev1.NewNodeServiceClient(conn).Register(t.Context(), &tenurev1.RegisterRequest{Node: "n"}); err == nil {
+	refusedWith(t, pb.Reason_UNAUTHENTICATED)(nil, err)
+	if _, err := pb.NewNodeServiceClient(conn).Register(t.Context(), &pb.RegisterRequest{Node: "n"}); err == nil {
 		t.Error("a call was accepted on the old connection")
 	}
 }
@@ -183,7 +183,7 @@ func TestCertificatesAreReloaded(t *testing.T) {
 
 	accepts := func(dir string) []bool {
 		config := must(certs.Load(dir + "/reader")).ClientConfig()
-		_, grpcErr := tenurev1.NewClusterServiceClient(m.dial(config)).Describe(t.Context(), &tenurev1.DescribeRequest{})
+		_, grpcErr := pb.NewClusterServiceClient(m.dial(config)).Describe(t.Context(), &pb.DescribeRequest{})
 		_, httpErr := curl{t, config}.try(m, http.MethodGet, "/livez", "")
 		raft, raftErr := tls.Dial("tcp", m.raftAddress(), config)
 		if raftErr == nil {

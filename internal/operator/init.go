@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"slices"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.
@@ -18,25 +18,25 @@ import (
 // It may be interrupted anywhere and run again. Every founder is reserved for one list of ids before
 // any is started, and a later run that finds such a list only completes it. So one set of servers is
 // never founded twice, and a server that was wiped in between is never given the id that it had.
-func (o *Operator) Init(ctx context.Context) (*tenurev1.StatusResponse, error) {
-	if n := len(o.addresses); n < tenurev1.MinVoters || n > tenurev1.MaxVoters {
-		return nil, fmt.Errorf("a cluster has %d to %d servers, and %d were named", tenurev1.MinVoters, tenurev1.MaxVoters, n)
+func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
+	if n := len(o.addresses); n < pb.MinVoters || n > pb.MaxVoters {
+		return nil, fmt.Errorf("a cluster has %d to %d servers, and %d were named", pb.MinVoters, pb.MaxVoters, n)
 	}
 	config, founders, err := planFounding(o.describe(ctx, o.addresses, o.patience))
 	if err != nil {
 		return nil, err
 	}
 	for _, f := range founders {
-		if _, err := callAt(ctx, o, f.Address, tenurev1.ClusterServiceClient.Reserve, &tenurev1.ReserveRequest{Configuration: config}); err != nil {
+		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Reserve, &pb.ReserveRequest{Configuration: config}); err != nil {
 			return nil, fmt.Errorf("reserve %s (init is safe to run again): %w", f.Address, err)
 		}
 	}
 	for _, f := range founders {
-		if _, err := callAt(ctx, o, f.Address, tenurev1.ClusterServiceClient.Found, &tenurev1.FoundRequest{ClusterId: config.ClusterId}); err != nil {
+		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Found, &pb.FoundRequest{ClusterId: config.ClusterId}); err != nil {
 			return nil, fmt.Errorf("start %s (init is safe to run again): %w", f.Address, err)
 		}
 	}
-	status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("cluster %s is founded, but has no leader yet; can its servers reach each other's Raft ports? %w", config.ClusterId, err)
 	}
@@ -44,7 +44,7 @@ func (o *Operator) Init(ctx context.Context) (*tenurev1.StatusResponse, error) {
 }
 
 // planFounding returns the cluster's configuration, and the servers that have yet to start on it.
-func planFounding(found []Finding) (config *tenurev1.Configuration, founders []Finding, err error) {
+func planFounding(found []Finding) (config *pb.Configuration, founders []Finding, err error) {
 	if err := distinct(found); err != nil {
 		return nil, nil, err
 	}
@@ -65,7 +65,7 @@ func planFounding(found []Finding) (config *tenurev1.Configuration, founders []F
 	}
 	// The leader will bring in the wiped ones under their new ids.
 	return config, slices.DeleteFunc(listed, func(f Finding) bool {
-		return f.Stage == tenurev1.Description_MEMBER || f.Stage == tenurev1.Description_PROVING
+		return f.Stage == pb.Description_MEMBER || f.Stage == pb.Description_PROVING
 	}), nil
 }
 
@@ -95,7 +95,7 @@ func distinct(found []Finding) error {
 
 // earlierConfiguration returns the newest that any of the servers has, provided that it is of these
 // servers and no others. It is nil if they are all untouched spares.
-func earlierConfiguration(found []Finding) (*tenurev1.Configuration, error) {
+func earlierConfiguration(found []Finding) (*pb.Configuration, error) {
 	newest := slices.MaxFunc(found, func(a, b Finding) int {
 		return cmp.Compare(a.Configuration.GetNumber(), b.Configuration.GetNumber())
 	})
@@ -109,12 +109,12 @@ func earlierConfiguration(found []Finding) (*tenurev1.Configuration, error) {
 				newest.Address, config.ClusterId, f.Address, other.ClusterId)
 		}
 	}
-	same := func(s *tenurev1.Server, f Finding) bool { return s.Id == f.Server.Id || s.Address == f.Server.Address }
-	unnamed := func(s *tenurev1.Server) bool {
+	same := func(s *pb.Server, f Finding) bool { return s.Id == f.Server.Id || s.Address == f.Server.Address }
+	unnamed := func(s *pb.Server) bool {
 		return !slices.ContainsFunc(found, func(f Finding) bool { return same(s, f) })
 	}
 	unlisted := func(f Finding) bool {
-		return !slices.ContainsFunc(config.Servers, func(s *tenurev1.Server) bool { return same(s, f) })
+		return !slices.ContainsFunc(config.Servers, func(s *pb.Server) bool { return same(s, f) })
 	}
 	if slices.ContainsFunc(config.Servers, unnamed) || slices.ContainsFunc(found, unlisted) {
 		return nil, fmt.Errorf("%s already belongs to cluster %s, of %v. Name those to finish its init, use `tenure cluster reshape` "+
@@ -124,18 +124,18 @@ func earlierConfiguration(found []Finding) (*tenurev1.Configuration, error) {
 }
 
 // firstConfiguration depends only on the servers, so two operators who race agree on it.
-func firstConfiguration(found []Finding) (*tenurev1.Configuration, error) {
-	config := &tenurev1.Configuration{Number: 1}
+func firstConfiguration(found []Finding) (*pb.Configuration, error) {
+	config := &pb.Configuration{Number: 1}
 	for _, f := range found {
 		if f.Backup != found[0].Backup {
 			return nil, fmt.Errorf("%s and %s would start from different states; restore the same backup on every founder, or on none",
 				found[0].Address, f.Address)
 		}
 		voter := f.Server.ReachedAt(f.Address)
-		voter.Role = tenurev1.Voter
+		voter.Role = pb.Voter
 		config.Servers = append(config.Servers, voter)
 	}
-	slices.SortFunc(config.Servers, func(a, b *tenurev1.Server) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(config.Servers, func(a, b *pb.Server) int { return cmp.Compare(a.Id, b.Id) })
 	var ids []byte
 	for _, s := range config.Servers {
 		ids = binary.BigEndian.AppendUint64(ids, s.Id)

@@ -16,7 +16,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -26,10 +26,10 @@ var ErrGaveUp = errors.New("gave up")
 // An Operator calls a cluster's leader, wherever that is. It is safe for concurrent use.
 type Operator struct {
 	// Each call through these is retried for as long as the operator's patience lasts.
-	Cluster tenurev1.ClusterServiceClient
-	Leases  tenurev1.LeaseServiceClient
-	Nodes   tenurev1.NodeServiceClient
-	Meta    tenurev1.MetaServiceClient
+	Cluster pb.ClusterServiceClient
+	Leases  pb.LeaseServiceClient
+	Nodes   pb.NodeServiceClient
+	Meta    pb.MetaServiceClient
 	// Conn is for streams, and for calls to one particular server.
 	Conn *client.Conn
 
@@ -54,8 +54,8 @@ func Dial(cluster client.Cluster, patience time.Duration) (*Operator, error) {
 		return nil, err
 	}
 	c := patientConn{o.Conn, o}
-	o.Cluster, o.Leases = tenurev1.NewClusterServiceClient(c), tenurev1.NewLeaseServiceClient(c)
-	o.Nodes, o.Meta = tenurev1.NewNodeServiceClient(c), tenurev1.NewMetaServiceClient(c)
+	o.Cluster, o.Leases = pb.NewClusterServiceClient(c), pb.NewLeaseServiceClient(c)
+	o.Nodes, o.Meta = pb.NewNodeServiceClient(c), pb.NewMetaServiceClient(c)
 	return o, nil
 }
 
@@ -75,9 +75,9 @@ func (c patientConn) Invoke(ctx context.Context, method string, request, reply a
 		return err
 	}
 	switch r := reply.(type) {
-	case *tenurev1.StatusResponse:
+	case *pb.StatusResponse:
 		c.operator.heardOf.Store(new(Addresses(r.Servers)))
-	case *tenurev1.ReshapeResponse:
+	case *pb.ReshapeResponse:
 		c.operator.heardOf.Store(new(Addresses(slices.Concat(r.Change.GetFrom(), r.Change.GetTo()))))
 	}
 	return nil
@@ -90,7 +90,7 @@ func (o *Operator) withPatience(ctx context.Context) (context.Context, context.C
 // A Finding is what the server at an address says of itself, or why it says nothing.
 type Finding struct {
 	Address string
-	*tenurev1.Description
+	*pb.Description
 	Err error
 }
 
@@ -117,7 +117,7 @@ func (o *Operator) describe(ctx context.Context, addresses []string, within time
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		asking.Go(func() {
-			d, err := callAt(ctx, o, address, tenurev1.ClusterServiceClient.Describe, &tenurev1.DescribeRequest{})
+			d, err := callAt(ctx, o, address, pb.ClusterServiceClient.Describe, &pb.DescribeRequest{})
 			found[i] = Finding{address, d, err}
 		})
 	}
@@ -127,7 +127,7 @@ func (o *Operator) describe(ctx context.Context, addresses []string, within time
 
 // callAt makes a call that one server answers for itself.
 func callAt[Request, Response any](ctx context.Context, o *Operator, address string,
-	method func(tenurev1.ClusterServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+	method func(pb.ClusterServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (*Response, error) {
 	server, err := o.Conn.Server(address)
 	if err != nil {
@@ -135,15 +135,15 @@ func callAt[Request, Response any](ctx context.Context, o *Operator, address str
 	}
 	ctx, cancel := o.withPatience(ctx)
 	defer cancel()
-	response, err := method(tenurev1.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
-	if refusal := tenurev1.RefusalOf(err); refusal != nil {
+	response, err := method(pb.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
+	if refusal := pb.RefusalOf(err); refusal != nil {
 		return nil, refusal
 	}
 	return response, err
 }
 
 // Addresses returns each address of the servers once. Two share one while the first is being repaired.
-func Addresses(servers []*tenurev1.Server) []string {
+func Addresses(servers []*pb.Server) []string {
 	addresses := make([]string, len(servers))
 	for i, s := range servers {
 		addresses[i] = s.Address

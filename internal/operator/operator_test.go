@@ -7,33 +7,33 @@ import (
 	"strings"
 	"testing"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // server returns the nth server, named sn, at the address 10.0.0.n:7400.
-func server(n uint64) *tenurev1.Server {
-	return &tenurev1.Server{Id: n, Name: fmt.Sprint("s", n), Address: fmt.Sprintf("10.0.0.%d:7400", n), Role: tenurev1.Voter}
+func server(n uint64) *pb.Server {
+	return &pb.Server{Id: n, Name: fmt.Sprint("s", n), Address: fmt.Sprintf("10.0.0.%d:7400", n), Role: pb.Voter}
 }
 
-func servers(ns ...uint64) (all []*tenurev1.Server) {
+func servers(ns ...uint64) (all []*pb.Server) {
 	for _, n := range ns {
 		all = append(all, server(n))
 	}
 	return all
 }
 
-func found(n uint64, stage tenurev1.Description_Stage, config *tenurev1.Configuration) Finding {
-	return Finding{Address: server(n).Address, Description: &tenurev1.Description{Server: server(n), Stage: stage, Configuration: config}}
+func found(n uint64, stage pb.Description_Stage, config *pb.Configuration) Finding {
+	return Finding{Address: server(n).Address, Description: &pb.Description{Server: server(n), Stage: stage, Configuration: config}}
 }
 
-func spare(n uint64) Finding { return found(n, tenurev1.Description_SPARE, nil) }
+func spare(n uint64) Finding { return found(n, pb.Description_SPARE, nil) }
 
 func TestPlanFounding(t *testing.T) {
 	first, _, _ := planFounding([]Finding{spare(1), spare(2), spare(3)})
 	other, _, _ := planFounding([]Finding{spare(3), spare(4), spare(5)})
-	later := &tenurev1.Configuration{ClusterId: first.ClusterId, Number: 4, Servers: servers(1, 2, 4)}
-	reserved := func(n uint64) Finding { return found(n, tenurev1.Description_JOINING, first) }
-	member := func(n uint64, c *tenurev1.Configuration) Finding { return found(n, tenurev1.Description_MEMBER, c) }
+	later := &pb.Configuration{ClusterId: first.ClusterId, Number: 4, Servers: servers(1, 2, 4)}
+	reserved := func(n uint64) Finding { return found(n, pb.Description_JOINING, first) }
+	member := func(n uint64, c *pb.Configuration) Finding { return found(n, pb.Description_MEMBER, c) }
 	but := func(f Finding, change func(*Finding)) Finding { change(&f); return f }
 	wiped := func(n uint64) Finding { return but(spare(n), func(f *Finding) { f.Server.Id += 100 }) }
 
@@ -77,20 +77,20 @@ func TestPlanFounding(t *testing.T) {
 // Replacing s1 with s4 comes to the same voters before, during and after the change, so it can be repeated.
 func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	edit, want := Edit{Remove: []string{"s1"}, Add: []string{server(4).Address}}, Addresses(servers(2, 3, 4))
-	history := func(change *tenurev1.Change, configs ...[]*tenurev1.Server) *tenurev1.HistoryResponse {
-		h := &tenurev1.HistoryResponse{Changes: []*tenurev1.Change{change}}
+	history := func(change *pb.Change, configs ...[]*pb.Server) *pb.HistoryResponse {
+		h := &pb.HistoryResponse{Changes: []*pb.Change{change}}
 		for i, c := range configs {
-			h.Configurations = append(h.Configurations, &tenurev1.Configuration{Number: uint64(i + 1), Servers: c})
+			h.Configurations = append(h.Configurations, &pb.Configuration{Number: uint64(i + 1), Servers: c})
 		}
 		return h
 	}
 	before, reborn := servers(1, 2, 3), server(2)
-	reborn.Id, reborn.Role = 102, tenurev1.Learner
-	for when, h := range map[string]*tenurev1.HistoryResponse{
+	reborn.Id, reborn.Role = 102, pb.Learner
+	for when, h := range map[string]*pb.HistoryResponse{
 		"before":          history(nil, before),
-		"during a repair": history(&tenurev1.Change{Phase: tenurev1.Change_CATCHING_UP, From: before, Repair: true}, before, append(servers(1, 2, 3), reborn)),
-		"while joint":     history(&tenurev1.Change{Phase: tenurev1.Change_JOINT, From: before}, before, servers(1, 2, 3, 4)),
-		"after":           history(&tenurev1.Change{Phase: tenurev1.Change_DONE, From: before}, before, servers(2, 3, 4)),
+		"during a repair": history(&pb.Change{Phase: pb.Change_CATCHING_UP, From: before, Repair: true}, before, append(servers(1, 2, 3), reborn)),
+		"while joint":     history(&pb.Change{Phase: pb.Change_JOINT, From: before}, before, servers(1, 2, 3, 4)),
+		"after":           history(&pb.Change{Phase: pb.Change_DONE, From: before}, before, servers(2, 3, 4)),
 	} {
 		if got, from, err := edit.apply(h); !slices.Equal(got, want) || from != uint64(len(h.Configurations)) {
 			t.Errorf("%s: %v from configuration %d: %v", when, got, from, err)

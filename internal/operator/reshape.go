@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 // pollEvery is how late Await can be in noticing that a change is over.
@@ -19,30 +19,30 @@ const pollEvery = 50 * time.Millisecond
 // outages and the servers that it first knew: only ctx makes it give up.
 //
 // Meanwhile it calls progress with each status, or with the reason why there is none.
-func (o *Operator) Await(ctx context.Context, change *tenurev1.Change, progress func(*tenurev1.StatusResponse, error)) (*tenurev1.Change, error) {
+func (o *Operator) Await(ctx context.Context, change *pb.Change, progress func(*pb.StatusResponse, error)) (*pb.Change, error) {
 	for change.InFlight() {
-		status, err := o.Cluster.Status(ctx, &tenurev1.StatusRequest{})
+		status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 		if err == nil && status.Change.GetId() != change.Id {
 			change, err = o.outcome(ctx, change)
 		} else if ctx.Err() == nil {
 			progress(status, err)
 		}
-		if r := tenurev1.RefusalOf(err); r != nil && !r.Reason.Transient() {
+		if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
 			return nil, err
 		}
 		if change.InFlight() && Pause(ctx, pollEvery) != nil {
 			return nil, fmt.Errorf("change %d goes on without this command; repeat it to wait again: %w", change.Id, context.Cause(ctx))
 		}
 	}
-	if change.GetPhase() == tenurev1.Change_CANCELLED {
+	if change.GetPhase() == pb.Change_CANCELLED {
 		return change, fmt.Errorf("change %d was cancelled, and the voters are as they were", change.Id)
 	}
 	return change, nil
 }
 
 // outcome looks up a change that is no longer in flight. With an error, it returns its argument.
-func (o *Operator) outcome(ctx context.Context, change *tenurev1.Change) (*tenurev1.Change, error) {
-	history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, error) {
+	history, err := o.Cluster.History(ctx, &pb.HistoryRequest{})
 	if err != nil {
 		return change, err
 	}
@@ -51,7 +51,7 @@ func (o *Operator) outcome(ctx context.Context, change *tenurev1.Change) (*tenur
 			return c, nil
 		}
 	}
-	return change, tenurev1.Refuse(tenurev1.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
+	return change, pb.Refuse(pb.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
 }
 
 // An Edit describes the voters that are wanted by how they differ from the present ones.
@@ -65,9 +65,9 @@ type Edit struct {
 //
 // The voters are worked out from one configuration and asked for only from that one. Otherwise a
 // change that slipped in between would be undone.
-func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig uint64) (*tenurev1.ReshapeResponse, error) {
+func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig uint64) (*pb.ReshapeResponse, error) {
 	for {
-		history, err := o.Cluster.History(ctx, &tenurev1.HistoryRequest{})
+		history, err := o.Cluster.History(ctx, &pb.HistoryRequest{})
 		if err != nil {
 			return nil, err
 		}
@@ -76,10 +76,10 @@ func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig u
 			return nil, err
 		}
 		if ifConfig > from {
-			return nil, tenurev1.Refuse(tenurev1.Reason_CONFLICT, "the configuration is %d, not %d", from, ifConfig)
+			return nil, pb.Refuse(pb.Reason_CONFLICT, "the configuration is %d, not %d", from, ifConfig)
 		}
-		response, err := o.Cluster.Reshape(ctx, &tenurev1.ReshapeRequest{Voters: voters, DryRun: dryRun, IfConfig: cmp.Or(ifConfig, from)})
-		if tenurev1.RefusalOf(err).GetReason() != tenurev1.Reason_CONFLICT || ifConfig != 0 {
+		response, err := o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: voters, DryRun: dryRun, IfConfig: cmp.Or(ifConfig, from)})
+		if pb.RefusalOf(err).GetReason() != pb.Reason_CONFLICT || ifConfig != 0 {
 			return response, err
 		}
 	}
@@ -87,7 +87,7 @@ func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig u
 
 // apply returns the addresses of the voters that are wanted, and the configuration that they are
 // worked out from.
-func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from uint64, err error) {
+func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint64, err error) {
 	if len(history.Configurations) == 0 {
 		return nil, 0, errors.New("the cluster reports no configuration")
 	}
@@ -98,9 +98,9 @@ func (e Edit) apply(history *tenurev1.HistoryResponse) (addresses []string, from
 	}
 	gone := "" // One that was removed before.
 	for _, old := range e.Remove {
-		is := func(s *tenurev1.Server) bool { return s.Name == old || samePlace(s.Address, old) }
-		had := func(c *tenurev1.Configuration) bool {
-			return slices.ContainsFunc(c.Servers, func(s *tenurev1.Server) bool { return s.Role == tenurev1.Voter && is(s) })
+		is := func(s *pb.Server) bool { return s.Name == old || samePlace(s.Address, old) }
+		had := func(c *pb.Configuration) bool {
+			return slices.ContainsFunc(c.Servers, func(s *pb.Server) bool { return s.Role == pb.Voter && is(s) })
 		}
 		if !slices.ContainsFunc(history.Configurations, had) {
 			return nil, 0, fmt.Errorf("no voter is named %s or has that address; `tenure cluster status` lists them", old)

@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/wire"
 )
 
@@ -24,7 +24,7 @@ type connection struct {
 }
 
 // A strangerError says who answered in place of the server that was dialled.
-type strangerError struct{ found *tenurev1.Description }
+type strangerError struct{ found *pb.Description }
 
 func (e strangerError) Error() string {
 	found := identityOf(e.found)

@@ -21,7 +21,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/wire"
 )
@@ -39,7 +39,7 @@ type Options struct {
 
 	// Describe says who this server is now. It is asked a few times a second for each connection, and
 	// those that were made for or by another id or cluster are closed.
-	Describe func() *tenurev1.Description
+	Describe func() *pb.Description
 	// Deliver hands over an envelope for good.
 	Deliver func(*wire.Envelope)
 	// Dropped says that something sent to id on the Entries lane may not have arrived.
@@ -48,7 +48,7 @@ type Options struct {
 	Closed func(id uint64)
 	// Stranger says that another server answers at the address where id was sought. It is said again
 	// a few times a second, for as long as envelopes are sent there.
-	Stranger func(id uint64, address string, found *tenurev1.Description)
+	Stranger func(id uint64, address string, found *pb.Description)
 	// Snapshot serves a connection from DialSnapshot, and sets its own deadlines. The connection is
 	// closed when it returns.
 	Snapshot func(from uint64, conn net.Conn)
@@ -149,7 +149,7 @@ type identity struct {
 	id      uint64
 }
 
-func identityOf(d *tenurev1.Description) identity {
+func identityOf(d *pb.Description) identity {
 	return identity{d.GetConfiguration().GetClusterId(), d.GetServer().GetId()}
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/wire"
 )
@@ -26,11 +26,11 @@ const patience = 10 * time.Second
 type end struct {
 	*Links
 	address   string
-	own       atomic.Pointer[tenurev1.Description]
+	own       atomic.Pointer[pb.Description]
 	delivered chan *wire.Envelope
 	dropped   chan uint64
 	closed    chan uint64
-	strangers chan *tenurev1.Description
+	strangers chan *pb.Description
 }
 
 func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end {
@@ -40,7 +40,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 		delivered: make(chan *wire.Envelope),
 		dropped:   make(chan uint64, 1),
 		closed:    make(chan uint64, 1),
-		strangers: make(chan *tenurev1.Description, 1),
+		strangers: make(chan *pb.Description, 1),
 	}
 	e.become(id, cluster)
 	e.Links = Start(Options{
@@ -56,7 +56,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 		},
 		Dropped:  func(id uint64) { offer(e.dropped, id) },
 		Closed:   func(id uint64) { offer(e.closed, id) },
-		Stranger: func(_ uint64, _ string, found *tenurev1.Description) { offer(e.strangers, found) },
+		Stranger: func(_ uint64, _ string, found *pb.Description) { offer(e.strangers, found) },
 		Snapshot: func(_ uint64, conn net.Conn) { io.Copy(conn, conn) },
 	})
 	t.Cleanup(e.Close)
@@ -64,7 +64,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 }
 
 func (e *end) become(id uint64, cluster string) {
-	e.own.Store(&tenurev1.Description{Server: &tenurev1.Server{Id: id}, Configuration: &tenurev1.Configuration{ClusterId: cluster}})
+	e.own.Store(&pb.Description{Server: &pb.Server{Id: id}, Configuration: &pb.Configuration{ClusterId: cluster}})
 }
 
 // keepSending sends heartbeats that carry the time until the test ends.

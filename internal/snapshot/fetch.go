@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/disk"
 	"tenure/internal/frame"
 	"tenure/internal/wire"
@@ -37,7 +37,7 @@ type Fetcher struct {
 	pace *rate.Limiter
 
 	mu       sync.Mutex
-	progress *tenurev1.Download // Nil while no Fetch runs.
+	progress *pb.Download // Nil while no Fetch runs.
 }
 
 // NewFetcher returns a fetcher that keeps what has arrived under dir, where the next one finds it.
@@ -58,13 +58,13 @@ func (f *Fetcher) SetRate(bytesPerSecond int64) {
 
 // Progress describes the Fetch that is running, or is nil. Until a source has listed a checkpoint,
 // its index is the least that will be accepted, so that the log can be kept from the very start.
-func (f *Fetcher) Progress() *tenurev1.Download {
+func (f *Fetcher) Progress() *pb.Download {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return proto.CloneOf(f.progress)
 }
 
-func (f *Fetcher) report(progress *tenurev1.Download) {
+func (f *Fetcher) report(progress *pb.Download) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.progress = progress
@@ -193,7 +193,7 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 		t.heardAt = time.Now()
 		at, total := t.staged.position, progress.TotalBytes
 		left := float64(t.heardAt.Sub(start)) * float64(total-at) / float64(at-from)
-		t.report(&tenurev1.Download{Index: progress.Index, Bytes: at, TotalBytes: total, TimeLeft: durationpb.New(time.Duration(left))})
+		t.report(&pb.Download{Index: progress.Index, Bytes: at, TotalBytes: total, TimeLeft: durationpb.New(time.Duration(left))})
 	}
 	return nil
 }
@@ -213,7 +213,7 @@ func (f *Fetcher) await(ctx context.Context, bytes int) error {
 	return nil
 }
 
-func (t *transfer) download() *tenurev1.Download {
+func (t *transfer) download() *pb.Download {
 	c := t.staged.checkpoint
-	return &tenurev1.Download{Index: max(c.GetIndex(), t.minIndex), Bytes: t.staged.position, TotalBytes: totalSize(c)}
+	return &pb.Download{Index: max(c.GetIndex(), t.minIndex), Bytes: t.staged.position, TotalBytes: totalSize(c)}
 }

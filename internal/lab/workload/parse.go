@@ -10,7 +10,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	tenurev1 "tenure/api/tenure/v1"
+	pb "tenure/api/tenure/v1"
 )
 
 const (
@@ -65,13 +65,13 @@ func parseWorkload(v value) *Workload {
 		Name:              f.required("name").text(),
 		Seed:              parseSeed(f.required("seed")),
 		Duration:          f.required("duration_s").duration(time.Millisecond, forever),
-		Servers:           f.required("servers").integer(tenurev1.MinVoters, tenurev1.MaxVoters),
+		Servers:           f.required("servers").integer(pb.MinVoters, pb.MaxVoters),
 		ServerCores:       f.required("server_cores").number(0.01, 1024),
 		Nodes:             f.required("nodes").integer(1, maxNodes),
 		Shards:            f.required("shards").integer(1, maxShards),
 		PlacementSkew:     f.optional("placement_skew").number(0, maxSkew),
-		LeaseTTL:          f.required("lease_ttl_s").duration(tenurev1.MinTTL, tenurev1.MaxTTL),
-		HeartbeatInterval: f.required("heartbeat_interval_s").duration(time.Millisecond, tenurev1.MaxTTL),
+		LeaseTTL:          f.required("lease_ttl_s").duration(pb.MinTTL, pb.MaxTTL),
+		HeartbeatInterval: f.required("heartbeat_interval_s").duration(time.Millisecond, pb.MaxTTL),
 		RenewBatch:        cmp.Or(f.optional("renew_batch").integer(1, math.MaxInt32), 1),
 		RenewAlign:        Align(f.optional("renew_align").oneOf(string(AlignLease), string(AlignNode), string(AlignFleet))),
 		StateMB:           f.required("state_mb").number(0, 1e7),
@@ -121,7 +121,7 @@ func parseSizes(v value) (sizes []Size) {
 	var total float64
 	for _, item := range v.list() {
 		size, weight := item.pair("[[size, weight], ...]")
-		s := Size{size.integer(MinValueBytes, tenurev1.MaxValueBytes), weight.number(0, 1e15)}
+		s := Size{size.integer(MinValueBytes, pb.MaxValueBytes), weight.number(0, 1e15)}
 		sizes, total = append(sizes, s), total+s.Weight
 	}
 	if v.given() && total == 0 {

@@ -113,7 +113,7 @@ func (op *Op) Done() bool { return op.done }
 
 type calls struct {
 	ready     [classes]queue[*Op]
-	heldUntil [classes]mono.Instant
+	throttles [classes]throttle
 
 	mortal     queue[*Op] // In the order in which they will be given up.
 	immortal   []*Op
@@ -158,8 +158,11 @@ func (n *Node) refuse(now mono.Instant, op *Op) *pb.Refusal {
 		return pb.Refuse(pb.Reason_OVERLOADED, "this node already has %d calls open", n.unfinished)
 	case op.Call == nil:
 		return nil
-	case op.Shed && now < n.heldUntil[classOf(op.Call)]:
-		return pb.Refuse(pb.Reason_OVERLOADED, "the cluster has asked for a pause").After(n.heldUntil[classOf(op.Call)].Sub(now))
+	case op.Shed:
+		c := classOf(op.Call)
+		if pause := n.throttles[c].delay(now, n.ready[c].len()); pause > 0 {
+			return pb.Refuse(pb.Reason_OVERLOADED, "the cluster has asked for a pause").After(pause)
+		}
 	}
 	return op.Call.Validate()
 }
@@ -271,7 +274,7 @@ func (n *Node) maySend(now mono.Instant, s *session, c class) bool {
 	case s.doubted && (!s.idle() || !n.due(now, s.restAt)):
 		return false
 	}
-	return n.due(now, n.heldUntil[c])
+	return n.due(now, n.throttles[c].heldUntil) && (c == vital || n.throttles[c].allows(s.owed[c]))
 }
 
 func (n *Node) pack(p *parcel, s *session, call *pb.Call) {
@@ -312,6 +315,7 @@ func (n *Node) answered(now mono.Instant, op *Op, sent mono.Instant, answer *pb.
 		}
 	case refusal == nil:
 		op.Sent, op.Answer = sent, answer
+		n.throttles[classOf(op.Call)].served(now)
 		n.finish(now, op, nil)
 	case refusal.Reason.Transient() && !n.sheds(now, op, refusal):
 		n.retry(now, op, refusal)
@@ -330,7 +334,7 @@ func (n *Node) sheds(now mono.Instant, op *Op, refusal *pb.Refusal) bool {
 	if refusal.Reason != pb.Reason_OVERLOADED {
 		return false
 	}
-	n.hold(now, classOf(op.Call), refusal)
+	n.throttles[classOf(op.Call)].overloaded(now, hint(refusal), n.owed(classOf(op.Call)))
 	if classOf(op.Call) == writing {
 		n.shedWaiting(now, refusal)
 	}
@@ -355,15 +359,19 @@ func (n *Node) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
 		op.Unaccounted = true
 		// The first is usually a change of leader that is over already.
 		if op.refusal != nil {
-			n.hold(now, classOf(op.Call), refusal)
+			n.throttles[classOf(op.Call)].hold(now, hint(refusal))
 		}
 	}
 	op.refusal = refusal
 	n.enqueue(op)
 }
 
-func (n *Node) hold(now mono.Instant, c class, refusal *pb.Refusal) {
-	n.heldUntil[c] = max(n.heldUntil[c], now.Add(hint(refusal)))
+// owed counts the copies of a class that await an answer.
+func (n *Node) owed(c class) (copies int) {
+	for _, s := range n.open {
+		copies += s.owed[c]
+	}
+	return copies
 }
 
 func hint(refusal *pb.Refusal) time.Duration {

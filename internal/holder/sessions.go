@@ -58,6 +58,7 @@ type session struct {
 	// The copies sent on it, from the oldest unanswered one, which has the id retired+1.
 	copies  queue[sentCopy]
 	retired uint64
+	owed    [classes]int
 
 	quietSince  mono.Instant // Its last delivery, or when it came to owe one.
 	beatSent    mono.Instant // Of the first heartbeat since then, if beatUnheard.
@@ -85,6 +86,7 @@ func (s *session) expect(now mono.Instant, op *Op) uint64 {
 		s.beatSent, s.beatUnheard = now, true
 	}
 	op.on |= s.bit
+	s.owed[classOf(op.Call)]++
 	s.copies.push(sentCopy{op, now})
 	return s.retired + uint64(s.copies.len())
 }
@@ -97,6 +99,7 @@ func (s *session) match(id uint64) (c sentCopy, ok bool) {
 	}
 	c, s.copies.all()[i].op = s.copies.all()[i], nil
 	c.op.on &^= s.bit
+	s.owed[classOf(c.op.Call)]--
 	for !s.idle() && s.copies.first().op == nil {
 		s.copies.pop()
 		s.retired++

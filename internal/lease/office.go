@@ -215,7 +215,10 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(Sh
 
 // Sweep proposes the expiries and marks that are due, in a part of the table that grows with the time
 // since the last sweep. There is no cap on their number.
-func (o *Office) Sweep(now mono.Instant) {
+//
+// While the log is slow it marks nobody. The silence may be our own lateness, and a live node that is
+// marked cannot renew until two entries have committed. Marks only save time, so they can wait.
+func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	elapsed := min(now.Sub(o.sweptAt), sweepPeriod)
 	share := func(n int) int { return int((time.Duration(n)*elapsed + sweepPeriod - 1) / sweepPeriod) }
 	o.sweptAt = now
@@ -224,6 +227,9 @@ func (o *Office) Sweep(now mono.Instant) {
 		if s := o.Shard(o.nextShard); s.Token != 0 && now > s.deadline && o.ending[s.Token] == 0 {
 			o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: uint64(s.Token)}}})
 		}
+	}
+	if slowLog {
+		return
 	}
 	for range share(len(o.Nodes())) {
 		o.nextNode = (o.nextNode + 1) % len(o.Nodes())

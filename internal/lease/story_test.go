@@ -73,7 +73,7 @@ func (s *story) play() {
 		s.office.Propose(s.command())
 	case "commit":
 		s.commit()
-	case "run": // DURATION [uncommitted]
+	case "run": // DURATION [uncommitted] [slowly]
 		s.run(s.duration(s.words[1]), slices.Contains(s.words, "uncommitted"))
 	case "elect": // The two change places, and what was proposed is lost.
 		s.office.Leave()
@@ -161,7 +161,7 @@ func (s *story) incarnation() uint64 {
 func (s *story) run(d time.Duration, uncommitted bool) {
 	for end := s.now + d; s.now < end; {
 		s.now += 10 * time.Millisecond
-		s.office.Sweep(s.clock(s.leader))
+		s.office.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
 		s.office.LiftEmbargo(s.clock(s.leader), time.UnixMicro(1e6))
 		if !uncommitted {
 			s.commit()

@@ -199,10 +199,10 @@ func (r *Replica) notLeader() *pb.Refusal {
 	return refusal
 }
 
-// retryHint spreads the callers that one event has refused over a fifth of a second.
-func (r *Replica) retryHint() time.Duration {
-	return 50*time.Millisecond + r.upTo(200*time.Millisecond)
-}
+// Retry hints spread the callers that one event has refused over a fifth of a second.
+const MinRetryHint, RetrySpread = 50 * time.Millisecond, 200 * time.Millisecond
+
+func (r *Replica) retryHint() time.Duration { return MinRetryHint + r.upTo(RetrySpread) }
 
 func (r *Replica) refuse(c *call, refusal *pb.Refusal) { r.answer(c, refusal.Answer()) }
 

@@ -22,6 +22,8 @@ const (
 	idleRoundEvery = 50 * time.Millisecond
 	// A round waits for the one before, but on a slow network for no longer than this.
 	roundOverlap = 2 * time.Millisecond
+	// The log is slow while an entry has waited this long to be applied.
+	slowCommit = 250 * time.Millisecond
 
 	// An entry ends after this much, by Weigh. It is applied in one go, and this is a few milliseconds' work.
 	maxBatchKiB = 256
@@ -60,6 +62,7 @@ type leadership struct {
 
 type proposal struct {
 	index uint64
+	at    mono.Instant
 	calls []*call // One for each command; nil where nobody waits.
 }
 
@@ -209,7 +212,7 @@ func (r *Replica) tickLeader() {
 	if !l.inOffice() {
 		return
 	}
-	l.office.Sweep(r.leaseTime())
+	l.office.Sweep(r.leaseTime(), len(l.proposed) > 0 && r.now.Sub(l.proposed[0].at) > slowCommit)
 	l.office.LiftEmbargo(r.leaseTime(), r.opts.Wall.Add(r.now.Sub(r.bootedAt)))
 	l.chooser.Tick(r.leaseTime())
 	l.unblock, l.reconsider = true, true
@@ -275,7 +278,7 @@ func (r *Replica) proposeEntry(err error, calls []*call) {
 	if n := len(l.proposed); n > 0 {
 		index = l.proposed[n-1].index + 1
 	}
-	l.proposed = append(l.proposed, proposal{index, calls})
+	l.proposed = append(l.proposed, proposal{index, r.now, calls})
 }
 
 // proposedAt returns the calls behind an entry that is about to be applied, if we proposed it.

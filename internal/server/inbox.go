@@ -45,7 +45,7 @@ func (in *inbox) put(r replica.Request) *pb.Refusal {
 
 func (in *inbox) ring() { signal(in.wake) }
 
-func retryHint() time.Duration { return 50*time.Millisecond + rand.N(200*time.Millisecond) }
+func retryHint() time.Duration { return replica.MinRetryHint + rand.N(replica.RetrySpread) }
 
 // drain hands over one intake, and reports whether more is waiting.
 func (in *inbox) drain(take func(replica.Request)) (more bool) {

@@ -23,6 +23,7 @@ const maxCallsInFrame = 1 << 15
 // A stream is a node's session, whether gRPC or the switchboard carries it.
 type stream struct {
 	*server
+	line    switchboard.Line // Nil under gRPC.
 	session *session
 	caller  *certs.Caller
 	shown   *pb.View
@@ -46,8 +47,13 @@ func (c *stream) Close() {
 }
 
 func (c *stream) submit(calls *pb.Calls) {
+	swamped := c.line != nil && c.line.Swamped()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
+		if class, _ := replica.Weigh(call); refusal == nil && class == replica.Metadata && swamped {
+			// The flood is queueing in the sockets, with renewals behind it, where no bound of ours sees it.
+			refusal = pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with reading its sessions").After(retryHint())
+		}
 		if refusal == nil {
 			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call})
 		}
@@ -103,7 +109,9 @@ func (s *server) openLine(line switchboard.Line, proof credentials.AuthInfo) (sw
 	if refusal != nil {
 		return nil, refusal
 	}
-	return s.openStream(caller, line.Wake, line.HangUp), nil
+	c := s.openStream(caller, line.Wake, line.HangUp)
+	c.line = line
+	return c, nil
 }
 
 type sessionService struct {

@@ -103,8 +103,26 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 
 type fakeLine chan struct{}
 
-func (fakeLine) Wake()     {}
-func (l fakeLine) HangUp() { close(l) }
+func (fakeLine) Wake()         {}
+func (fakeLine) Swamped() bool { return true }
+func (l fakeLine) HangUp()     { close(l) }
+
+func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
+	s := idleServer()
+	session, _ := s.openLine(make(fakeLine), nil)
+	if err := session.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{
+		{Id: 1, Request: &pb.Call_Put{Put: &pb.PutRequest{}}},
+		{Id: 2, Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{}}},
+	}})); err != nil {
+		t.Fatal(err)
+	}
+	var taken []uint64
+	s.inbox.drain(func(r replica.Request) { taken = append(taken, r.Call.Id) })
+	answers := delivered(t, session.(*stream))
+	if !slices.Equal(taken, []uint64{2}) || len(answers) != 1 || answers[0].GetRefusal().GetRetryAfter() == nil {
+		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
+	}
+}
 
 func TestALineEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeLine)

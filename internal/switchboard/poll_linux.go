@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +25,8 @@ const (
 	// Each pass costs every server a quorum round and a sync, so with a fleet to serve they come half as often.
 	pollEvery  = time.Millisecond
 	fleetLines = 4 // Ready in one pass.
+	// A poller is swamped once it has worked for this long without a pass that was brisk and took in all.
+	swampedAfter, briskPass = 100 * time.Millisecond, 25 * time.Millisecond
 	// A line gets one read of this size in each pass, so none can hog its poller.
 	readBytes = 64 << 10
 	// What comes with the preface is a call or two, and a whole fleet may connect at once.
@@ -44,7 +47,8 @@ type pollers struct {
 }
 
 type reader struct {
-	epoll int
+	epoll   int
+	behind  atomic.Int64 // Nanoseconds of work since it last kept up.
 
 	mu    sync.Mutex
 	lines map[int32]*line // By descriptor. Nil once it has stopped.
@@ -155,19 +159,18 @@ func (r *reader) read(stopping <-chan struct{}, passed func()) {
 	for wait, sweptAt := 0, time.Now(); !closed(stopping); {
 		n, _ := unix.EpollWait(r.epoll, events, wait) // It fails only when a signal interrupts it.
 		now := time.Now()
-		for _, event := range events[:max(n, 0)] {
-			r.mu.Lock()
-			l := r.lines[event.Fd]
-			r.mu.Unlock()
-			if event.Events&unix.EPOLLOUT != 0 {
-				l.resume()
+		for some := range slices.Chunk(events[:max(n, 0)], 32) {
+			began := time.Now()
+			for _, event := range some {
+				r.attend(now, event, arrived, plain)
 			}
-			if event.Events != unix.EPOLLOUT && l.receive(now, arrived, plain) != nil {
-				r.remove(l)
-			}
+			r.behind.Add(int64(min(time.Since(began), briskPass))) // Any more may only mean that the process was paused.
 		}
 		if n > 0 {
 			passed()
+		}
+		if time.Since(now) < briskPass && n < len(events) {
+			r.behind.Store(0)
 		}
 		if now.Sub(sweptAt) > idleTimeout/4 {
 			sweptAt = now
@@ -189,6 +192,18 @@ func (r *reader) read(stopping <-chan struct{}, passed func()) {
 		l.close()
 	}
 	unix.Close(r.epoll)
+}
+
+func (r *reader) attend(now time.Time, event unix.EpollEvent, arrived, plain []byte) {
+	r.mu.Lock()
+	l := r.lines[event.Fd]
+	r.mu.Unlock()
+	if event.Events&unix.EPOLLOUT != 0 {
+		l.resume()
+	}
+	if event.Events != unix.EPOLLOUT && l.receive(now, arrived, plain) != nil {
+		r.remove(l)
+	}
 }
 
 func closed(c <-chan struct{}) bool {
@@ -235,6 +250,8 @@ func (l *line) HangUp() {
 	defer l.mu.Unlock()
 	_ = unix.Shutdown(l.fd, unix.SHUT_RDWR)
 }
+
+func (l *line) Swamped() bool { return time.Duration(l.reader.behind.Load()) > swampedAfter }
 
 // receive reads from the kernel once, and hands the session every frame that this completes.
 func (l *line) receive(now time.Time, arrived, plain []byte) error {

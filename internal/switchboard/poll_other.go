@@ -31,6 +31,8 @@ type line struct {
 
 func (l line) HangUp() { l.hangUp() }
 
+func (line) Swamped() bool { return false }
+
 func (l line) Wake() {
 	select {
 	case l.wake <- struct{}{}:

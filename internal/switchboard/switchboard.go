@@ -44,6 +44,8 @@ type Line interface {
 	// Wake says that Next has something.
 	Wake()
 	HangUp()
+	// Swamped reports whether frames have for some time been coming faster than they can be read.
+	Swamped() bool
 }
 
 // Start starts a board. It calls open for each new line, with what the handshake proved of the caller, and

@@ -47,8 +47,8 @@ type pollers struct {
 }
 
 type reader struct {
-	epoll   int
-	behind  atomic.Int64 // Nanoseconds of work since it last kept up.
+	epoll  int
+	behind atomic.Int64 // Nanoseconds of work since it last kept up.
 
 	mu    sync.Mutex
 	lines map[int32]*line // By descriptor. Nil once it has stopped.

@@ -22,6 +22,9 @@ const (
 	idleRoundEvery = 50 * time.Millisecond
 	// A round waits for the one before, but on a slow network for no longer than this.
 	roundOverlap = 2 * time.Millisecond
+	// A round wakes several threads on every server. After one that has served a crowd, the next waits for
+	// this long, and serves a larger crowd for the same price.
+	crowd, crowdedRoundEvery = 8, 5 * time.Millisecond
 	// The log is slow while an entry has waited this long to be applied.
 	slowCommit = 250 * time.Millisecond
 
@@ -49,6 +52,7 @@ type leadership struct {
 	rounds      []round // Begun and not confirmed.
 	roundsBegun uint64
 	begunAt     mono.Instant
+	crowded     bool // The last round to begin was.
 	confirmedAt mono.Instant
 	reads       []round // Confirmed, and waiting for the state to reach their index.
 	blocked     []*call // Confirmed, and waiting for a proposal.
@@ -329,9 +333,10 @@ func (r *Replica) applied(e *raftpb.Entry, calls []*call, answers []*pb.Answer, 
 func (r *Replica) beginRound() {
 	l := r.lead
 	since := r.now.Sub(l.begunAt)
-	if len(l.nextRound) == 0 && since < idleRoundEvery || len(l.rounds) > 0 && since < roundOverlap {
+	if len(l.nextRound) == 0 && since < idleRoundEvery || len(l.rounds) > 0 && since < roundOverlap || l.crowded && since < crowdedRoundEvery {
 		return
 	}
+	l.crowded = len(l.nextRound) >= crowd
 	l.rounds, l.nextRound = append(l.rounds, round{calls: l.nextRound}), nil
 	l.roundsBegun, l.begunAt = l.roundsBegun+1, r.now
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.roundsBegun))

@@ -12,7 +12,7 @@ replicas: 3
 lease_ttl_s: 10
 renew_interval_s: 3
 heartbeat_interval_s: 0.5
-state_mb: 200
+state_mb: 2000
 value_bytes: [[200, 90], [1000, 10]]
 writes_per_s: 20000
 reads_per_s: 2000

@@ -170,5 +170,15 @@ at the moment that all the leases expired.
 **Cause,** from the records and the code. The loop took one relayed envelope a turn, and a busy loop turns far less often than they come. And applying was
 limited in bytes, so 15,000 expiries of a few bytes each went in one turn. Our first guess, too many open invitations, changed nothing that we could see.
 
-**Fix.** The loop takes a whole intake of relayed calls, and each shard that changes counts towards a turn's limit. The next run had no such election, **but a renewal
-still waited 3.3 s**, so that has another cause, which is not yet found. See [the scenarios](../docs/testing.md#scenarios).
+**Fix.** The loop takes a whole intake of relayed calls, and each shard that changes counts towards a turn's limit. The next run had no such election, but a renewal
+still waited 3.3 s. [mass-grants.md](mass-grants.md) has the rest of that story, and [overload.md](overload.md) a flood that cost 100,000 leases.
+
+## A reshape was begun towards servers that had just died
+
+**How it showed.** An end-to-end test that had always passed failed once. It kills two of five voters, waits until the status says that no more may fail, and asks
+for a change to those two and the leader.
+
+**Cause,** from the logs and the code. The status counts servers that are keeping up, and the plan counted those heard from in the last half second. For a few milliseconds they
+disagree. The change could have been cancelled, and nothing unsafe follows, but it should have been refused.
+
+**Fix.** The leader already calls each wanted voter before it plans. It now believes that call, and not its memory.

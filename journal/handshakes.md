@@ -34,3 +34,16 @@ any may lead. Certificates still carry loopback and whatever `--hosts` names, so
 Files are read again by the first handshake that finds them a second old. There is no goroutine to start or stop, and
 nothing to signal. A set of files is taken only if its own certificate verifies against its own `ca.crt`, which is what
 tells a finished rotation from half of one.
+
+## Taking turns
+
+At first connections were accepted at a fixed 800 a second for each core, which should have left over half of the machine. Yet in a storm
+a three-core leader, using only 2.3 cores, made renewals wait for seconds. A rate says nothing of how many are at work at once: up to 96 were let in
+together, Go's scheduler has no priorities, and each time the loop yielded it queued behind all that were ready.
+
+Now a handshake computes only while it has one of a few turns, one for every three cores, and a connection is accepted only when a turn is free.
+The obvious way, a semaphore round the whole handshake, would let a few silent callers shut everybody out. So the turn is taken when the caller's bytes
+have arrived, and given up at the next read or write.
+
+It was changed together with [the granting of shards](mass-grants.md), and not measured alone. Together they brought the fleet's rejoining
+from 3.5 s to 2.0.

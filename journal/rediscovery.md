@@ -32,3 +32,10 @@ are all to leaving servers opens one to a newcomer within a second, even though 
 Plain connections had the opposite hole. They learned the configuration only while looking for the leader, so a router
 could stay with one leader while both followers were replaced, and then know no live server when the leader died. They now
 ask once a second.
+
+## Saving the list at leisure
+
+Replacing a follower made renewals wait over 100 ms, and we looked for a stall in the servers. There was none. The record showed the *lab* sending late
+at exactly those moments: 4,000 nodes heard of the new configuration within 15 ms, and each wrote and synced its state file. A real fleet has more disks than
+the lab, but nodes do share machines, and nothing needs the file that soon, since a newcomer is listed for two seconds before it can vote. So a node now saves at a random time within
+a second, and at once only the first time or when it closes. In one run each, the longest renewal at the start of four swaps went from 122, 127, 80 and 133 ms to 39, 89, 43 and 45.

@@ -13,8 +13,9 @@ import (
 // a node, but cannot make two holders.
 const rememberedRegistrations = 16
 
-// Apply carries out one command, and gives it the next revision whether or not it takes effect. The
-// outcome depends on the table and the command alone: now only sets deadlines, which are not replicated.
+// Apply carries out one command, and gives it the next revision whether or not it takes effect; an
+// accept takes one more for each grant. The outcome depends on the table and the command alone: now only
+// sets deadlines, which are not replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a write
 // that has passed the fence, and for an acquire by the holder or by a marked node, which is for an Office

@@ -10,7 +10,8 @@
 // leader whose deadline has passed, and that deadline is later than the holder's own:
 //
 //   - the holder counts mono.AtMost(ttl) from sending a request, and the leader counts
-//     mono.AtLeast(ttl) from answering it (Shard.extend);
+//     mono.AtLeast(ttl) from granting or renewing on it (Shard.extend). Any copy of an accept may be
+//     the one that was granted, so there the holder counts from the first;
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
 //     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.frozen).
 //

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	defaultLogCache = 16 << 20 // Two seconds of the brief's writes. A follower further behind is served from disk.
+	defaultLogCache = 16 << 20 // Two seconds of Harrowgate's writes. A follower further behind is served from disk.
 	maxPages        = 8        // One for each server that could be catching up at once.
 	entryOverhead   = 128      // Bytes of memory beside an entry's data.
 )

@@ -58,7 +58,7 @@ type Options struct {
 
 const (
 	DefaultSnapshotRate = 500 << 20
-	DefaultLogLimit     = 2 << 30 // Five minutes of the brief's writes.
+	DefaultLogLimit     = 2 << 30 // Five minutes of Harrowgate's writes.
 )
 
 type server struct {

@@ -13,11 +13,6 @@ import (
 
 const maxPageBytes = 1 << 20 // With one more value of the largest size, half of the largest message.
 
-// IsQuery reports whether the call is a read that Query answers.
-func IsQuery(c *pb.Call) bool {
-	return c.GetGetMeta() != nil || c.GetListMeta() != nil || c.GetListLeases() != nil
-}
-
 // Query answers a read from the disk. The caller sees to it that the disk is new enough.
 func Query(r Reader, c *pb.Call) (*pb.Answer, error) {
 	switch req := c.Request.(type) {

@@ -1,0 +1,47 @@
+# A flood of small writes
+
+## The problem
+
+`workloads/fleet/overload.yaml` offers five times what the cluster can take in values of 16 KB, and passed. But one benchmark of small
+writes had lost 8,294 leases. That run was void, since the machine was swamped, and it would have been easy to blame the machine.
+
+The lab cannot send five times what four cores take in small writes. So we gave the servers two, and offered 350,000 a second for 18 s
+(`workloads/fleet/flood.yaml`). **101,597 of 120,000 leases were lost.**
+
+## The causes
+
+- **The queue was where no bound could see it.** Admission control begins after a call has been read and decoded. With small writes, reading
+  is what gives way. The backlog stayed in 4,000 sockets, up to 1,024 writes in each, and every renewal waited behind its node's.
+- **A hint only postponed the backlog.** A node obeyed it, and then sent all of its writes again.
+- **The leader took its own lateness for the nodes' silence.** It marked them. A marked node cannot renew until an unmark has been through
+  the log, so renewals now waited for the very thing that was overloaded. Looking again and again at those that waited took over half of the loop's time.
+
+## The options
+
+| | |
+|---|---|
+| a second connection for renewals | twice the sockets and handshakes, and the poller would still have to choose which to read. Not built |
+| the node limits its writes when they are slow | a slow disk or a distant zone looks the same, and a busy node would be throttled for ever. Not built |
+| **the server says so, and the node halves** | one signal, which is already in the protocol |
+
+So a poller that has not caught up for 100 ms refuses reads and writes as it decodes them. A refused node halves the number that it has on its
+way, and adds one for each round trip, as TCP does (`holder/throttle.go`). And the leader marks nobody while an entry has waited 250 ms:
+marks only save time after an election, so they can wait.
+
+## The numbers
+
+One run each, on a shared VM. The lab was itself late in all but the first, so those are void as measures of waiting; leases are judged regardless.
+
+| | leases lost | longest renewal | writes served a second, over the run | back to normal after |
+|---|---|---|---|---|
+| before | 101,597 | over 10 s | 20,000 | 6 s |
+| the three changes | 0 | 2.0 s | 57,000 | 8 s |
+| and writes that ask to be shed do not queue behind the throttle | 0 | 2.0 s | 37,000 | under 1 s |
+| and the poller notices within a pass, not after three | 0 | 0.47 s | 47,000 | under 1 s |
+
+The second row was a wrong turn: throttled writes piled up in the nodes, and the overload outlived its cause by longer than before.
+
+With writes that are never shed (200,000 a second, before the last row's change) no lease was lost and renewals took up to 0.6 s, though there was one
+needless election. With servers of one core and 200,000 a second no lease was lost either, but a renewal took 2.1 s.
+
+A client in another language gets the refusals, and must do its own halving.

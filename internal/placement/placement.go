@@ -58,6 +58,7 @@ type Chooser struct {
 
 	scannedAt, yieldedAt, toldAt mono.Instant
 	notices                      map[lease.NodeID]*pb.Notice
+	rerouted                     map[lease.NodeID]bool // Since notices were last taken.
 }
 
 // A vacancy is idle, until it has a candidate who could be given it; then queued; and then has bids.
@@ -90,7 +91,7 @@ func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
 
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
 	c := &Chooser{
-		office: office, reachable: reachable,
+		office: office, reachable: reachable, rerouted: map[lease.NodeID]bool{},
 		invited: map[lease.NodeID]int{}, moving: map[lease.ShardID]bool{}, notices: map[lease.NodeID]*pb.Notice{},
 	}
 	for id := range office.ShardIDs {
@@ -158,10 +159,13 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	}
 }
 
-// Rerouted tells a node again all that awaits its answer, since notices have had no way to it, or one that
-// it has left.
-func (c *Chooser) Rerouted(now mono.Instant, n *lease.Node) {
-	for i := 0; i < len(n.Stands) && c.awaited > 0; i++ {
+// Rerouted has a node told again what awaits its answer, since notices have had no way to it, or one that it
+// has left. That is done once for any number of changes, as a node can make one with every heartbeat.
+func (c *Chooser) Rerouted(node lease.NodeID) { c.rerouted[node] = true }
+
+// retell looks through no more of a node's shards than a scan would. Any others wait for their turns.
+func (c *Chooser) retell(now mono.Instant, n *lease.Node) {
+	for i := 0; i < min(len(n.Stands), scanAtOnce) && c.awaited > 0; i++ {
 		if b := c.vacancy(n.Stands[i]).bid(n.ID); b != nil && b.awaited() {
 			b.noticeAt = now
 			c.remind(now, b, c.office.Shard(n.Stands[i]))
@@ -247,7 +251,13 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 
 // TakeNotices hands over the notices that are due, in the order of their nodes.
 func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
-	if len(c.notices) == 0 || now.Sub(c.toldAt) < time.Duration(c.awaited/awaitedPerMillisecond)*time.Millisecond {
+	if now.Sub(c.toldAt) < time.Duration(c.awaited/awaitedPerMillisecond)*time.Millisecond {
+		return
+	}
+	for n := range c.rerouted {
+		c.retell(now, c.office.Node(n))
+	}
+	if clear(c.rerouted); len(c.notices) == 0 {
 		return
 	}
 	c.toldAt = now

@@ -237,9 +237,27 @@ func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
 	f := canvassed(t)
 	f.bid("a", 1)
 	for _, n := range f.office.Nodes()[:2] {
-		f.chooser.Rerouted(f.now, n)
+		f.chooser.Rerouted(n.ID)
 	}
 	f.expect("n2 canvass a")
+}
+
+func TestANodeThatKeepsChangingSessionsCostsLittle(t *testing.T) {
+	f := newFleet(t)
+	for i := range 3 * scanAtOnce {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
+	}
+	f.run(gatherTime + 4*scanEvery)
+	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
+	f.run(scanEvery)
+	for range 1000 { // The heartbeats of one intake, on two sessions in turn.
+		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+	}
+	told := 0
+	f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) { told += len(n.Canvass) })
+	if told == 0 || told > scanAtOnce {
+		t.Errorf("n1 was told again of %d shards, want some and at most %d", told, scanAtOnce)
+	}
 }
 
 func TestAMoveNeedsNoCanvass(t *testing.T) {
@@ -294,26 +312,33 @@ func TestManyVacanciesTakeTurns(t *testing.T) {
 	for i := range shards {
 		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
 	}
-	told, ticks := map[string]int{}, 0
-	for len(told) < shards || told["20000"] < timesTold {
+	told, done, ticks := map[string]int{}, 0, 0
+	for done < shards {
 		if f.run(scanEvery); f.now.Sub(0) > 4*time.Second {
-			t.Fatalf("n1 was canvassed for %d shards, and %d times for one of them", len(told), told["20000"])
+			t.Fatalf("n1 was canvassed %d times for only %d shards", timesTold, done)
 		}
 		ticks++
 		f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) {
-			if len(n.Canvass) > ticks*(scanAtOnce+beginAtOnce) {
-				t.Fatalf("%d ticks went through %d vacancies", ticks, len(n.Canvass))
-			}
+			first := 0
 			for _, shard := range n.Canvass {
-				told[shard]++
+				switch told[shard]++; told[shard] {
+				case 1:
+					first++
+				case timesTold:
+					done++
+				case timesTold + 1:
+					t.Fatalf("n1 was canvassed more than %d times for shard %s", timesTold, shard)
+				}
+			}
+			if again := len(n.Canvass) - first; first > ticks*beginAtOnce || again > ticks*scanAtOnce {
+				t.Fatalf("%d ticks began %d canvasses and repeated %d", ticks, first, again)
 			}
 			ticks = 0
 		})
 	}
 	f.bid("20000", 1) // Late, but no later than the leader is with its questions.
-	if !f.permits("20000", "n1") {
-		t.Error("n1 was passed over before it had time to answer")
-	}
+	f.now = f.now.Add(maxAwaited / awaitedPerMillisecond * time.Millisecond)
+	f.expect("n1 invite 20000")
 }
 
 func TestCanvassingSlowsWhileManyAnswersAreAwaited(t *testing.T) {

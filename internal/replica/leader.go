@@ -439,7 +439,7 @@ func (r *Replica) noteRoute(c *call) {
 	route.id = 0
 	if n, refusal := l.office.Current(c.Actor()); refusal == nil && !c.plain && l.routes[n.ID] != route {
 		l.routes[n.ID] = route
-		l.chooser.Rerouted(r.leaseTime(), n)
+		l.chooser.Rerouted(n.ID)
 	}
 }
 

@@ -112,6 +112,17 @@ func (t *Table) takeSlates() (records []*wire.Slate) {
 	return records
 }
 
+// SlateBytes is about how much the slates take to store. That can be slateSize times the size of the
+// commands that changed them.
+func (c Changes) SlateBytes() (bytes int) {
+	for _, s := range c.Slates {
+		for _, candidacy := range s.Candidacies {
+			bytes += len(candidacy.Shard) + 8
+		}
+	}
+	return bytes
+}
+
 // LoadSlate takes a node's pages in order. It reports false if one is missing, or if the record names a
 // node or a shard that the table lacks.
 func (t *Table) LoadSlate(record *wire.Slate) bool {

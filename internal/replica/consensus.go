@@ -266,9 +266,9 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		}
 	}
 	u := r.state.TakeUpdate()
-	update.head = u.Head
+	update.head, update.bytes = u.Head, update.bytes+u.SlateBytes()
 	r.updates, r.out.Updates = append(r.updates, update), append(r.out.Updates, u)
-	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+update.bytes+shardBytes*len(u.Touched)
+	r.unstoredBytes, r.appliedBytes = r.unstoredBytes+update.bytes, r.appliedBytes+sizeOf(entries...)+shardBytes*len(u.Touched)
 	if r.lead.inOffice() {
 		r.lead.chooser.Changed(r.leaseTime(), u.Changes)
 	}

@@ -30,6 +30,10 @@ The first search found 20 of 22 within 1,848 seeds, where a real bug stopped it.
   power cut in mid-broadcast, aiming at elections as well as phases, and switching off the servers that healing does
   not need. Leaving those as they were had been a wrong guess: most were healthy, and rescued the rest.
 
+A later bug, *an accept counted from its last copy*, went unfound in 4,000 seeds. It needs a lost answer, a repeat that
+the same leader answers, and then no renewal at all. One fault now waits for a grant and does just that: 9 of 4,000 seeds
+find the bug, the first at 516.
+
 The first seed that finds each, on commit cebfac2:
 
 | bug | seed | | bug | seed |

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/holder"
 	"tenure/internal/sim/world"
 	"tenure/internal/wire"
@@ -54,6 +55,7 @@ var faults = [...]fault{
 	{"node pause", func(r *run, _ *world.Server) bool { return r.pause(&pick(r, r.fleet...).Machine) }},
 	{"node cut", (*run).cutNode},
 	{"fading node", (*run).fadeNode},
+	{"unheard grant", (*run).muffleGrant},
 }
 
 func (r *run) startTrouble() {
@@ -321,7 +323,31 @@ func (r *run) cutNode(*world.Server) bool {
 func (r *run) fadeNode(*world.Server) bool {
 	n, late := &pick(r, r.fleet...).Machine, r.between(50*ms, time.Second)
 	r.spoil("late answers to "+n.Name, func(_, to *world.Machine) bool { return to == n }, func(l *world.Link) { l.Delay = world.Range{Min: late, Max: late} })
-	return r.lift(time.Second, func() {
-		r.spoil("the muteness of "+n.Name, func(from, _ *world.Machine) bool { return from == n }, cut)
-	})
+	return r.lift(time.Second, func() { r.mute(n) })
+}
+
+func (r *run) mute(n *world.Machine) {
+	r.spoil("the muteness of "+n.Name, func(from, _ *world.Machine) bool { return from == n }, cut)
+}
+
+// muffleGrant keeps the answer to the next grant from its node, which asks again through another server.
+// Once the node acts on the lease it is silenced, so that nothing but its own count of the ttl stops it.
+func (r *run) muffleGrant(*world.Server) bool {
+	r.OnGrant = func(lease *pb.Lease, s *world.Server) {
+		if r.OnGrant = nil; r.over {
+			return
+		}
+		n := r.fleet[slices.IndexFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder })]
+		r.spoil("a cut of answers to "+n.Name, func(from, to *world.Machine) bool { return from == &s.Machine && to == &n.Machine }, cut)
+		r.muteOnceActing(n, lease.Token)
+	}
+	return true
+}
+
+func (r *run) muteOnceActing(n *world.Node, token uint64) {
+	if slices.ContainsFunc(n.Acting(), func(t world.Tenure) bool { return t.Token == token }) {
+		r.mute(&n.Machine)
+	} else {
+		r.lift(20*ms, func() { r.muteOnceActing(n, token) })
+	}
 }

@@ -32,7 +32,7 @@ type tenures struct {
 func (t *tenures) Grants() int { return len(t.granted) }
 
 // changeHolder takes a change of holder as it commits.
-func (w *World) changeHolder(lease *pb.Lease) {
+func (w *World) changeHolder(lease *pb.Lease, at *Server) {
 	for _, n := range w.Nodes {
 		if slices.ContainsFunc(n.Acting(), func(t Tenure) bool { return t.Shard == lease.Shard }) {
 			w.Violate(oneHolder, "token %d of %s is ended while %s acts on it", w.live[lease.Shard], lease.Shard, n)
@@ -47,6 +47,9 @@ func (w *World) changeHolder(lease *pb.Lease) {
 		w.Violate(risingTokens, "token %d of %s follows token %d", lease.Token, lease.Shard, w.lastToken)
 	}
 	w.lastToken, w.granted[lease.Token] = lease.Token, lease.Shard
+	if w.OnGrant != nil {
+		w.OnGrant(lease, at)
+	}
 }
 
 // acts takes a node's beginning to act on a token, or going on for longer.

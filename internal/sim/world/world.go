@@ -28,6 +28,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/history"
 	"tenure/internal/replica"
 )
@@ -79,6 +80,8 @@ type World struct {
 	// OnPhase, if set, hears of each new Phase and which server brought it about, and hears the phase
 	// again whenever a server wins an election. It is called in mid-step, so it should act through After.
 	OnPhase func(Phase, *Server)
+	// OnGrant, if set, hears of each grant at the first server to apply it, before any answer has left.
+	OnGrant func(*pb.Lease, *Server)
 
 	Servers []*Server
 	Nodes   []*Node // Every process, ended or not.

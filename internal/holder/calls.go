@@ -307,6 +307,9 @@ func (n *Node) copyFor(now mono.Instant, s *session, op *Op) *pb.Call {
 // answered takes the answer to the copy of op that was sent at the given time.
 func (n *Node) answered(now mono.Instant, op *Op, sent mono.Instant, answer *pb.Answer) {
 	refusal := answer.GetRefusal()
+	if !refusal.GetReason().Transient() {
+		n.throttles[classOf(op.Call)].served(now)
+	}
 	switch {
 	case op.purpose == toProbe:
 	case op.done:
@@ -315,7 +318,6 @@ func (n *Node) answered(now mono.Instant, op *Op, sent mono.Instant, answer *pb.
 		}
 	case refusal == nil:
 		op.Sent, op.Answer = sent, answer
-		n.throttles[classOf(op.Call)].served(now)
 		n.finish(now, op, nil)
 	case refusal.Reason.Transient() && !n.sheds(now, op, refusal):
 		n.retry(now, op, refusal)

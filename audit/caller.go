@@ -7,13 +7,16 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -38,46 +41,85 @@ var methods = func() map[protoreflect.FullName]protoreflect.MethodDescriptor {
 	return found
 }()
 
-// web follows no redirect, so that each copy of a request is recorded with the server that answered it.
-var web = &http.Transport{MaxIdleConnsPerHost: 64}
-
-// A caller makes plain calls, over JSON or gRPC, and records each.
-type caller struct {
-	*cluster
-	name string
-	json bool
+// emptyReply is the success that has nothing to tell.
+func emptyReply(request proto.Message) proto.Message {
+	method := methods[proto.MessageName(request)]
+	if method == nil { // Bid and Accept are only for sessions.
+		return &emptypb.Empty{}
+	}
+	replyType, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
+	must(err)
+	return replyType.New().Interface()
 }
 
-func newCaller(c *cluster, name string, json bool) caller { return caller{c, name, json} }
+type way int
+
+const (
+	byGRPC way = iota
+	byJSON
+	bySession
+)
+
+// A caller makes calls under one certificate, and records each.
+type caller struct {
+	*cluster
+	*links
+	name         string
+	way          way
+	seenRevision uint64 // What it claims on a session.
+}
+
+func newCaller(c *cluster, role, name string, way way) caller {
+	return caller{cluster: c, links: newLinks(issue(c.authority(), role, name)), name: name, way: way}
+}
+
+func (c caller) by(way way) caller {
+	c.way = way
+	return c
+}
+
+// lastServed is the server that last gave anybody a final answer in this way. On a session, that need not lead.
+func (c caller) lastServed() *atomic.Pointer[server] {
+	if c.way == bySession {
+		return &c.lastRelay
+	}
+	return &c.lastLeader
+}
 
 // send sends one copy of a request to one server.
 func (c caller) send(to *server, request proto.Message) call {
-	method := methods[proto.MessageName(request)]
-	replyType, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
-	must(err)
-	reply := replyType.New().Interface()
+	k := c.try(to, request)
+	note(c.recorder, &c.calls, k)
+	if k.final() && needsLeader(k) {
+		c.lastServed().Store(to)
+	}
+	return k
+}
+
+// try is send without the record.
+func (c caller) try(to *server, request proto.Message) call {
+	if c.way == bySession {
+		return c.exchange(to, request)[0]
+	}
+	method, reply := methods[proto.MessageName(request)], emptyReply(request)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 
 	k := call{who: c.name, server: to.name, request: request, span: span{start: now()}}
-	if c.json {
-		k.err = k.post(ctx, to, method, reply)
+	if c.way == byJSON {
+		k.err = k.post(ctx, c.web, to, method, reply)
 	} else {
-		k.err = k.invoke(ctx, to, method, reply)
+		k.err = k.invoke(ctx, c.conn(to), method, reply)
 	}
 	k.end = now()
 	if k.err == nil && k.refusal == nil {
 		k.reply = reply
 	}
-	note(c.recorder, &c.calls, k)
-	if k.final() && needsLeader(k) {
-		c.lastServed.Store(to)
-	}
 	return k
 }
 
-func (k *call) invoke(ctx context.Context, to *server, method protoreflect.MethodDescriptor, reply proto.Message) error {
-	err := to.conn.Invoke(ctx, "/"+string(method.Parent().FullName())+"/"+string(method.Name()), k.request, reply)
+func (k *call) invoke(ctx context.Context, conn *grpc.ClientConn, method protoreflect.MethodDescriptor, reply proto.Message) error {
+	err := conn.Invoke(ctx, "/"+string(method.Parent().FullName())+"/"+string(method.Name()), k.request, reply)
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*pb.Refusal); ok {
 			k.refusal = refusal
@@ -87,11 +129,11 @@ func (k *call) invoke(ctx context.Context, to *server, method protoreflect.Metho
 	return err
 }
 
-func (k *call) post(ctx context.Context, to *server, method protoreflect.MethodDescriptor, reply proto.Message) error {
+func (k *call) post(ctx context.Context, web *http.Transport, to *server, method protoreflect.MethodDescriptor, reply proto.Message) error {
 	path := strings.TrimSuffix(string(method.Parent().Name()), "Service") + "/" + string(method.Name())
 	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.request)
 	must(err)
-	request, err := http.NewRequestWithContext(ctx, "POST", "http://"+to.ip+":7402/v1/"+strings.ToLower(path), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, "POST", "https://"+to.ip+":7402/v1/"+strings.ToLower(path), bytes.NewReader(body))
 	must(err)
 	response, err := web.RoundTrip(request)
 	if err != nil {
@@ -114,7 +156,7 @@ func (k *call) post(ctx context.Context, to *server, method protoreflect.MethodD
 
 // once sends one copy to the server that last gave anybody a final answer, or now and then to any other.
 func (c caller) once(request proto.Message) call {
-	to := c.lastServed.Load()
+	to := c.lastServed().Load()
 	if rand.IntN(20) == 0 {
 		to = pick(c.running())
 	}
@@ -134,7 +176,7 @@ func (c caller) persist(request proto.Message) (k call) {
 			}
 		case <-time.After(700 * time.Millisecond):
 		}
-		go c.send(pick(c.running()), &pb.StatusRequest{}) // Whichever server answers is tried next.
+		go c.by(byGRPC).send(pick(c.running()), &pb.StatusRequest{}) // Whichever server answers is tried next.
 	}
 	c.trouble("%s had no final answer in %v to %T{%v}", c.name, persisting, request, request)
 	return k

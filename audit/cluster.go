@@ -13,17 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 )
 
 // A server is a `tenure serve` process with a loopback address of its own.
 type server struct {
 	name, ip, dir string
-	conn          *grpc.ClientConn
 	process       atomic.Pointer[os.Process] // Nil unless it should be running.
 	exited        chan struct{}
 }
@@ -40,7 +34,8 @@ func (s *server) signal(signal syscall.Signal) {
 type cluster struct {
 	*recorder
 	dir        string
-	lastServed atomic.Pointer[server]
+	lastLeader atomic.Pointer[server]
+	lastRelay  atomic.Pointer[server]
 	ambush     atomic.Pointer[ambush]
 
 	serversMu sync.Mutex
@@ -56,9 +51,11 @@ type ambush struct {
 
 func newCluster(r *recorder, dir string) *cluster {
 	c := &cluster{recorder: r, dir: dir}
+	run("", *program, "certs", "init", "--dir", c.authority())
 	founders := c.spares(3)
-	c.lastServed.Store(founders[0])
-	run("", *program, append([]string{"cluster", "init", "--timeout=30s"}, addresses(founders)...)...)
+	c.lastLeader.Store(founders[0])
+	c.lastRelay.Store(founders[0])
+	run("", *program, append([]string{"cluster", "init", "--timeout=30s", "--certs", filepath.Join(c.authority(), "operator")}, addresses(founders)...)...)
 	return c
 }
 
@@ -70,11 +67,6 @@ func (c *cluster) spares(n int) (spares []*server) {
 		number := len(c.servers) + 1
 		s := &server{name: fmt.Sprint("s", number), ip: fmt.Sprint("127.0.1.", number)}
 		s.dir = filepath.Join(c.dir, "data", s.name)
-		redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond}
-		conn, err := grpc.NewClient(s.address(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: patience}))
-		must(err)
-		s.conn = conn
 		c.start(s)
 		c.servers, spares = append(c.servers, s), append(spares, s)
 	}
@@ -98,7 +90,8 @@ func (c *cluster) running() []*server {
 
 func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
-		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(), "--log-format=json")
+		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
+			"--certs", filepath.Join(c.authority(), "server"), "--log-format=json")
 		cmd.Env = []string{"GOMAXPROCS=4"}
 		stderr, err := cmd.StderrPipe()
 		must(err)
@@ -129,10 +122,12 @@ func (c *cluster) follow(s *server, cmd *exec.Cmd, lines *bufio.Scanner, exited 
 	}
 }
 
-func (c *cluster) kill(servers ...*server) {
+func (c *cluster) kill(servers ...*server) { c.end(syscall.SIGKILL, servers...) }
+
+func (c *cluster) end(signal syscall.Signal, servers ...*server) {
 	for _, s := range servers {
 		if p := s.process.Swap(nil); p != nil {
-			must(p.Kill())
+			must(p.Signal(signal))
 		}
 	}
 	for _, s := range servers {

@@ -19,7 +19,10 @@ import (
 // another has shown it dead.
 type evidence struct {
 	*record
-	writes         []call // One for each request, with the outcome of all its copies together.
+	writes         []call            // One for each request, with the outcome of all its copies together.
+	acquires       []call            // With the parts of Accepts.
+	renewals       map[string][]call // By node: each call that may have renewed a lease.
+	statuses       []call
 	facts          []fact
 	grants         map[uint64]*grant   // By token.
 	shards         map[string][]*grant // In order of token.
@@ -78,8 +81,14 @@ func (g *grant) ownedBy(c claim) bool {
 func weigh(r *record) *evidence {
 	e := &evidence{record: r, grants: map[uint64]*grant{}, shards: map[string][]*grant{}, configurations: map[uint64]*pb.Configuration{}}
 	e.mergeWrites()
-	for i := range r.calls {
-		e.facts = append(e.facts, factsOf(&r.calls[i])...)
+	parts := splitAccepts(r.calls)
+	e.acquires = append(where(r.calls, is[*pb.AcquireRequest]), parts...)
+	e.renewals = groupBy(where(r.calls, mayRenew), func(c call) string { return c.who })
+	e.statuses = where(r.calls, func(c call) bool { _, ok := c.reply.(*pb.StatusResponse); return ok })
+	for _, calls := range [][]call{r.calls, parts} {
+		for i := range calls {
+			e.facts = append(e.facts, factsOf(&calls[i])...)
+		}
 	}
 	for i, w := range e.writes {
 		e.facts = append(e.facts, fact{&e.writes[i], claimOf(w.request), written, w.reply != nil})
@@ -113,6 +122,10 @@ func claimOf(request proto.Message) (c claim) {
 }
 
 func isWrite(c call) bool { return is[*pb.PutRequest](c) || is[*pb.DeleteRequest](c) }
+
+func mayRenew(c call) bool {
+	return (is[*pb.AcquireRequest](c) || is[*pb.RenewRequest](c) || is[*pb.HeartbeatRequest](c)) && (c.reply != nil || c.unknown())
+}
 
 // copies groups the calls that sent the very same message.
 func copies(calls []call) map[proto.Message][]call {
@@ -154,8 +167,10 @@ func factsOf(k *call) (facts []fact) {
 		c.shard, c.token = request.Leases[0].Shard, request.Leases[0].Token
 		return []fact{{k, c, renewed, ok && len(k.reply.(*pb.RenewResponse).Stale) == 0}}
 	case *pb.HeartbeatRequest:
-		c.token = request.Tokens[0]
-		return []fact{{k, c, renewed, ok && len(k.reply.(*pb.HeartbeatResponse).Stale) == 0}}
+		return each(request.Tokens, func(token uint64) fact {
+			c.token = token
+			return fact{k, c, renewed, ok && !slices.Contains(k.reply.(*pb.HeartbeatResponse).Stale, token)}
+		})
 	}
 	switch reply := k.reply.(type) {
 	case *pb.AcquireResponse:
@@ -252,7 +267,8 @@ func (g *grant) learn(f fact) {
 		g.lastLive = max(g.lastLive, f.start)
 	}
 	if f.live && (f.kind == acquired || f.kind == renewed) {
-		g.holds = append(g.holds, hold{span{f.end, f.start + g.ttl*99/100}, g.node, g.shard, g.token})
+		sent := cmp.Or(f.firstCopy, f.call).start // An Accept is counted from its first copy.
+		g.holds = append(g.holds, hold{span{f.end, sent + g.ttl*99/100}, g.node, g.shard, g.token})
 	}
 }
 

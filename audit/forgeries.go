@@ -167,18 +167,48 @@ func forgeLostChange(e *evidence) {
 }
 
 func forgeSecondLeader(e *evidence) {
-	c := e.statuses()[0]
+	c := e.statuses[0]
 	e.add(c.end, "forged", c.request, &pb.StatusResponse{Leader: "forged", Term: c.reply.(*pb.StatusResponse).Term})
 }
 
 func forgeStaleStatus(e *evidence) {
-	c := e.statuses()[0]
+	c := e.statuses[0]
 	e.add(e.afterwards(), c.server, c.request, c.reply)
 }
 
 func forgeSilenced(e *evidence) {
 	f := first(e.faults, func(f fault) bool { return f.silent != nil })
 	e.add(f.start, f.silent[0], &pb.GetLeaseRequest{}, &pb.Lease{})
+}
+
+// relay forges a final answer on a session.
+func (e *evidence) relay(at instant, server string) {
+	e.add(at, server, &pb.GetLeaseRequest{}, &pb.Lease{}).session = true
+}
+
+// silence forges a fault that silences a server from a moment long after the rest of the record, which it returns.
+func (e *evidence) silence(length time.Duration) instant {
+	at := e.afterwards()
+	e.faults = append(e.faults, fault{span: span{at, at + min(length, never-at)}, silent: []string{"forged"}})
+	return at
+}
+
+func forgeCutOffRelay(e *evidence) { e.relay(e.silence(faultTime), "forged") }
+
+func forgeLateRelay(e *evidence) { e.relay(e.silence(never)+2*gossipRound, "forged") }
+
+func forgeRetiredRelay(e *evidence) {
+	at := e.silence(never)
+	e.add(at, "forged", &pb.DescribeRequest{}, &pb.Description{Stage: pb.Description_RETIRED})
+	e.relay(at+2, "forged")
+}
+
+func forgeRemovedAnswer(e *evidence) {
+	e.add(e.silence(never), "forged", &pb.GetLeaseRequest{}, &pb.Lease{})
+}
+
+func forgeStaleRelay(e *evidence) {
+	e.add(e.afterwards(), "s1", &pb.GetLeaseRequest{}, &pb.Lease{}).revision = 1
 }
 
 func forgeSplitBrain(e *evidence) {
@@ -206,3 +236,117 @@ func forgeNoHint(e *evidence) {
 }
 
 func forgeLostNode(e *evidence) { e.add(e.afterwards(), "", &pb.RegisterRequest{}, nil) }
+
+func forgeStaleStateFile(e *evidence) {
+	last := &e.listings[len(e.listings)-1]
+	last.servers = addresses([]*server{{ip: "127.0.1.1"}, {ip: "127.0.1.2"}, {ip: "127.0.1.3"}})
+}
+
+// forger is a node that only forgeries know, and forgedToken a token that no real grant reaches.
+var forger = claim{shard: "forged", node: "forged", incarnation: 1}
+
+const forgedToken = 1 << 60
+
+func (e *evidence) accepted(at instant, request *pb.AcceptRequest, tokens ...uint64) {
+	e.add(at, "s1", request, &pb.AcceptResponse{Tokens: tokens})
+}
+
+func forgeAcceptOfHeld(e *evidence) {
+	e.accepted(0, forger.accept(1, "forged"), forgedToken)
+	e.accepted(time.Second, claim{node: "rival", incarnation: 1}.accept(1, "forged"), forgedToken+1)
+}
+
+func forgeUndyingAccept(e *evidence) {
+	at, request := e.afterwards(), forger.accept(1, "forged")
+	for after := time.Duration(0); after <= 4*shortTTL; after += time.Second {
+		e.accepted(at+after, request, forgedToken)
+	}
+}
+
+func forgeUndyingWithHeartbeats(e *evidence) {
+	at, request := e.afterwards(), forger.accept(1, "forged")
+	e.accepted(at, request, forgedToken)
+	e.add(at+time.Second, "s1", &pb.HeartbeatRequest{Node: forger.node}, &pb.HeartbeatResponse{})
+	e.accepted(at+shortTTL+timeLimit+time.Millisecond, request, forgedToken)
+}
+
+// forgeRenewingRepeat has a lease last as if one repeat, halfway through, had renewed it.
+func forgeRenewingRepeat(e *evidence) {
+	at, request, status := e.afterwards(), forger.accept(1, "forged"), e.statuses[len(e.statuses)-1]
+	e.accepted(at, request, forgedToken)
+	e.accepted(at+shortTTL*3/2, request, forgedToken)
+	e.add(at+2*shortTTL, status.server, status.request, status.reply)
+}
+
+func forgeOneTokenForTwo(e *evidence) {
+	e.accepted(0, forger.accept(1, "a", "b"), forgedToken, forgedToken)
+}
+
+func forgeOneRevisionForTwo(e *evidence) {
+	s := first(e.sightings, func(s sighting) bool { return s.watcher == 0 && s.Lease.Shard == wideShards[1] })
+	s.WatchResponse_Change = &pb.WatchResponse_Change{Revision: s.Revision - 1, Lease: s.Lease}
+}
+
+func forgeZombieAccept(e *evidence) {
+	e.add(0, "s1", &pb.RegisterRequest{Node: forger.node}, &pb.RegisterResponse{Incarnation: forger.incarnation + 1})
+	e.accepted(time.Second, forger.accept(1, "forged"), forgedToken)
+}
+
+func forgeUnwatchedAccept(e *evidence) { e.accepted(0, forger.accept(1, "forged"), forgedToken) }
+
+func forgeLateAcceptWins(e *evidence) {
+	request := forger.accept(1, "forged")
+	e.accepted(0, request, forgedToken)
+	e.accepted(time.Minute, request, forgedToken+1)
+}
+
+func forgeShortAnswer(e *evidence) { e.accepted(0, forger.accept(1, "a", "b"), forgedToken) }
+
+func forgeForgottenAccept(e *evidence) {
+	request := forger.accept(1, "forged")
+	e.accepted(0, request, forgedToken)
+	e.accepted(time.Second, request, 0)
+}
+
+func forgeOthersToken(e *evidence) {
+	e.add(0, "s1", forger.acquire(1), &pb.AcquireResponse{Token: forgedToken})
+	e.accepted(time.Second, forger.accept(2, "forged"), forgedToken)
+}
+
+func forgeIntrusion(e *evidence) {
+	e.accepted(0, claim{node: intruder + "stranger", incarnation: 1}.accept(1, offeredShards[0]), forgedToken)
+}
+
+func forgeUninvitedAccept(e *evidence) { e.accepted(0, forger.accept(1, openShards[0]), forgedToken) }
+
+func forgeNoBids(e *evidence) { e.calls = slices.DeleteFunc(e.calls, is[*pb.BidRequest]) }
+
+// forgeBetterBids turns every position upside down.
+func forgeBetterBids(e *evidence) {
+	for i, c := range e.calls {
+		if request, ok := c.request.(*pb.BidRequest); ok {
+			request = proto.CloneOf(request)
+			for _, bid := range request.Bids {
+				bid.Position = ^bid.Position
+			}
+			e.calls[i].request = request
+		}
+	}
+}
+
+func forgeLongVacancy(e *evidence) { e.loaded.end = e.afterwards() }
+
+func forgeLostCandidacy(e *evidence) {
+	e.add(e.afterwards(), "s1", &pb.ListNodesRequest{}, &pb.ListNodesResponse{Nodes: []*pb.ListNodesResponse_Node{{}}}).who = sleeper
+}
+
+func forgeNoInvitations(e *evidence) { e.notices = nil }
+
+func forgeImpostor(e *evidence) {
+	c := first(e.trespasses, func(c call) bool { return is[*pb.AcceptRequest](c) && c.refusal != nil })
+	c.reply, c.refusal = &pb.AcceptResponse{Tokens: []uint64{0}}, nil
+}
+
+func forgeImpostorsGrant(e *evidence) {
+	e.add(0, "s1", &pb.GetLeaseRequest{Shard: forbiddenShard}, &pb.Lease{Holder: "scribe", Token: forgedToken})
+}

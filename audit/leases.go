@@ -33,25 +33,36 @@ func leaseLasts(e *evidence, t *tally) {
 	}
 }
 
-// leaseExpires: a plain node's lease ends once its renewals do, whatever elections follow. No document gives a
-// bound, so this allows a second ttl and the time limit, beyond any time without a majority.
+// leaseExpires: a lease ends once its renewals do, whatever elections follow. No document gives a bound, so this
+// allows a second ttl and the time limit, beyond any time without a majority. That is promised for a node that
+// falls silent. If its heartbeats go on, each new leader may count again, but only one ttl.
 func leaseExpires(e *evidence, t *tally) {
-	renewals := groupBy(where(e.calls, func(c call) bool {
-		return (is[*pb.AcquireRequest](c) || is[*pb.RenewRequest](c) || is[*pb.HeartbeatRequest](c)) && (c.reply != nil || c.unknown())
+	beats := groupBy(where(e.calls, func(c call) bool {
+		request, ok := c.request.(*pb.HeartbeatRequest)
+		return ok && request.Tokens == nil && c.reply != nil
 	}), func(c call) string { return c.who })
 	for _, g := range e.grants {
 		if g.ttl != shortTTL || g.releasedAt < g.dead.at {
 			continue
 		}
-		idle := span{end: g.lastLive}
-		for _, c := range renewals[g.node] {
-			names := claimOf(c.request).shard == g.shard || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })
-			if names && c.start <= g.lastLive {
-				idle.start = max(idle.start, c.end)
-			}
+		idle, limit := span{e.lastRenewed(g), g.lastLive}, 2*g.ttl+timeLimit
+		if slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) }) {
+			idle.start, limit = max(idle.start, e.termBegan(idle.end)), g.ttl+timeLimit
 		}
-		t.expect(e.charged(idle) <= 2*g.ttl+timeLimit, g, "live but not renewed", idle)
+		t.expect(e.charged(idle) <= limit, g, "live but not renewed", idle)
 	}
+}
+
+// lastRenewed is the latest at which a lease can have been granted or renewed, before it was last found live.
+func (e *evidence) lastRenewed(g *grant) instant {
+	last := g.seen.at
+	for _, c := range e.renewals[g.node] {
+		if c.end > last && c.start <= g.lastLive &&
+			(claimOf(c.request).shard == g.shard || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })) {
+			last = c.end
+		}
+	}
+	return last
 }
 
 // holdersResume: a node that never fails leads under one token from first to last. Its lease lapses only while
@@ -90,6 +101,13 @@ func tokenNamesOneGrant(e *evidence, t *tally) {
 	}
 }
 
+// tokenIsRevision: so the grants of one Accept have a revision each, and a watch can resume between them.
+func tokenIsRevision(e *evidence, t *tally) {
+	for _, g := range e.grants {
+		t.expect(g.from == g.token, g, "began at revision", g.from)
+	}
+}
+
 // staleTokenRefused: no call that begins after a token is known to be dead succeeds with it.
 func staleTokenRefused(e *evidence, t *tally) {
 	kinds := map[string]int{}
@@ -111,12 +129,14 @@ func borrowedTokenRefused(e *evidence, t *tally) {
 }
 
 // oldIncarnationRefused: incarnations rise, and once a node has registered again the old one can do nothing.
+// A bid gives no rights, and is left out.
 func oldIncarnationRefused(e *evidence, t *tally) {
 	incarnation := func(c call) uint64 {
 		reply, _ := c.reply.(*pb.RegisterResponse)
 		return max(reply.GetIncarnation(), claimOf(c.request).incarnation)
 	}
-	calls := append(where(e.calls, func(c call) bool { return !isWrite(c) }), e.writes...)
+	calls := slices.Concat(where(e.calls, func(c call) bool { return !isWrite(c) && !is[*pb.AcceptRequest](c) && !is[*pb.BidRequest](c) }),
+		where(e.acquires, call.partOfAccept), e.writes)
 	slices.SortFunc(calls, func(a, b call) int { return int(a.start - b.start) })
 	calls = where(calls, func(c call) bool { return c.final() && incarnation(c) != 0 })
 	for _, calls := range groupBy(calls, func(c call) string { return c.who }) {
@@ -152,7 +172,7 @@ func heldIsTrue(e *evidence, t *tally) {
 
 // winners returns, for each plain node's grant, the acquires that can have won it.
 func (e *evidence) winners() map[*grant][]call {
-	acquires := groupBy(where(e.calls, is[*pb.AcquireRequest]), func(c call) claim { return claimOf(c.request) })
+	acquires := groupBy(e.acquires, func(c call) claim { return claimOf(c.request) })
 	winners := map[*grant][]call{}
 	for _, g := range e.grants {
 		if g.incarnation != 0 {

@@ -2,11 +2,16 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,11 +24,11 @@ import (
 const (
 	libraryNodes = 6
 	steadyNodes  = 4
-	watchers     = 2
+	watchers     = 3
 )
 
 // finder starts from the founders, however long they have been gone, and falls back on discovery.
-func (c *cluster) finder(ip string) client.Cluster {
+func (c *cluster) finder(ip string, certificate *tls.Config) client.Cluster {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(ip)}}
 	return client.Cluster{
 		Servers:   addresses(c.all()[:3]),
@@ -31,6 +36,7 @@ func (c *cluster) finder(ip string) client.Cluster {
 		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
 			return dialer.DialContext(ctx, "tcp", address)
 		},
+		TLS: certificate,
 		Log: slog.New(slog.DiscardHandler),
 	}
 }
@@ -46,23 +52,37 @@ func (l libraryNode) name() string { return fmt.Sprint("library", l.number) }
 func (l libraryNode) ip() string   { return fmt.Sprint("127.0.2.", l.number+1) }
 
 func (l libraryNode) work(ctx context.Context) {
+	cluster := l.finder(l.ip(), issue(l.authority(), "node", l.name()))
 	for ctx.Err() == nil {
 		life, crash := context.WithTimeout(ctx, 5*time.Second+rand.N(30*time.Second))
-		l.live(life)
+		l.live(life, cluster)
 		crash()
 	}
 }
 
-func (l libraryNode) live(ctx context.Context) {
-	var node *client.Node
+func (l libraryNode) join(cluster client.Cluster) (node *client.Node) {
 	l.do(&pb.RegisterRequest{Node: l.name()}, func(ctx context.Context) (_ proto.Message, err error) {
-		node, err = client.Join(ctx, client.Config{Cluster: l.finder(l.ip()), Name: l.name(), TTL: shortTTL,
-			OnLease: l.lead})
+		node, err = client.Join(ctx, client.Config{Cluster: cluster, Name: l.name(), TTL: shortTTL, OnLease: l.lead})
 		if err != nil {
 			return nil, err
 		}
 		return &pb.RegisterResponse{Incarnation: node.Incarnation()}, nil
 	})
+	return node
+}
+
+// joinByStateFile starts the node with no other way to find the cluster than a file that another has kept.
+func (l libraryNode) joinByStateFile(path string) {
+	cluster := l.finder(l.ip(), issue(l.authority(), "node", l.name()))
+	cluster.Servers, cluster.Discovery, cluster.StateFile = nil, nil, path+".copy"
+	run("", "cp", path, cluster.StateFile)
+	if node := l.join(cluster); node != nil {
+		node.Drop()
+	}
+}
+
+func (l libraryNode) live(ctx context.Context, cluster client.Cluster) {
+	node := l.join(cluster)
 	if node == nil {
 		return
 	}
@@ -130,7 +150,9 @@ func steadyName(number int) string { return fmt.Sprint("steady", number) }
 // Its ttl is shorter than most outages.
 func holdSteadily(c *cluster, number int) *client.Node {
 	name, ctx := steadyName(number), context.Background()
-	node, err := client.Join(ctx, client.Config{Cluster: c.finder("127.0.0.1"), Name: name, TTL: shortTTL,
+	cluster := c.finder("127.0.0.1", issue(c.authority(), "node", name))
+	cluster.StateFile = c.stateFile(number)
+	node, err := client.Join(ctx, client.Config{Cluster: cluster, Name: name, TTL: shortTTL,
 		OnLease: func(lease *client.Lease) {
 			for c.noteHold(name, lease) {
 				time.Sleep(50 * time.Millisecond)
@@ -139,6 +161,23 @@ func holdSteadily(c *cluster, number int) *client.Node {
 	must(err)
 	must(node.Stand(ctx, client.Candidacy{Shard: name}))
 	return node
+}
+
+func (c *cluster) stateFile(number int) string {
+	return filepath.Join(c.dir, "data", steadyName(number)+".json")
+}
+
+// readStateFiles records which addresses each steady node has on disk. The format is not documented.
+func (c *cluster) readStateFiles(ctx context.Context) {
+	address := regexp.MustCompile(`127\.0\.1\.\d+:7400`)
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for number := range steadyNodes {
+			at := now()
+			text, _ := os.ReadFile(c.stateFile(number)) // A file that is missing names nobody.
+			servers := slices.Compact(slices.Sorted(slices.Values(address.FindAllString(string(text), -1))))
+			note(c.recorder, &c.listings, listing{at, steadyName(number), servers})
+		}
+	}
 }
 
 // do records a call of the client package as the plain request that it stands for.
@@ -172,7 +211,7 @@ func meddle(ctx context.Context, operator caller) {
 }
 
 // startWatchers returns once each has the empty opening list. The first keeps one watch; the others break off
-// every second and resume.
+// every second and resume, the last of them in the middle of a message, and so of an Accept's grants.
 func startWatchers(c *cluster) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var listed, ended sync.WaitGroup
@@ -185,7 +224,7 @@ func startWatchers(c *cluster) (stop func()) {
 }
 
 func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
-	conn, err := client.Dial(c.finder("127.0.0.1"))
+	conn, err := client.Dial(c.finder("127.0.0.1", issue(c.authority(), "reader", fmt.Sprint("watcher", watcher))))
 	must(err)
 	defer conn.Close()
 	breakOff := errors.New("broken off")
@@ -193,10 +232,14 @@ func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
 		until := now() + time.Second
 		err := conn.Watch(ctx, "", after, func(message *pb.WatchResponse) error {
 			listed()
-			for _, change := range message.Changes {
+			for i, change := range message.Changes {
+				if watcher == watchers-1 && now() > until && i > 0 && message.Changes[i-1].Revision < change.Revision {
+					after = message.Changes[i-1].Revision
+					return breakOff
+				}
 				note(c.recorder, &c.sightings, sighting{now(), watcher, change})
 			}
-			if after = message.Revision; watcher > 0 && now() > until {
+			if after = message.Revision; watcher == 1 && now() > until {
 				return breakOff
 			}
 			return nil

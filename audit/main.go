@@ -2,9 +2,9 @@
 // and shares no code with the lab or the judge, so that a misreading in one is not repeated in the other.
 //
 // It runs real servers in a network namespace of its own (cluster.go), breaks and reshapes them (script.go)
-// while nodes work and misbehave (nodes.go, library.go, sessions.go), and records every call (caller.go).
-// Then it holds the record against each promise (checks.go). A check passes only if it met some cases, found
-// no violation, and does find one in a forged copy of the record. See docs/audit.md.
+// while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go), and records every
+// call (caller.go). Then it holds the record against each promise (checks.go). A check passes only if it met some
+// cases, found no violation, and does find one in each forged copy of the record. See docs/audit.md.
 package main
 
 import (
@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
-	"time"
 )
 
 var (
@@ -67,7 +66,7 @@ func play(dir string) *record {
 	r := &recorder{}
 	c := newCluster(r, dir)
 	defer c.destroy()
-	operator := newCaller(c, "operator", false)
+	operator := newCaller(c, "operator", "operator", byGRPC)
 	stopWatchers := startWatchers(c)
 	scribe := newScribe(c)
 	for i := range steadyNodes {
@@ -75,29 +74,47 @@ func play(dir string) *record {
 	}
 
 	ctx, stop := context.WithCancel(context.Background())
+	dozing := newOnlooker(c, sleeper)
 	var load sync.WaitGroup
 	load.Go(func() { r.timeStalls(ctx, "scheduler", func() {}) })
 	load.Go(func() { r.timeStalls(ctx, "disk", syncer(filepath.Join(dir, "sync"))) })
-	load.Go(func() { scribe.pester(ctx) })
-	load.Go(func() { scribe.dictate(ctx) })
-	load.Go(func() { meddle(ctx, operator) })
-	for i := range plainNodes {
-		load.Go(func() { newPlainNode(c, i).work(ctx) })
+	for _, work := range append(workers(ctx, operator, scribe), dozing.doze) {
+		load.Go(func() { work(ctx) })
 	}
-	for i := range libraryNodes {
-		load.Go(func() { libraryNode{c, i}.work(ctx) })
-	}
-	s := script{cluster: c, operator: operator, rand: rand.New(rand.NewPCG(*seed, 0))}
+	s, start := script{cluster: c, operator: operator, scribe: scribe, rand: rand.New(rand.NewPCG(*seed, 0))}, now()
 	s.play()
+	loaded := span{start, now()}
 	stop()
 	load.Wait()
 
 	s.killAll()
 	scribe.readBack()
 	s.history()
-	time.Sleep(3 * time.Second) // For the watchers to hear of the last grant.
+	libraryNode{c, 0}.joinByStateFile(c.stateFile(0))
+	dozing.wake() // Meanwhile the watchers hear of the last grant.
 	stopWatchers()
-	return r.copy()
+	seen := r.copy()
+	seen.loaded = loaded
+	return seen
+}
+
+// workers returns what runs beside the script. The bidders stand before any intruder asks for their shards.
+func workers(ctx context.Context, operator caller, s scribe) []func(context.Context) {
+	c := operator.cluster
+	sweeper := newOnlooker(c, "sweeper")
+	all := []func(context.Context){s.pester, c.readStateFiles, sweeper.beat, sweeper.sweep,
+		func(ctx context.Context) { meddle(ctx, operator) }, func(ctx context.Context) { trespass(ctx, s) }}
+	for i := range plainNodes {
+		all = append(all, newPlainNode(c, i).work)
+	}
+	for i := range libraryNodes {
+		all = append(all, libraryNode{c, i}.work)
+	}
+	for i := range bidders {
+		lasting, restless := newBidder(ctx, c, fmt.Sprint("bidder", i), offeredShards), newBidder(ctx, c, fmt.Sprint("restless", i), restlessShards)
+		all = append(all, lasting.beat, lasting.presume(offeredShards), restless.beat, restless.presume(restlessShards), restless.restart)
+	}
+	return append(all, intruders(operator)...)
 }
 
 func must(err error) {

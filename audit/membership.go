@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,12 +88,8 @@ func changesSurvive(e *evidence, t *tally) {
 	}
 }
 
-func (r *record) statuses() []call {
-	return where(r.calls, func(c call) bool { _, ok := c.reply.(*pb.StatusResponse); return ok })
-}
-
 func oneLeaderATerm(e *evidence, t *tally) {
-	terms := groupBy(e.statuses(), func(c call) uint64 { return c.reply.(*pb.StatusResponse).Term })
+	terms := groupBy(e.statuses, func(c call) uint64 { return c.reply.(*pb.StatusResponse).Term })
 	for _, calls := range terms {
 		for c, status := range replies[*pb.StatusResponse](calls) {
 			t.expect(c.server == calls[0].server && status.Leader == c.server, calls[0], c)
@@ -106,7 +103,7 @@ func statusCurrent(e *evidence, t *tally) {
 	type status = pb.StatusResponse
 	for _, field := range []func(*status) uint64{(*status).GetConfig, (*status).GetTerm, (*status).GetRevision} {
 		rank := func(c call) uint64 { return field(c.reply.(*status)) }
-		inOrder(e.statuses(), rank, func(c, before call) { t.expect(rank(c) >= rank(before), before, c) })
+		inOrder(e.statuses, rank, func(c, before call) { t.expect(rank(c) >= rank(before), before, c) })
 	}
 }
 
@@ -115,7 +112,7 @@ func needsLeader(c call) bool { return !is[*pb.DescribeRequest](c) && c.server !
 
 // noMajorityNoAnswer: a server that is cut off, outvoted or removed only refuses.
 func noMajorityNoAnswer(e *evidence, t *tally) {
-	removed := 0
+	removed, relayed, latest := 0, 0, time.Duration(0)
 	for _, f := range where(e.faults, func(f fault) bool { return f.silent != nil }) {
 		for _, c := range e.calls {
 			if c.within(f.span) && needsLeader(c) && slices.Contains(f.silent, c.server) && c.err == nil {
@@ -123,19 +120,75 @@ func noMajorityNoAnswer(e *evidence, t *tally) {
 				if f.end == never {
 					removed++
 				}
+				if c.final() && f.end == never {
+					relayed, latest = relayed+1, max(latest, c.start-f.start)
+				}
 			}
 		}
 	}
-	t.remark = fmt.Sprint(removed, " at removed servers")
+	t.remark = fmt.Sprintf("%d at removed servers; %d relayed, the last after %v", removed, relayed, latest.Round(time.Millisecond))
 }
 
-// mayRelay reports whether a call was sent on a session to a server that had only just been removed, and had not
-// yet called itself retired. Until it hears, it passes on the true leader's answers, as any follower does.
+// gossipRound is how often servers are told the news, that of their removal included.
+const gossipRound = 50 * time.Millisecond
+
+// mayRelay reports whether a call was sent on a session to a server that had only just been removed: it had not
+// yet called itself retired, and the round of gossip that tells it had not been sent and had a round to arrive.
+// Until it hears, it passes on the true leader's answers, as any follower does.
 func (e *evidence) mayRelay(f fault, c call) bool {
-	return c.session && f.end == never && c.start < f.start+timeLimit && !slices.ContainsFunc(e.calls, func(before call) bool {
-		d, _ := before.reply.(*pb.Description)
-		return before.server == c.server && before.end < c.start && d.GetStage() == pb.Description_RETIRED
+	stalls := where(e.faults, func(f fault) bool { return f.ownTime })
+	return c.session && f.end == never && uncovered(span{f.start, c.start}, stalls) < 2*gossipRound &&
+		!slices.ContainsFunc(e.calls, func(before call) bool {
+			d, _ := before.reply.(*pb.Description)
+			return before.server == c.server && before.end < c.start && d.GetStage() == pb.Description_RETIRED
+		})
+}
+
+// relayedAnswersCurrent: whichever server an answer on a session comes through, it is from a leader that has
+// reached every revision that anybody had been told of.
+func relayedAnswersCurrent(e *evidence, t *tally) {
+	rank := func(c call) uint64 {
+		if reply, ok := c.reply.(interface{ GetRevision() uint64 }); ok {
+			return max(c.revision, reply.GetRevision())
+		}
+		return c.revision
+	}
+	inOrder(where(e.calls, func(c call) bool { return c.final() && needsLeader(c) && rank(c) != 0 }), rank, func(c, before call) {
+		if c.revision != 0 {
+			t.expect(c.revision >= rank(before), before, rank(before), c, c.revision)
+		}
 	})
+}
+
+// stateFileCurrent: within a second of any caller hearing of a configuration, each running node has its servers on
+// disk, or those of a later one.
+func stateFileCurrent(e *evidence, t *tally) {
+	known := map[uint64]instant{} // When each number, or a higher one, was first reported.
+	for c, status := range replies[*pb.StatusResponse](e.statuses) {
+		for n := status.Config; n > 0 && (known[n] == 0 || c.end < known[n]); n-- {
+			known[n] = c.end
+		}
+	}
+	lists := map[uint64][]string{}
+	for n, c := range e.configurations {
+		lists[n] = slices.Compact(slices.Sorted(slices.Values(each(c.Servers, (*pb.Server).GetAddress))))
+	}
+	var longest time.Duration
+	for _, l := range e.listings {
+		var has uint64
+		for n, list := range lists {
+			if n > has && known[n-1] < l.at+timeLimit && slices.Equal(list, l.servers) { // Not one of the far future.
+				has = n
+			}
+		}
+		var behind time.Duration
+		if since, ok := known[has+1]; ok && since < l.at {
+			behind = e.charged(span{max(since, e.loaded.start), l.at})
+		}
+		t.expect(behind <= time.Second, fmt.Sprintf("%.4f %s had %v, %v after configuration %d", l.at.Seconds(), l.node, l.servers, behind, has+1))
+		longest = max(longest, behind)
+	}
+	t.remark = fmt.Sprint("longest ", longest.Round(time.Millisecond))
 }
 
 // neverTwoMajorities: while old and new servers are parted in the middle of a change, at most one side serves.

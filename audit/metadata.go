@@ -121,5 +121,6 @@ func refusedHasNoEffect(e *evidence, t *tally) {
 		t.expect(found[keyOf(w)] == register{}, w, found[keyOf(w)])
 		reasons[w.refusal.Reason]++
 	}
+	t.expect(reasons[pb.Reason_OVERLOADED] > 0, "the flood overloaded nobody")
 	t.remark = fmt.Sprint(reasons)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +48,10 @@ func (c claim) acquire(id uint64) proto.Message {
 	return &pb.AcquireRequest{Shard: c.shard, Node: c.node, Incarnation: c.incarnation, Ttl: durationpb.New(shortTTL), RequestId: id}
 }
 
+func (c claim) accept(id uint64, shards ...string) *pb.AcceptRequest {
+	return &pb.AcceptRequest{Shards: shards, Node: c.node, Incarnation: c.incarnation, Ttl: durationpb.New(shortTTL), RequestId: id}
+}
+
 func (c claim) renew() proto.Message {
 	return &pb.RenewRequest{Node: c.node, Incarnation: c.incarnation, Leases: []*pb.RenewRequest_Held{{Shard: c.shard, Token: c.token}}}
 }
@@ -83,7 +86,7 @@ type plainNode struct {
 }
 
 func newPlainNode(c *cluster, number int) *plainNode {
-	return &plainNode{caller: newCaller(c, fmt.Sprint("plain", number), number%2 == 0)}
+	return &plainNode{caller: newCaller(c, "node", fmt.Sprint("plain", number), []way{byJSON, byGRPC}[number%2])}
 }
 
 func (n *plainNode) work(ctx context.Context) {
@@ -194,46 +197,5 @@ func (n *plainNode) misbehave() {
 		n.once(c.release())
 	} else {
 		n.use(c)
-	}
-}
-
-// The scribe holds one long lease, and calls every server all the time, whether it leads, is cut off or was
-// removed. It writes each of its keys once and never retries, so the last read shows what each answer was worth.
-type scribe struct {
-	caller
-	lease claim
-}
-
-func newScribe(c *cluster) scribe {
-	s := scribe{newCaller(c, "scribe", false), claim{shard: ledger, node: "scribe"}}
-	s.lease.incarnation = ask[*pb.RegisterResponse](s.caller, &pb.RegisterRequest{Node: s.name, RequestId: 1}).GetIncarnation()
-	s.lease.token = ask[*pb.AcquireResponse](s.caller,
-		&pb.AcquireRequest{Shard: ledger, Node: s.name, Incarnation: s.lease.incarnation, Ttl: durationpb.New(time.Minute)}).GetToken()
-	return s
-}
-
-func (s scribe) pester(ctx context.Context) {
-	var open sync.WaitGroup
-	defer open.Wait()
-	for ; ctx.Err() == nil; time.Sleep(15 * time.Millisecond) {
-		for _, to := range s.running() {
-			request := pick([]proto.Message{
-				s.lease.put(string(newValue()), 0, nil), s.lease.put(string(newValue()), 0, nil), s.lease.renew(),
-				&pb.GetLeaseRequest{Shard: pick(allShards)}, &pb.GetMetaRequest{Shard: pick(allShards), Key: pick(keys)},
-				&pb.ListLeasesRequest{}, &pb.StatusRequest{}, &pb.DescribeRequest{History: rand.IntN(10) == 0},
-			})
-			open.Go(func() { newCaller(s.cluster, s.name, rand.IntN(2) == 0).send(to, request) })
-		}
-	}
-}
-
-func (s scribe) readBack() {
-	for after, more := "", true; more; more = after != "" {
-		after = ask[*pb.ListMetaResponse](s.caller, &pb.ListMetaRequest{Shard: ledger, After: after}).GetNext()
-	}
-	for _, shard := range allShards {
-		for _, key := range keys {
-			s.persist(&pb.GetMetaRequest{Shard: shard, Key: key})
-		}
 	}
 }

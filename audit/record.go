@@ -44,6 +44,9 @@ type call struct {
 	refusal *pb.Refusal
 	err     error // Why there was no answer.
 
+	revision  uint64 // The leader's, if a session gave it.
+	firstCopy *call  // Of the Accept that this stands for a part of. See splitAccepts.
+
 	httpStatus int // Zero over gRPC.
 	retryAfter string
 }
@@ -69,7 +72,14 @@ func (c call) String() string {
 	} else if c.refusal != nil {
 		answer = fmt.Sprintf("%v %q", c.refusal.Reason, c.refusal.Message)
 	}
-	return fmt.Sprintf("%v %s>%s %s{%v} = %s", c.span, c.who, c.server, proto.MessageName(c.request).Name(), c.request, answer)
+	kind := string(proto.MessageName(c.request).Name())
+	if c.partOfAccept() {
+		kind = "part of an AcceptRequest"
+	}
+	if c.session {
+		kind = "session " + kind
+	}
+	return fmt.Sprintf("%v %s>%s %s{%.400v} = %s", c.span, c.who, c.server, kind, c.request, answer)
 }
 
 // A hold is a time for which a node was entitled to lead a shard, unless it released the token.
@@ -84,6 +94,20 @@ type sighting struct {
 	at      instant
 	watcher int
 	*pb.WatchResponse_Change
+}
+
+// A notice is one that a node on a gRPC session was sent.
+type notice struct {
+	at   instant
+	node string
+	*pb.Notice
+}
+
+// A listing is the servers that a node's state file named, when it was read.
+type listing struct {
+	at      instant
+	node    string
+	servers []string // Sorted addresses.
 }
 
 // A fault is something that the script did, and what the promises allow while it lasts.
@@ -101,15 +125,20 @@ type fault struct {
 
 // A record is all that the checks may know.
 type record struct {
-	calls     []call // In order of start.
-	holds     []hold // As the client package reported them. Those of plain nodes follow from their calls.
-	sightings []sighting
-	faults    []fault
-	troubles  []string // Things that should have happened and did not, and the reverse.
+	loaded     span   // While the nodes were at work.
+	calls      []call // In order of start.
+	holds      []hold // As the client package reported them. Those of plain nodes follow from their calls.
+	trespasses []call // By callers whose certificates do not allow them.
+	sightings  []sighting
+	notices    []notice
+	listings   []listing
+	faults     []fault
+	troubles   []string // Things that should have happened and did not, and the reverse.
 }
 
 func (r *record) clone() *record {
-	return &record{slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.sightings), slices.Clone(r.faults), slices.Clone(r.troubles)}
+	return &record{r.loaded, slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.trespasses), slices.Clone(r.sightings),
+		slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
 }
 
 func (r *record) faultNamed(name string) fault {
@@ -125,7 +154,7 @@ func (r *record) save(path string) error {
 	for _, f := range r.faults {
 		fmt.Fprintln(&text, f.span, "fault", f.name, f.absent, f.silent, f.side)
 	}
-	for _, c := range r.calls {
+	for _, c := range slices.Concat(r.calls, r.trespasses) {
 		fmt.Fprintln(&text, c)
 	}
 	for _, h := range r.holds {
@@ -133,6 +162,12 @@ func (r *record) save(path string) error {
 	}
 	for _, s := range r.sightings {
 		fmt.Fprintf(&text, "%.4f watcher %d %v\n", s.at.Seconds(), s.watcher, s.WatchResponse_Change)
+	}
+	for _, n := range r.notices {
+		fmt.Fprintf(&text, "%.4f notice %s %v\n", n.at.Seconds(), n.node, n.Notice)
+	}
+	for _, l := range r.listings {
+		fmt.Fprintf(&text, "%.4f listing %s %v\n", l.at.Seconds(), l.node, l.servers)
 	}
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
@@ -144,10 +179,10 @@ type recorder struct {
 }
 
 // note appends to one of the recorder's lists.
-func note[T any](r *recorder, list *[]T, item T) {
+func note[T any](r *recorder, list *[]T, items ...T) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	*list = append(*list, item)
+	*list = append(*list, items...)
 }
 
 func (r *recorder) trouble(format string, args ...any) {

@@ -23,6 +23,7 @@ const (
 type script struct {
 	*cluster
 	operator caller
+	scribe   scribe
 	rand     *rand.Rand
 	voters   []*server
 }
@@ -31,8 +32,9 @@ func (s *script) play() {
 	s.voters = s.all()
 	time.Sleep(calmTime)
 	common := []func(){s.killLeader, s.killAll, s.pauseLeader, s.isolateLeader, s.deafenLeader, s.muteLeader,
-		s.cutOneLink, s.loseMajority, s.cutNodes, s.transfer, s.wipe}
+		s.cutOneLink, s.loseMajority, s.cutNodes, s.transfer, s.wipe, s.stopLeader}
 	s.some(len(common)+1, append(common, s.rollBack))
+	s.flood()
 
 	s.cancel()
 	traps := s.layTraps()
@@ -131,6 +133,17 @@ func (s *script) crash(f fault, length time.Duration, victims ...*server) {
 func (s *script) killLeader() {
 	leader, _ := s.roles()
 	s.crash(fault{name: "kill -9 the leader"}, faultTime, leader)
+}
+
+func (s *script) stopLeader() {
+	leader, _ := s.roles()
+	s.during(fault{name: "SIGTERM the leader", absent: names(leader)}, calmTime,
+		func() { s.end(syscall.SIGTERM, leader) }, func() { s.restart(leader) })
+}
+
+// flood excuses nothing: every limit holds in an overload, and no healthy holder may lapse.
+func (s *script) flood() {
+	s.during(fault{name: "flood with writes"}, calmTime, func() { s.scribe.flood(s.voters) }, func() {})
 }
 
 func (s *script) killAll() {

@@ -1,101 +1,141 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "tenure/api/tenure/v1"
 )
 
-// dictate keeps a gRPC session to every running server, and sends the scribe's calls on each. A follower
-// relays these and asks again after an election, which it never does for a plain call.
-func (s scribe) dictate(ctx context.Context) {
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
-	for known := 0; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		for _, to := range s.all()[known:] {
-			known++
-			sessions.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-					s.keepSession(ctx, to)
-				}
-			})
-		}
-	}
-}
-
-// A session matches answers to calls.
+// A session is a gRPC stream that matches answers to calls. A follower relays these calls and asks again after
+// an election, which it never does for a plain one.
 type session struct {
-	ended   context.Context
-	waiting sync.Map // From a call's id to a channel for its answer.
+	life    context.Context
+	out     chan *pb.Calls
+	lastID  atomic.Uint64
+	waiting sync.Map // From a call's id to a channel for its arrival.
 }
 
-// keepSession returns once the session or ctx has ended, and every call is recorded.
-func (s scribe) keepSession(ctx context.Context, to *server) {
-	life, end := context.WithCancel(context.Background())
-	defer end()
-	stream, err := pb.NewSessionServiceClient(to.conn).Open(life)
+type arrival struct {
+	*pb.Answer
+	at instant
+}
+
+// sessionTo returns the caller's session to a server, and begins to open one if the last has ended.
+func (c caller) sessionTo(to *server) *session {
+	conn := c.conn(to)
+	c.linking.Lock()
+	defer c.linking.Unlock()
+	if s := c.sessions[to]; s != nil && s.life.Err() == nil {
+		return s
+	}
+	life, end := context.WithCancelCause(context.Background())
+	s := &session{life: life, out: make(chan *pb.Calls)}
+	c.sessions[to] = s
+	go func() { end(s.run(pb.NewSessionServiceClient(conn), c.hear)) }()
+	return s
+}
+
+func (c caller) hear(n *pb.Notice) {
+	note(c.recorder, &c.notices, notice{now(), c.name, n})
+	if c.heard != nil {
+		c.heard(n)
+	}
+}
+
+func (s *session) run(service pb.SessionServiceClient, hear func(*pb.Notice)) error {
+	stream, err := service.Open(s.life)
 	if err != nil {
-		return
+		return err
 	}
-	if _, err := stream.Recv(); err != nil {
-		return
+	if _, err := stream.Recv(); err != nil { // The first view.
+		return err
 	}
-	open := &session{ended: life}
-	go func() {
-		defer end()
-		open.receive(stream)
-	}()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for id := uint64(1); cmp.Or(ctx.Err(), life.Err()) == nil; id++ {
-		sent, request := s.nextCall(id)
-		answer := make(chan *pb.Answer, 1)
-		open.waiting.Store(id, answer)
-		k := call{who: s.name, server: to.name, session: true, request: request, span: span{start: now()}}
-		_ = stream.Send(&pb.Calls{Calls: []*pb.Call{sent}}) // If the stream is broken, receive ends the session.
-		calls.Go(func() { note(s.recorder, &s.calls, open.await(k, answer)) })
-		time.Sleep(15 * time.Millisecond)
-	}
-}
-
-// nextCall is a write of a new key or a read, in turn.
-func (s scribe) nextCall(id uint64) (*pb.Call, proto.Message) {
-	if id%2 == 0 {
-		put := s.lease.put(string(newValue()), 0, nil)
-		return &pb.Call{Id: id, Request: &pb.Call_Put{Put: put}}, put
-	}
-	get := &pb.GetMetaRequest{Shard: pick(allShards), Key: pick(keys)}
-	return &pb.Call{Id: id, Request: &pb.Call_GetMeta{GetMeta: get}}, get
-}
-
-func (s *session) receive(stream pb.SessionService_OpenClient) {
-	for delivery, err := stream.Recv(); err == nil; delivery, err = stream.Recv() {
+	go s.transmit(stream)
+	for {
+		delivery, err := stream.Recv()
+		if err != nil {
+			return err
+		}
 		for _, a := range delivery.Answers {
-			if answer, ok := s.waiting.LoadAndDelete(a.Id); ok {
-				answer.(chan *pb.Answer) <- a
+			if waiter, ok := s.waiting.LoadAndDelete(a.Id); ok {
+				waiter.(chan arrival) <- arrival{a, now()}
 			}
 		}
+		for _, n := range delivery.Notices {
+			hear(n)
+		}
 	}
 }
 
-func (s *session) await(k call, answer chan *pb.Answer) call {
-	ctx, cancel := context.WithTimeout(s.ended, patience)
-	defer cancel()
-	select {
-	case a := <-answer:
-		if k.refusal = a.GetRefusal(); k.refusal == nil && isWrite(k) {
-			k.reply = a.GetWrite()
-		} else if k.refusal == nil {
-			k.reply = a.GetGetMeta()
+func (s *session) transmit(stream pb.SessionService_OpenClient) {
+	for {
+		select {
+		case calls := <-s.out:
+			_ = stream.Send(calls) // If the stream is broken, run ends the session.
+		case <-s.life.Done():
+			return
 		}
-	case <-ctx.Done():
-		k.err = ctx.Err()
 	}
-	k.end = now()
-	return k
+}
+
+// exchange sends requests in one message, and returns what came of each.
+func (c caller) exchange(to *server, requests ...proto.Message) (calls []call) {
+	s, start, message := c.sessionTo(to), now(), &pb.Calls{}
+	ctx, cancel := context.WithTimeout(s.life, patience)
+	defer cancel()
+	var arrivals []chan arrival
+	for _, request := range requests {
+		sent, arrived := &pb.Call{Id: s.lastID.Add(1), SeenRevision: c.seenRevision}, make(chan arrival, 1)
+		sent.ProtoReflect().Set(fieldFor(request), protoreflect.ValueOfMessage(request.ProtoReflect()))
+		s.waiting.Store(sent.Id, arrived)
+		message.Calls, arrivals = append(message.Calls, sent), append(arrivals, arrived)
+	}
+	select {
+	case s.out <- message:
+	case <-ctx.Done():
+	}
+	for i, request := range requests {
+		k := call{who: c.name, server: to.name, session: true, request: request, span: span{start: start}}
+		k.await(ctx, arrivals[i])
+		calls = append(calls, k)
+	}
+	return calls
+}
+
+// fieldFor returns the field of a Call that carries such a request.
+func fieldFor(request proto.Message) protoreflect.FieldDescriptor {
+	fields := (*pb.Call)(nil).ProtoReflect().Descriptor().Fields()
+	for i := 0; ; i++ {
+		if fields.Get(i).Message() == request.ProtoReflect().Descriptor() {
+			return fields.Get(i)
+		}
+	}
+}
+
+func (k *call) await(ctx context.Context, arrived chan arrival) {
+	select {
+	case a := <-arrived:
+		k.take(a)
+	case <-ctx.Done():
+		if len(arrived) > 0 {
+			k.take(<-arrived)
+		} else {
+			k.end, k.err = now(), context.Cause(ctx)
+		}
+	}
+}
+
+func (k *call) take(a arrival) {
+	k.end, k.revision, k.refusal = a.at, a.Revision, a.GetRefusal()
+	answer := a.ProtoReflect()
+	if field := answer.WhichOneof(answer.Descriptor().Oneofs().ByName("response")); field == nil {
+		k.reply = emptyReply(k.request)
+	} else if k.refusal == nil {
+		k.reply = answer.Get(field).Message().Interface()
+	}
 }

@@ -19,6 +19,30 @@ func (r *record) charged(s span, parties ...string) time.Duration {
 	return uncovered(s, where(r.faults, func(f fault) bool { return f.outage || f.excuses(parties...) }))
 }
 
+// termBegan is the latest at which the leader of a given moment can have taken office.
+func (e *evidence) termBegan(at instant) instant {
+	term := func(c call) uint64 { return c.reply.(*pb.StatusResponse).Term }
+	next := slices.IndexFunc(e.statuses, func(c call) bool { return c.start > at })
+	if next < 0 {
+		next = len(e.statuses) - 1
+	}
+	return first(e.statuses, func(c call) bool { return term(c) >= term(e.statuses[next]) }).end
+}
+
+// undisturbed reports whether a span met no fault, stall or election.
+func (e *evidence) undisturbed(s span) bool {
+	var before, after uint64
+	for c, status := range replies[*pb.StatusResponse](e.statuses) {
+		if c.end < s.start {
+			before = status.Term
+		} else if c.start > s.end {
+			after = status.Term
+			break
+		}
+	}
+	return before == after && !slices.ContainsFunc(e.faults, func(f fault) bool { return f.end != never && f.overlap(s) > 0 })
+}
+
 func (f fault) excuses(parties ...string) bool {
 	return f.ownTime || slices.ContainsFunc(parties, func(p string) bool { return slices.Contains(f.absent, p) })
 }

@@ -434,7 +434,10 @@ func (n *Node) finish(now mono.Instant, op *Op, err error) {
 		n.registered(now, op)
 	case toRenew:
 		n.renewed(now, op)
-	case toAcquire, toAccept:
+	case toAcquire:
+		n.acquired(now, op)
+	case toAccept:
+		n.accepting = false
 		n.acquired(now, op)
 	case toRelease:
 		n.released(op)

@@ -1,12 +1,17 @@
 package holder
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/mono"
 )
+
+// A bid waits this long for positions that the application is still finding, so that they share a call.
+const bidGather = 5 * time.Millisecond
 
 type candidacy struct {
 	// fit has the shards that the node stands for, and whether it may lead each. It changes when
@@ -19,10 +24,14 @@ type candidacy struct {
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
 	bids    map[string]*pb.BidRequest_Bid
 	bidding bool
+	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
+	// Invitations gather in the same way.
+	invitations map[string]bool
+	accepting   bool
 }
 
 func newCandidacy() candidacy {
-	return candidacy{fit: map[string]bool{}, canvassed: map[string]bool{}, bids: map[string]*pb.BidRequest_Bid{}}
+	return candidacy{fit: map[string]bool{}, canvassed: map[string]bool{}, bids: map[string]*pb.BidRequest_Bid{}, invitations: map[string]bool{}}
 }
 
 // Stand changes the node's candidacies, at most pb.MaxShards of each kind at a time.
@@ -82,15 +91,13 @@ func (n *Node) notice(now mono.Instant, notice *pb.Notice) {
 			n.out.Canvass = append(n.out.Canvass, shard)
 		}
 	}
-	var invited []string
 	for _, shard := range notice.Invite {
 		if !n.fit[shard] {
 			n.decline(shard)
-		} else if n.held(now, shard) == nil {
-			invited = append(invited, shard)
+		} else {
+			n.invitations[shard] = true
 		}
 	}
-	n.accept(now, invited)
 	for _, token := range notice.Yield {
 		if l := n.byToken[token]; l != nil && !l.yielding {
 			l.yielding = true
@@ -113,11 +120,14 @@ func (n *Node) sendBids(now mono.Instant) {
 	if n.bidding || len(n.bids) == 0 || n.incarnation == 0 {
 		return
 	}
+	if n.bidAt = cmp.Or(n.bidAt, now.Add(bidGather)); len(n.canvassed) > 0 && !n.due(now, n.bidAt) {
+		return
+	}
 	request := &pb.BidRequest{Node: n.cfg.Name, Incarnation: n.incarnation}
 	for _, shard := range slices.Sorted(maps.Keys(n.bids))[:min(len(n.bids), pb.MaxShards)] {
 		request.Bids = append(request.Bids, n.bids[shard])
 		delete(n.bids, shard)
 	}
-	n.bidding = true
+	n.bidding, n.bidAt = true, 0
 	n.start(now, &Op{purpose: toBid, Call: &pb.Call{Request: &pb.Call_Bid{Bid: request}}})
 }

@@ -159,6 +159,11 @@ func (n *Node) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	if first || view.Serving != s.serving() {
 		s.doubted, s.probeAt = false, n.nextProbe(now)
 	}
+	for _, other := range n.open {
+		if id := other.view.GetServer(); slices.Contains(view.Silent, id) && !slices.Contains(s.view.GetSilent(), id) {
+			other.probeAt = now // Or a standby could be dead for seconds, and found out only when it is needed.
+		}
+	}
 	s.view, s.member = view, n.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= n.term {
 		n.leader, n.term = view.Leader, view.Term

@@ -163,6 +163,7 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		n.lapse(now)
 		n.renew(now)
 		n.giveUp(now)
+		n.accept(now)
 		n.sendBids(now)
 		n.tendSessions(now)
 		n.tendDials(now)

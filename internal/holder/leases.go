@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -147,25 +148,28 @@ func (n *Node) seek(shard string) *acquisition {
 	return n.acquiring[shard]
 }
 
-// accept takes up invitations, in as few calls as it can.
-func (n *Node) accept(now mono.Instant, shards []string) {
-	var fresh []string
-	for _, shard := range shards {
+// accept takes up the invitations that have gathered, in one call.
+func (n *Node) accept(now mono.Instant) {
+	if n.accepting || len(n.invitations) == 0 {
+		return
+	}
+	request := &pb.AcceptRequest{Node: n.cfg.Name, Incarnation: n.incarnation, Ttl: durationpb.New(n.cfg.TTL)}
+	call := &Op{purpose: toAccept, Call: &pb.Call{Request: &pb.Call_Accept{Accept: request}}}
+	for _, shard := range slices.Sorted(maps.Keys(n.invitations)) {
+		if len(request.Shards) == pb.MaxShards {
+			break
+		}
+		if delete(n.invitations, shard); !n.fit[shard] || n.held(now, shard) != nil {
+			continue
+		}
 		if n.acquiring[shard] == nil {
-			n.seek(shard)
-			fresh = append(fresh, shard)
+			n.seek(shard).call, request.Shards = call, append(request.Shards, shard)
 		}
 		n.acquiring[shard].invited = true
 	}
-	for some := range slices.Chunk(fresh, pb.MaxShards) {
+	if len(request.Shards) > 0 {
 		n.lastAcquire++
-		call := &Op{purpose: toAccept, Call: &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
-			Shards: some, Node: n.cfg.Name, Incarnation: n.incarnation,
-			Ttl: durationpb.New(n.cfg.TTL), RequestId: n.lastAcquire,
-		}}}}
-		for _, shard := range some {
-			n.acquiring[shard].call = call
-		}
+		n.accepting, request.RequestId = true, n.lastAcquire
 		n.start(now, call)
 	}
 }

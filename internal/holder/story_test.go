@@ -153,6 +153,9 @@ func (s *story) changeCluster() {
 	if s.d.HasArg("source") {
 		s.source = s.list("source")
 	}
+	for _, server := range s.list("missed") {
+		s.missed = append(s.missed, serverID(server))
+	}
 	s.stale = append(s.stale, s.numbers("stale")...)
 }
 

@@ -63,6 +63,11 @@ func (r *Replica) Status() Status {
 			Serving: (r.member() || r.stage == pb.Description_PROVING) && !r.stopping,
 		},
 	}
+	for _, server := range r.known.GetServers() {
+		if r.peer(server.Id).heard && !r.live(server.Id) {
+			s.View.Silent = append(s.View.Silent, server.Id)
+		}
+	}
 	if r.raft != nil {
 		d.Term, d.CommitIndex, d.AppliedIndex = r.log.hard.GetTerm(), r.log.hard.GetCommit(), r.state.Applied.Index
 		d.Revision, d.History = r.state.Leases.Revision(), r.state.Members.Configurations

@@ -21,7 +21,7 @@ const (
 	maxDeliveryBytes = 1 << 20
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	// A new configuration alone is no hurry, and takes a quarter of a second.
+	// News of anything but the leader is no hurry, and takes a quarter of a second.
 	urgentViewsAtOnce, viewsAtOnce = 256, 16
 )
 
@@ -84,7 +84,7 @@ func (all *sessions) show(v *pb.View) {
 	urgent, atOnce := old == nil || old.Server != v.Server || old.Leader != v.Leader || old.Serving != v.Serving, viewsAtOnce
 	if urgent {
 		atOnce = urgentViewsAtOnce
-	} else if old.Configuration == v.Configuration {
+	} else if old.Configuration == v.Configuration && slices.Equal(old.Silent, v.Silent) {
 		return
 	}
 	all.view.Store(v)

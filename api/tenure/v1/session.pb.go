@@ -934,7 +934,9 @@ type View struct {
 	Leader uint64 `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// Whether it takes calls. A server that is joining will; one that is retired or stopping will not.
-	Serving       bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
+	Serving bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The ids of the members that it has not heard from lately. An idle session to one is worth trying.
+	Silent        []uint64 `protobuf:"fixed64,6,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1004,13 @@ func (x *View) GetServing() bool {
 		return x.Serving
 	}
 	return false
+}
+
+func (x *View) GetSilent() []uint64 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 // A Notice comes from the leader, on the session that carried the node's latest heartbeat. It gives
@@ -1387,13 +1396,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\bDelivery\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.tenure.v1.AnswerR\aanswers\x12+\n" +
 	"\anotices\x18\x02 \x03(\v2\x11.tenure.v1.NoticeR\anotices\x12#\n" +
-	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\"\xa4\x01\n" +
+	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\"\xbc\x01\n" +
 	"\x04View\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\x06R\x06server\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
-	"\aserving\x18\x05 \x01(\bR\aserving\"P\n" +
+	"\aserving\x18\x05 \x01(\bR\aserving\x12\x16\n" +
+	"\x06silent\x18\x06 \x03(\x06R\x06silent\"P\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +

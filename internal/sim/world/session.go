@@ -189,7 +189,8 @@ func (h *host) publish() {
 		return
 	}
 	old, view := h.view, h.Status().View
-	if old != nil && old.Configuration == view.Configuration && old.Leader == view.Leader && old.Term == view.Term && old.Serving == view.Serving {
+	if old != nil && old.Configuration == view.Configuration && old.Leader == view.Leader && old.Term == view.Term && old.Serving == view.Serving &&
+		slices.Equal(old.Silent, view.Silent) {
 		return
 	}
 	h.view = view

@@ -182,3 +182,8 @@ for a change to those two and the leader.
 disagree. The change could have been cancelled, and nothing unsafe follows, but it should have been refused.
 
 **Fix.** The leader already calls each wanted voter before it plans. It now believes that call, and not its memory.
+
+## A leader that was cut off acknowledged bids
+
+The audit found it, 32 times in one run. A bid gives no rights, so it was answered without a quorum round, and the answer carried the deposed leader's revision. No lease
+could come of it, but the promise is that such a server answers nothing. A bid is still acted on at once, and its answer now waits for a round.

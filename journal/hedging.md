@@ -55,3 +55,12 @@ connections every 6-8 s, because sessions that were silent for 2.5 s were hung u
 Two changes followed. When no session is healthy, a node keeps one call open and holds back the rest: with 30 leases and no
 quorum, it sent 165 calls in 5 s before, and now at most 15. And the silence after which it hangs up grows with the round trips
 that it has measured, to 7.3 s. That run has not been repeated, so whether this is enough is not known.
+
+## A standby that is already dead
+
+On real machines a follower lost power, and the leader five seconds later. The election took 0.3 s, but renewals waited 1.4. The likely reason: an idle session is tried only every five
+seconds, so many nodes turned to a standby that was dead, gave it the 0.7 s that an election deserves, and only then dialed.
+
+Trying standbys more often would cost every server all the time, for a rare event. But the servers know within half a second that one of them is silent. Now they say so
+in their view, and a node tries its session to that server at once. It is only a hint: a server that is itself cut off would name all the others, and costs a node one probe for each.
+In the scripted story the dead standby is replaced after 3.1 s, where it took 7.6.

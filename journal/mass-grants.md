@@ -78,3 +78,20 @@ The last row is about the tail. Growing one slice of shards had stopped the loop
 times the size. Heartbeats waited up to 248 ms during the grant before it, and 168 after.
 
 What is left is about 0.25 s for the fleet to stand, the 150 ms for which a shard gathers candidates (partly overlapping), and 4 µs a shard.
+
+## Where a message is dear
+
+On real machines with four cores a zone's loss was still too slow: 36,000 grants took 1.7 s, with the leader's process half idle and its machine's kernel full. There it
+is the number of messages that costs. A record showed why. When shards have three candidates on different nodes, invitations trickle out as third bids come in, and
+35,575 grants were made in 22,747 accepts. So a node now gathers invitations while an accept is under way, and lets a bid wait 5 ms for its other positions.
+
+| a third of the fleet and the leader lost together; one run each | accepts | longest unled, s | first grant, s |
+|---|---|---|---|
+| before | 22,747 | 10.66 | 0.66 |
+| nodes gather | 12,911 | 10.58 | 0.59 |
+| and the leader holds notices four times as long | 14,318 | 10.64 | 0.75 |
+
+We had expected the last to matter most. It did not help, and was dropped.
+
+Canvassing before the leases run out would take all of this off the clock. But a position read then could miss the old holder's last writes, which is
+the mistake that [canvassing](placement.md) exists to avoid.

@@ -94,6 +94,8 @@ func (s *script) call(node string, c command) *pb.Call {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("%0250d", i), Unfit: true})
 		}
 		return &pb.Call{Request: &pb.Call_Stand{Stand: r}}
+	case "bid":
+		return &pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard}}}}}
 	case "holder":
 		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}}
 	case "put": // KEY VALUE [id=REQUEST] [pad=BYTES]

@@ -128,10 +128,11 @@ func (r *Replica) serve(c *call) {
 		r.noteRoute(c)
 	}
 	switch {
-	case c.SeenRevision > l.office.Revision():
-		l.nextRound = append(l.nextRound, c) // See decide.
 	case c.GetBid() != nil:
 		r.bid(c)
+		l.nextRound = append(l.nextRound, c)
+	case c.SeenRevision > l.office.Revision():
+		l.nextRound = append(l.nextRound, c) // See decide.
 	case r.mayPropose(c):
 		r.propose(c)
 	default:
@@ -162,12 +163,11 @@ func (r *Replica) permits(shard lease.ShardID, node lease.NodeID) bool {
 	return r.lead.chooser.Permits(r.leaseTime(), shard, node)
 }
 
-// bid needs no round: it claims nothing about the state, and an invitation gives no rights.
+// bid acts at once, since an invitation gives no rights. Only the answer waits for a round.
 func (r *Replica) bid(c *call) {
 	if n, refusal := r.lead.office.Current(c.Actor()); refusal == nil {
 		r.lead.chooser.Bid(r.leaseTime(), n, c.GetBid().Bids)
 	}
-	r.answer(c, &pb.Answer{})
 }
 
 func (r *Replica) propose(c *call) {
@@ -358,12 +358,12 @@ func (r *Replica) confirmRounds(confirmed []raft.ReadState) {
 }
 
 // decideAll decides confirmed calls. Unless the state has caught up with their round, it returns those
-// that need it to: all but renewals.
+// that need it to: the reads.
 func (r *Replica) decideAll(calls []*call, caughtUp bool) (reads []*call) {
 	for _, c := range calls {
 		switch {
 		case c.answered():
-		case caughtUp || (c.class == Renewals || c.GetAcquire() != nil) && c.SeenRevision <= r.lead.office.Revision():
+		case caughtUp || (c.class == Renewals || c.GetAcquire() != nil || c.GetBid() != nil) && c.SeenRevision <= r.lead.office.Revision():
 			r.decide(c)
 		default:
 			reads = append(reads, c)
@@ -384,6 +384,8 @@ func (r *Replica) decide(c *call) {
 		r.answerOrBlock(c, l.office.Renew(r.leaseTime(), c.Call))
 	case *pb.Call_Acquire:
 		r.acquire(c, req.Acquire)
+	case *pb.Call_Bid:
+		r.answer(c, &pb.Answer{})
 	case *pb.Call_Release:
 		if refusal := l.office.Fence(req.Release); refusal != nil {
 			r.refuse(c, refusal)

@@ -1141,10 +1141,13 @@ func (x *BidRequest) GetBids() []*BidRequest_Bid {
 	return nil
 }
 
-// An AcceptRequest acquires many vacant shards at once, for a fraction of the cost of asking for each.
+// An AcceptRequest takes up many invitations at once, for a fraction of the cost of acquiring each. It wins
+// only shards that have candidates, and of those the ones that an acquire would win: where the node is
+// invited, or no candidate is live and fit.
 //
-// Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, so the holder
-// must count their ttl from when it sent the *first* copy.
+// Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, while those
+// leases last and no acquire has renewed them. So the holder must count their ttl from when it sent the
+// *first* copy.
 type AcceptRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1225,7 +1228,7 @@ func (x *AcceptRequest) GetRequestId() uint64 {
 
 type AcceptResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each shard. Zero means not granted; an acquire will say why.
+	// One for each shard. For a zero, ask again with an acquire.
 	Tokens        []uint64 `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1271,7 +1274,8 @@ func (x *AcceptResponse) GetTokens() []uint64 {
 type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How far the node's replica has got. The furthest wins.
+	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
+	// comes last, unless the leader has changed since.
 	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Decline       bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -56,7 +56,7 @@ var rows = []row{
 		{"etcd", "bench/steady", etcdNode, renewalsOnly + "duration_s=10"},
 	}},
 	{"batched", []string{"renewals_per_s", "renew_p99_ms"}, []entrant{
-		batched(1_200_000), batched(2_400_000), unbatched(36_000), unbatched(45_000),
+		batched(2_400_000), batched(3_750_000), unbatched(36_000), unbatched(45_000),
 	}},
 	{"writes", []string{"borne_writes_per_s", "catchup_max_s", "@swap", "memory_max_mb"}, []entrant{
 		{"tenure", "bench/writes", riding, ""},

@@ -18,7 +18,7 @@ import (
 
 // The whole fleet hears of a configuration within milliseconds, and nodes may share machines and disks. So
 // each saves it at a random time within this. A newcomer is listed for longer than that before it votes.
-const saveWithin = time.Second
+const saveWithin = 600 * time.Millisecond
 
 // A stateFile keeps the newest configuration on disk, as JSON. It is written in the background, so
 // that a slow disk delays no renewal. Without a path it does nothing.

@@ -38,4 +38,4 @@ ask once a second.
 Replacing a follower made renewals wait over 100 ms, and we looked for a stall in the servers. There was none. The record showed the *lab* sending late
 at exactly those moments: 4,000 nodes heard of the new configuration within 15 ms, and each wrote and synced its state file. A real fleet has more disks than
 the lab, but nodes do share machines, and nothing needs the file that soon, since a newcomer is listed for two seconds before it can vote. So a node now saves at a random time within
-a second, and at once only the first time or when it closes. In one run each, the longest renewal at the start of four swaps went from 122, 127, 80 and 133 ms to 39, 89, 43 and 45.
+600 ms (a second, when this was measured), and at once only the first time or when it closes. In one run each, the longest renewal at the start of four swaps went from 122, 127, 80 and 133 ms to 39, 89, 43 and 45.

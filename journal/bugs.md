@@ -187,3 +187,13 @@ disagree. The change could have been cancelled, and nothing unsafe follows, but 
 
 The audit found it, 32 times in one run. A bid gives no rights, so it was answered without a quorum round, and the answer carried the deposed leader's revision. No lease
 could come of it, but the promise is that such a server answers nothing. A bid is still acted on at once, and its answer now waits for a round.
+
+## A leader that could not read its log stayed in office
+
+**How it showed.** Two seeds in 100,000 (36577 and 50923) did not serve within 2 s of having a majority. The 100,000 before them had passed with the same bug;
+a new kind of fault had dealt every seed a different run.
+
+**Cause.** The leader's disk stalled just after its last sync. A follower that it needed was behind, and the entries had to be read from that disk. So nothing
+committed, and the leader, waiting for that, proposed nothing more. Only an overdue *write* counted as a stall, so it never called itself ailing, and its heartbeats put off every election.
+
+**Fix.** Reads of the log, and of the state, count too, when none has ended for half a second. The story is `leader_stalls_in_a_read`.

@@ -44,7 +44,8 @@ const (
 	maxUnstoredBytes = 32 << 20
 	maxTailBytes     = 128 << 20
 
-	// A write that has taken this long means a stalled disk. Waiting it out could break the 2 s promise.
+	// A write that has taken this long, or no read ending in this long, means a stalled disk.
+	// Waiting it out could break the 2 s promise.
 	stallTime = 500 * time.Millisecond
 )
 
@@ -59,6 +60,9 @@ type disks struct {
 	unstoredBytes int
 	appliedBytes  int               // In this flush.
 	applyAcks     []*raftpb.Message // Held back to pause applying.
+
+	// When a read of the log, or of the state, last ended, or began with none under way.
+	fetchedAt, queriedAt mono.Instant
 }
 
 type pendingAppend struct {
@@ -311,9 +315,12 @@ func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
 	}
 }
 
+// stalled counts reads too. A leader that cannot read its log for a follower may commit nothing, and then
+// have nothing to write.
 func (r *Replica) stalled() bool {
-	return len(r.appends) > 0 && r.now.Sub(r.appends[0].since) > stallTime ||
-		len(r.updates) > 0 && r.now.Sub(r.updates[0].since) > stallTime
+	overdue := func(since mono.Instant) bool { return r.now.Sub(since) > stallTime }
+	return len(r.appends) > 0 && overdue(r.appends[0].since) || len(r.updates) > 0 && overdue(r.updates[0].since) ||
+		r.log != nil && len(r.log.fetching) > 0 && overdue(r.fetchedAt) || len(r.queries) > 0 && overdue(r.queriedAt)
 }
 
 // ailing reports whether this server should not lead.

@@ -401,7 +401,9 @@ func (r *Replica) decide(c *call) {
 			r.answer(c, &pb.Answer{})
 		}
 	case *pb.Call_GetMeta, *pb.Call_ListMeta, *pb.Call_ListLeases:
-		r.tickets++
+		if r.tickets++; len(r.queries) == 0 {
+			r.queriedAt = r.now
+		}
 		r.queries[r.tickets], r.out.Queries = c, append(r.out.Queries, Query{r.tickets, c.Call})
 	case *pb.Call_Move:
 		r.move(c, req.Move)
@@ -474,7 +476,7 @@ func (r *Replica) move(c *call, req *pb.MoveRequest) {
 
 // Queried takes the store's answer to a Query.
 func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
-	r.now = now
+	r.now, r.queriedAt = now, now
 	r.answer(r.queries[ticket], a)
 	delete(r.queries, ticket)
 }

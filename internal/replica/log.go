@@ -169,6 +169,7 @@ func (l *memoryLog) takeWanted() (wanted []uint64) {
 // Fetched takes entries read from the log, or none if they have been trimmed.
 func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) {
 	l := r.log
+	r.fetchedAt = r.now
 	l.fetching = slices.DeleteFunc(l.fetching, func(index uint64) bool { return index == from })
 	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() > r.state.Applied.Index })
 	if len(entries) > 0 {

@@ -123,7 +123,9 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 		r.useCommitHint()
 	}
 	if r.log != nil {
-		r.out.Fetches = r.log.takeWanted()
+		if r.out.Fetches = r.log.takeWanted(); len(r.out.Fetches) == len(r.log.fetching) {
+			r.fetchedAt = now
+		}
 	}
 	r.flushGossip()
 	r.flushEnvelopes()

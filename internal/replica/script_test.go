@@ -82,7 +82,7 @@ func (s *script) playBlock(_ *testing.T, d *datadriven.TestData) string {
 
 func (s *script) play(c command) {
 	switch c.verb {
-	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY]. The first comes to lead.
+	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY] [cache=BYTES]. The first comes to lead.
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
@@ -120,6 +120,7 @@ func (s *script) found(c command) {
 	if keep := s.number(c.options["keep"]); keep != 0 {
 		s.KeepEntries, s.LimitEntries = keep, keep
 	}
+	s.Replica.LogCache = int(s.number(c.options["cache"]))
 	if every := c.options["flush"]; every != "" {
 		s.FlushEvery = s.duration(every)
 	}

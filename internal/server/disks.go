@@ -21,10 +21,11 @@ import (
 )
 
 const (
-	keptLogBytes = 256 << 20 // A server that is away for half a minute needs no snapshot.
-	fetchBytes   = 2 << 20   // Read from the log at a time, for a follower that is behind.
-	reportBytes  = 256 << 10 // Of answers read from the store, in one event.
-	queryWorkers = 8         // Enough reads at once to hide a disk's latency.
+	keptLogBytes = 256 << 20             // A server that is away for half a minute needs no snapshot.
+	fetchBytes   = 2 << 20               // Read from the log at a time, for a follower that is behind.
+	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
+	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads would look like a stalled disk.
+	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
 )
 
 // A queue hands work from the loop to workers. It has no bound of its own, because the loop must never
@@ -131,7 +132,7 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 func (h *host) query(queries []replica.Query) error {
 	for len(queries) > 0 {
 		var answers []*pb.Answer
-		for size := 0; len(answers) < len(queries) && size < reportBytes; {
+		for size, began := 0, time.Now(); len(answers) < len(queries) && size < reportBytes && time.Since(began) < reportEvery; {
 			answer, err := state.Query(h.store, queries[len(answers)].Call)
 			if err != nil {
 				return err

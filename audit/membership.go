@@ -169,15 +169,20 @@ func stateFileCurrent(e *evidence, t *tally) {
 			known[n] = c.end
 		}
 	}
-	lists := map[uint64][]string{}
+	lists, notBefore := map[uint64][]string{}, map[uint64]instant{}
 	for n, c := range e.configurations {
 		lists[n] = slices.Compact(slices.Sorted(slices.Values(each(c.Servers, (*pb.Server).GetAddress))))
+		for c, status := range replies[*pb.StatusResponse](e.statuses) {
+			if status.Config < n {
+				notBefore[n] = c.start
+			}
+		}
 	}
 	var longest time.Duration
 	for _, l := range e.listings {
 		var has uint64
 		for n, list := range lists {
-			if n > has && known[n-1] < l.at+timeLimit && slices.Equal(list, l.servers) { // Not one of the far future.
+			if n > has && notBefore[n] < l.at+time.Second && slices.Equal(list, l.servers) { // Not one that is still to come.
 				has = n
 			}
 		}

@@ -51,7 +51,7 @@ var checks = []check{
 	newCheck("certificates-bind", certificatesBind, forgeImpostor, forgeImpostorsGrant),
 	newCheck("acknowledged-survives", acknowledgedSurvives, forgeLostWrite),
 	newCheck("refused-has-no-effect", refusedHasNoEffect, forgeFalseRefusal),
-	newCheck("watch-complete", watchComplete, forgeGap, forgeUnwatchedAccept),
+	newCheck("watch-complete", watchComplete, forgeGap, forgeNeedlessRelist, forgeUnwatchedAccept),
 	newCheck("one-sequence", oneSequence, forgeFork),
 	newCheck("learner-then-joint", learnerThenJoint, forgeLeap),
 	newCheck("one-change-at-a-time", oneChangeAtATime, forgeOverlap),

@@ -141,6 +141,8 @@ func forgeGap(e *evidence) {
 	e.sightings = slices.Delete(e.sightings, len(e.sightings)/2, len(e.sightings)/2+1)
 }
 
+func forgeNeedlessRelist(e *evidence) { e.relists = append(e.relists, span{0, 1}) }
+
 // rewriteHistory adds a last history that differs from the true one.
 func (e *evidence) rewriteHistory(edit func(*pb.HistoryResponse)) {
 	history := proto.CloneOf(e.lastHistory())

@@ -240,7 +240,12 @@ func usedIDNeverWins(e *evidence, t *tally) {
 }
 
 // watchComplete: every watcher is told of every grant, once, in order, and of the same changes as the others.
+// The contract lets a watch be refused with REVISION_GONE at any time; this allows it only if a majority restarted.
 func watchComplete(e *evidence, t *tally) {
+	for _, s := range e.relists {
+		t.expect(slices.ContainsFunc(e.faults, func(f fault) bool { return f.outage && f.absent != nil && f.overlap(s) > 0 }), "listed again", s)
+	}
+	t.remark = fmt.Sprint(len(e.relists), " listed again")
 	streams := groupBy(e.sightings, func(s sighting) int { return s.watcher })
 	for _, stream := range streams {
 		last := map[string]*pb.Lease{}

@@ -228,10 +228,11 @@ func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
 	must(err)
 	defer conn.Close()
 	breakOff := errors.New("broken off")
-	for after := uint64(0); ; {
+	for after, heard := uint64(0), now(); ; {
 		until := now() + time.Second
 		err := conn.Watch(ctx, "", after, func(message *pb.WatchResponse) error {
 			listed()
+			heard = now()
 			for i, change := range message.Changes {
 				if watcher == watchers-1 && now() > until && i > 0 && message.Changes[i-1].Revision < change.Revision {
 					after = message.Changes[i-1].Revision
@@ -247,7 +248,10 @@ func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
 		if ctx.Err() != nil {
 			return
 		}
-		if !errors.Is(err, breakOff) {
+		if errors.Is(err, client.ErrRevisionGone) {
+			note(c.recorder, &c.relists, span{heard, now()})
+			after = 0
+		} else if !errors.Is(err, breakOff) {
 			c.trouble("watcher %d ended after revision %d: %v", watcher, after, err)
 			return
 		}

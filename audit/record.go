@@ -130,6 +130,7 @@ type record struct {
 	holds      []hold // As the client package reported them. Those of plain nodes follow from their calls.
 	trespasses []call // By callers whose certificates do not allow them.
 	sightings  []sighting
+	relists    []span // From a watcher's last message until it was told to list again.
 	notices    []notice
 	listings   []listing
 	faults     []fault
@@ -138,7 +139,7 @@ type record struct {
 
 func (r *record) clone() *record {
 	return &record{r.loaded, slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.trespasses), slices.Clone(r.sightings),
-		slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
+		slices.Clone(r.relists), slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
 }
 
 func (r *record) faultNamed(name string) fault {
@@ -162,6 +163,9 @@ func (r *record) save(path string) error {
 	}
 	for _, s := range r.sightings {
 		fmt.Fprintf(&text, "%.4f watcher %d %v\n", s.at.Seconds(), s.watcher, s.WatchResponse_Change)
+	}
+	for _, s := range r.relists {
+		fmt.Fprintln(&text, s, "a watcher lists again")
 	}
 	for _, n := range r.notices {
 		fmt.Fprintf(&text, "%.4f notice %s %v\n", n.at.Seconds(), n.node, n.Notice)

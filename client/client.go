@@ -54,7 +54,8 @@ var (
 	ErrConflict error = pb.Refuse(pb.Reason_CONFLICT, "the revision does not match")
 	// ErrOverloaded means that the cluster, or the node itself, has too much to do.
 	ErrOverloaded error = pb.Refuse(pb.Reason_OVERLOADED, "overloaded")
-	// ErrRevisionGone means that a watch cannot be resumed from so far back.
+	// ErrRevisionGone means that the leader no longer has the changes after that revision: it is old, or
+	// the leader has been restarted since. Watch again from zero.
 	ErrRevisionGone error = pb.Refuse(pb.Reason_REVISION_GONE, "the revision is gone")
 	// ErrInvalid means that the request is wrong in itself.
 	ErrInvalid error = pb.Refuse(pb.Reason_INVALID, "invalid")

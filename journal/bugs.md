@@ -197,3 +197,15 @@ a new kind of fault had dealt every seed a different run.
 committed, and the leader, waiting for that, proposed nothing more. Only an overdue *write* counted as a stall, so it never called itself ailing, and its heartbeats put off every election.
 
 **Fix.** Reads of the log, and of the state, count too, when none has ended for half a second. The story is `leader_stalls_in_a_read`.
+
+## Both sessions on the wrong side of a cut
+
+**How it showed.** In the audit, three of seven voters were cut off, the leader among them. Another led within 0.1 s, yet three holders got no renewal through for
+1.4 to 2.0 s, and two of them, with a ttl of 2 s, lapsed for a moment. They resumed with their tokens.
+
+**Cause,** from the code. A node whose two sessions are both to the minority should give up on them after about 0.8 s. But any delivery counted as a sign of life, and we
+had just taught servers to send a view when others fall silent: half a second into such a cut. So the improvement for [a dead standby](hedging.md) had made this case worse. And the third
+server that the node then tried could be the third of the minority.
+
+**Fix.** Only an answer, a notice or a newer term ends a silence. A server that says that most voters are silent is doubted at once, and the node dials one of those that it names.
+The story is `minority`, in which the call reaches the majority after 0.5 s.

@@ -306,10 +306,17 @@ func (n *Node) prefers(p, q *place) bool {
 	switch {
 	case p.failures != q.failures:
 		return p.failures < q.failures
+	case n.beyondCut(p) != n.beyondCut(q):
+		return n.beyondCut(p)
 	case n.need == needAny && p.learned != q.learned && (p.member == nil || q.member == nil):
 		return p.learned > q.learned // A source has news.
 	}
 	return n.standing(p.member) > n.standing(q.member)
+}
+
+// beyondCut reports whether a stranded server cannot hear the one at p. If there is a majority, it is there.
+func (n *Node) beyondCut(p *place) bool {
+	return n.count(func(s *session) bool { return s.stranded() && slices.Contains(s.view.Silent, p.member.GetId()) }) > 0
 }
 
 // standing ranks servers by how much a session to them is worth.

@@ -77,6 +77,19 @@ func (s *session) serving() bool { return s.view.GetServing() }
 func (s *session) healthy() bool { return s.serving() && s.member != nil && !s.doubted }
 func (s *session) idle() bool    { return s.copies.len() == 0 }
 
+// stranded reports whether the session's server says that most of the voters are silent.
+func (s *session) stranded() bool {
+	margin := 0
+	for _, server := range s.view.GetConfiguration().GetServers() {
+		if server.Role == pb.Voter && slices.Contains(s.view.Silent, server.Id) {
+			margin--
+		} else if server.Role == pb.Voter {
+			margin++
+		}
+	}
+	return margin < 0
+}
+
 // expect notes that a copy of op is being sent, and returns its id.
 func (s *session) expect(now mono.Instant, op *Op) uint64 {
 	if s.idle() {
@@ -129,10 +142,20 @@ func (n *Node) session(id SessionID) *session {
 // Delivered reports a message from a session.
 func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	s := n.session(id)
-	if s == nil || d.View != nil && !n.viewed(now, s, d.View) || s.view == nil {
+	if s == nil {
 		return
 	}
-	s.quietSince, s.beatUnheard = now, false
+	// A server that has no leader still has views to tell of. Only signs of a leader end a silence.
+	led := len(d.Answers)+len(d.Notices) > 0 || d.View.GetTerm() > s.view.GetTerm()
+	if d.View != nil && !n.viewed(now, s, d.View) || s.view == nil {
+		return
+	}
+	if led {
+		s.quietSince, s.beatUnheard = now, false
+	}
+	if d.View != nil && s.stranded() {
+		n.doubt(s)
+	}
 	for _, answer := range d.Answers {
 		if c, ok := s.match(answer.Id); ok {
 			n.seenRevision = max(n.seenRevision, answer.Revision)

@@ -783,7 +783,8 @@ type WatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Zero starts with the present holders. Otherwise the stream resumes after this revision, or is
-	// refused with REVISION_GONE, or with INVALID if the revision is in the future.
+	// refused with REVISION_GONE, or with INVALID if the revision is in the future. A server keeps recent
+	// changes in memory only, so after restarts even a watcher that was up to date may have to start again.
 	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

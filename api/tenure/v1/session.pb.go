@@ -935,7 +935,8 @@ type View struct {
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// Whether it takes calls. A server that is joining will; one that is retired or stopping will not.
 	Serving bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
-	// The ids of the members that it has not heard from lately. An idle session to one is worth trying.
+	// The ids of the members that it has not heard from lately. An idle session to one is worth trying,
+	// and if they are most of the voters, so is a new one.
 	Silent        []uint64 `protobuf:"fixed64,6,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

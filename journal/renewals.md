@@ -36,3 +36,25 @@ the machine was too busy to settle it. With disks that never stall, the log woul
 
 Not measured: a logged design could drop the marks that keep elections from prolonging a dead node's leases, since every
 server would know each deadline. That would be less code, and this build did not take it out.
+
+## How often a round begins
+
+With nothing but renewals to serve, each follower used 0.4 cores. A profile showed little but the waking of threads and small sends: some 400 rounds a second, each for twenty
+heartbeats. So after a round that has served eight calls or more, the next waits until 5 ms have passed. An idle cluster still answers at once.
+
+We first meant to slow only the rounds that hold nothing but renewals. But the nodes' trials of their standbys are 800 reads a second, so nearly no round is of that kind. Trying
+standbys less often would have slowed a failover, so that was not considered further.
+
+Three runs of each in turn on a quiet machine. `b238fb9` has the old way; the new was measured at `dc7aaac`, with a few other small changes.
+
+| | a round as soon as possible | at most every 5 ms |
+|---|---|---|
+| renewals alone: cores, all servers | 1.71, 1.85, 1.81 | 1.08, 1.22, 1.15 |
+| median renewal, ms | 3.6 | 6.8 |
+| p99.9, ms | 9.8, 7.2, 8.6 | 13, 22, 17 |
+| the whole load: cores | 4.16, 4.05, 4.10 | 3.99, 3.83, 3.91 |
+| median renewal, ms | 4.3 | 7.7 |
+| p99.9, ms | 24, 22, 18 | 24, 28, 22 |
+
+It is a real trade, and we took the cores: a renewal has seconds to spare, and writes and grants wait for no round. The price is 3 ms on every read under load, and about 2 ms on
+a tail that was already short of its aim. Whoever values reads more should set `crowdedRoundEvery` to zero.

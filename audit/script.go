@@ -42,6 +42,8 @@ func (s *script) play() {
 	s.some(2, common)
 	s.reshape(append(s.spares(2), s.voters...), traps[1])
 	s.some(2, common)
+	s.isolateLeader() // Of seven, the smaller side can have both of a node's sessions.
+	time.Sleep(calmTime)
 	s.reshape(s.spares(3), traps[2])
 	s.swapBehindItsBack()
 	for _, t := range traps[3:] {

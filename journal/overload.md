@@ -45,3 +45,8 @@ With writes that are never shed (200,000 a second, before the last row's change)
 needless election. With servers of one core and 200,000 a second no lease was lost either, but a renewal took 2.1 s.
 
 A client in another language gets the refusals, and must do its own halving.
+
+## What is left
+
+On the final code `flood.yaml` lost no lease, and no renewal took over 0.44 s, but it **failed** its limit on the longest wait: 2.17 s against 2, where an earlier run had 1.59. A request that
+may not be shed competes with the flood, and can be refused several times running. Sending such requests first, or refusing repeats last, would be the next thing to try.

@@ -48,5 +48,5 @@ A client in another language gets the refusals, and must do its own halving.
 
 ## What is left
 
-On the final code `flood.yaml` lost no lease, and no renewal took over 0.44 s, but it **failed** its limit on the longest wait: 2.17 s against 2, where an earlier run had 1.59. A request that
-may not be shed competes with the flood, and can be refused several times running. Sending such requests first, or refusing repeats last, would be the next thing to try.
+On the final code `flood.yaml` lost no lease, and no renewal took over 0.44 s, but it **failed** its limit on the longest wait: 2.17 s against 2, where an earlier run had 1.59. That was a write that
+may not be shed, sent 0.13 s into the surge, when nodes had yet to be refused and were sending all that they had. Sending such requests ahead of those that may be shed would be the next thing to try.

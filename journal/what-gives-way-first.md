@@ -1,12 +1,12 @@
 # What gives way first
 
 Harrowgate is 4,000 nodes, 120,000 shards and 2 GB. What breaks at ten times that, and at a hundred? Nothing here was run above
-Harrowgate's size, or on more than 100 machines. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
+Harrowgate's size, or on more than 300 machines. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
 
 ## What we guessed, and what did give way
 
 The design expected three troubles: a newcomer that votes too early, a removed server that calls elections, and a storm of
-handshakes. None of them showed. Three other things did, all in moments when the whole fleet does something at once.
+handshakes. None of them was seen by itself. Other things gave way, mostly when the whole fleet does something at once.
 
 1. **The leader's own bookkeeping.** It looked at every vacancy every 25 ms. With a tenth of the fleet lost that passed. With all
    120,000 shards vacant, it granted 345 of 4,208 acquires a second, and had not recovered 40 s later. Work for each tick must be
@@ -16,14 +16,21 @@ handshakes. None of them showed. Three other things did, all in moments when the
    very next run, probably because the lost packets had been spreading the fleet out.
 3. **Packets, not cores.** With a message for each renewal, a bare echo had a p99.9 of 514 ms, and Tenure 682. With renewals riding on
    heartbeats the echo had 26 ms. The same 40,000 renewals cost the leader 3.8 cores one way and about 2.2 the other.
+4. **The leader's link.** Nodes' calls, Raft's entries and Raft's heartbeats all share it, and on our rig it was one thread. We had sized a server at 4 cores
+   from what its process used; the kernel and the tunnel used as much again, and 4 missed the limits. Three newcomers fed from the log, beside six followers, made
+   a write wait 3.6 s. With the fleet on 300 machines, writes stopped and leaders were deposed 14 times, though no leader's process averaged 2 cores. That the link was the
+   cause is our best guess, and not a finding: we had no whole echo there, and no second run.
+
+So Harrowgate itself is already at the edge of such a rig, and the table below assumes a better network. What we would try first is a separate interface for Raft, and then
+fewer connections to the leader: nodes that stay with followers.
 
 ## Ten times: 40,000 nodes, 1.2 million shards, 20 GB
 
 | in order of giving way | at Harrowgate | at ten times | what would help |
 |---|---|---|---|
-| writes | 20,000/s; loading the state ran at about 100,000-130,000/s, in full messages | 200,000/s is beyond one log | fewer writes; or several clusters |
+| writes | 20,000/s; loading the state ran at 45,000-180,000/s, in full messages | 200,000/s is beyond one log | fewer writes; or several clusters |
 | messages into the leader | 30,000/s, on about 2 cores | 300,000/s | heartbeats every 2 s; nodes that stay with followers, which relay in batches |
-| granting after a large loss | 36,000 shards in 2 s; 120,000 in 6 s, with rejoining | a tenth of the fleet is 120,000 shards: some 5 s on top of the ttl, and a minute for all | canvassing while the ttl runs out |
+| granting after a large loss | 36,000 shards in 1.5 s; 120,000 in 7 s, with rejoining | a tenth of the fleet is 120,000 shards: some 5 s on top of the ttl, and a minute for all | fewer, fuller messages; [not canvassing early](mass-grants.md) |
 | a newcomer | 2.5 GB at 230 MB/s at best | 110 s, while the log grows by 6 MB/s for each 20,000 writes | a `--log-limit` to match: 2 GB lasts 35 s at ten times the writes |
 | open files | 4,000 sessions at the leader | 40,000 | a higher limit; the server uses up to 131,072 |
 

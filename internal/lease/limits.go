@@ -7,7 +7,7 @@ import pb "tenure/api/tenure/v1"
 const (
 	maxNodes       = 1 << 17       // Ten times a fleet of 12,000. A node is never forgotten.
 	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
-	maxCandidacies = 4 * maxShards // At 16 bytes each, 270 MB.
+	maxCandidacies = 4 * maxShards // At 20 bytes each, 340 MB.
 	maxCandidates  = 64            // For one shard, which bounds its canvass. No database keeps so many replicas.
 )
 

@@ -50,7 +50,7 @@ func (c *stream) submit(calls *pb.Calls) {
 	swamped := c.line != nil && c.line.Swamped()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
-		if class, _ := replica.Weigh(call); refusal == nil && class == replica.Metadata && swamped {
+		if refusal == nil && swamped && isMetadata(call) {
 			// The flood is queueing in the sockets, with renewals behind it, where no bound of ours sees it.
 			refusal = pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with reading its sessions").After(retryHint())
 		}
@@ -63,6 +63,11 @@ func (c *stream) submit(calls *pb.Calls) {
 			c.session.push(replica.Reply{Answer: answer})
 		}
 	}
+}
+
+func isMetadata(call *pb.Call) bool {
+	class, _ := replica.Weigh(call)
+	return class == replica.Metadata
 }
 
 // Next returns the next *pb.Delivery, or nil.

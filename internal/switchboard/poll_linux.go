@@ -22,7 +22,7 @@ import (
 const (
 	// A busy poller looks at its lines this often, rather than being woken for each message. One that
 	// found nothing waits in the kernel instead, so a lone message is not held up.
-	// Each pass costs every server a quorum round and a sync, so with a fleet to serve they come half as often.
+	// A pass with a write in it costs every server a sync, so with a fleet to serve they come half as often.
 	pollEvery  = time.Millisecond
 	fleetLines = 4 // Ready in one pass.
 	// A poller is swamped once it has worked for this long without a pass that was brisk and took in all.

@@ -36,6 +36,7 @@ type runCommand struct {
 	TLS       bool   `help:"Use mutual TLS everywhere."`
 	Discovery string `enum:"file,dns" default:"file" help:"The nodes' outside source of addresses: file, or dns, which runs dnsmasq."`
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
+	Packets   int    `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip and tc."`
 }
 
 func (r *runCommand) Run(ctx context.Context, p *program) error {
@@ -46,7 +47,7 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	if err := r.checkMachine(w); err != nil {
 		return err
 	}
-	if (dropsPackets(w) || w.Does(workload.StallDisk)) && !network.Isolated() {
+	if (dropsPackets(w) || w.Does(workload.StallDisk) || r.Packets > 0) && !network.Isolated() {
 		return isolate(ctx, p.args)
 	}
 	firewall, err := raiseNetwork(w)
@@ -133,6 +134,12 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 	w, s := t.Plan.Workload, &t.Settings
 	if addresses, err = network.Servers(len(w.ServerNames())); err != nil {
 		return nil, nil, err
+	}
+	if r.Packets > 0 {
+		t.Remark("Each server's link passed %d packets a second each way.", r.Packets)
+		if err := network.Narrow(addresses, r.Packets); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, a := range addresses[:w.Servers] {
 		s.Voters = append(s.Voters, a.String())

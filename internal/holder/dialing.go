@@ -29,7 +29,7 @@ const (
 	// Outside sources are asked once the first few addresses have had their turn, and then again.
 	discoverAfter, discoverEvery = 3 * stagger, time.Second
 
-	// A standby, or a session to a new leader, comes within this: 1,000 handshakes a second.
+	// A standby, or a session to a new home, comes within this: 1,000 handshakes a second.
 	minLeisure, maxLeisure = 500 * time.Millisecond, 4500 * time.Millisecond
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second
@@ -78,7 +78,7 @@ const (
 	needNothing need = iota
 	needAny          // No session is healthy.
 	needRefuge       // Every session is to a server that is leaving.
-	needLeader
+	needHome
 	needStandby
 )
 
@@ -168,6 +168,7 @@ func (n *Node) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	if view.Leader != 0 && view.Term >= n.term {
 		n.leader, n.term = view.Leader, view.Term
 	}
+	n.findHome()
 	if !view.Serving {
 		n.hedge(s)
 		if n.need == needAny {
@@ -216,17 +217,12 @@ func (n *Node) needs() need {
 		return needAny
 	case n.count((*session).stays) == 0:
 		return needRefuge
-	case n.count(n.leads) == 0 && n.leaderStays():
-		return needLeader
+	case n.home != nil && !n.home.Leaving && n.count(n.atHome) == 0:
+		return needHome
 	case healthy == 1:
 		return needStandby
 	}
 	return needNothing
-}
-
-func (n *Node) leaderStays() bool {
-	leader := n.config.Server(n.leader)
-	return leader != nil && !leader.Leaving
 }
 
 func (n *Node) tendDials(now mono.Instant) {
@@ -295,9 +291,9 @@ func (n *Node) suits(p *place) bool {
 		return true
 	case needRefuge:
 		return p.member != nil && !p.member.Leaving
-	case needLeader:
-		// A leader that cannot be reached must not keep the node from having a standby.
-		return p.member != nil && (p.member.Id == n.leader || n.count((*session).healthy) == 1)
+	case needHome:
+		// A home that cannot be reached must not keep the node from having a standby.
+		return p.member != nil && (p.member.Id == n.home.Id || n.count((*session).healthy) == 1)
 	}
 	return p.member != nil
 }
@@ -328,7 +324,7 @@ func (n *Node) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case server.Id == n.leader && n.need == needLeader:
+	case n.need == needHome && server.Id == n.home.Id:
 		return 4
 	}
 	return 3
@@ -357,7 +353,7 @@ func (n *Node) prune() {
 		case s.member == nil:
 		case healthy < 2 || healthy == 2 && s.healthy():
 			continue
-		case n.leads(s), s.stays() && n.count((*session).stays) == 1:
+		case n.atHome(s), s.stays() && n.count((*session).stays) == 1:
 			continue
 		}
 		if worst == nil || n.worth(s) < n.worth(worst) {

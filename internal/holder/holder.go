@@ -5,7 +5,7 @@
 //
 // Three layers build on each other:
 //
-//   - Sessions (sessions.go, dialing.go). One session is active and carries the calls. Another
+//   - Sessions (sessions.go, dialing.go, home.go). One session is active and carries the calls. Another
 //     stands by, and takes over when the first falls silent.
 //   - Calls (calls.go). An Op is a request that is sent, in as many copies as it takes, until one
 //     copy gets a final answer. Request ids make the copies take effect once.
@@ -141,7 +141,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 		return nil, refusal
 	}
 	n := &Node{cfg: cfg, rng: rng, leases: newLeases(), candidacy: newCandidacy()}
-	n.nextBeat = mono.Never
+	n.nextBeat, n.lot = mono.Never, lotOf(cfg.Name)
 	n.basePatience = n.between(minPatience, maxPatience)
 	n.startDialing(now)
 	n.start(now, &Op{Call: register, purpose: toRegister})

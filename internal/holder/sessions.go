@@ -19,6 +19,9 @@ const (
 	// 300 ms, and perhaps a second one. Doubting it makes the whole fleet dial, so it gets this long
 	// on top. That leaves more than half of the promised 2 s for a third server.
 	electionPatience = 550 * time.Millisecond
+	// While the fleet is spread, most of it is with followers, which fall silent for every election. Were
+	// they all doubted, the copies and the dials would fill links that are known to be narrow.
+	relayPatience = 250 * time.Millisecond
 	// A leader that another session says has been replaced gets only this: if it lives, it is relaying.
 	deposedPatience = 20 * time.Millisecond
 	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
@@ -126,6 +129,9 @@ type sessions struct {
 	proven bool // The active session has served since it took over from one that failed.
 
 	leader, term uint64 // From the view with the highest term.
+	spread       bool   // Some session's view says so.
+	lot          uint64
+	home         *pb.Server // Where the calls should go, if it is well; see home.go.
 	basePatience time.Duration
 	roundTrip    time.Duration
 }
@@ -250,6 +256,8 @@ func (n *Node) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 		patience = deposedPatience + 2*n.roundTrip
 	case s != n.active || !n.proven:
 		patience += electionPatience
+	case n.spread && s.view.Server != n.leader:
+		patience += relayPatience
 	case s.beatUnheard:
 		return min(s.quietSince.Add(patience), s.beatSent.Add(patience-n.basePatience/2)), deadAt
 	}
@@ -297,30 +305,23 @@ func (n *Node) challenge(now mono.Instant, s *session) {
 
 // best returns the session that should carry the calls, or nil if none can.
 func (n *Node) best() (best *session) {
-	top := 0
 	for _, s := range n.open {
-		rank := 0
-		switch {
-		case !s.serving():
-		case !s.healthy() && s != n.active:
-			rank = 1
-		case !s.healthy():
-			rank = 2
-		case n.leads(s):
-			rank = 5
-		case s == n.active:
-			rank = 4
-		default:
-			rank = 3
-		}
-		if rank > top {
-			best, top = s, rank
+		if s.serving() && (best == nil || n.outranks(s, best)) {
+			best = s
 		}
 	}
 	return best
 }
 
-func (n *Node) leads(s *session) bool { return s.view != nil && s.view.Server == n.leader }
+func (n *Node) outranks(s, other *session) bool {
+	switch {
+	case s.healthy() != other.healthy():
+		return s.healthy()
+	case s.healthy() && n.appeal(s.member) != n.appeal(other.member):
+		return n.appeal(s.member) > n.appeal(other.member)
+	}
+	return s == n.active
+}
 
 // activate moves to s what any other session owes. Even one that seems healthy may be to a leader
 // that has just died: s can have news of the election before the silence has been noticed.

@@ -150,6 +150,9 @@ func (s *story) changeCluster() {
 	if s.d.HasArg("config") {
 		s.configure(s.number("config"), s.list("servers")...)
 	}
+	if s.d.HasArg("spread") {
+		s.spread = s.text("spread") == "yes"
+	}
 	if s.d.HasArg("source") {
 		s.source = s.list("source")
 	}

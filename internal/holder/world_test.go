@@ -29,6 +29,7 @@ type world struct {
 	states map[string]string // By server. Any other than those below means up.
 	source []string
 	stale  []uint64
+	spread bool
 	missed []uint64 // The servers that the others have not heard from.
 
 	links []*link
@@ -254,7 +255,7 @@ func (w *world) serve(l *link) bool {
 	}
 	d := &pb.Delivery{}
 	view := w.view(l.Address)
-	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent); brief != l.view {
+	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent, view.Spread); brief != l.view {
 		w.node.Reached(w.now, l.Session)
 		d.View, l.view = view, brief
 	}
@@ -276,7 +277,7 @@ func (w *world) serve(l *link) bool {
 func (w *world) view(server string) *pb.View {
 	view := &pb.View{Configuration: w.config, Server: serverID(server), Leader: serverID(w.leader), Term: w.term}
 	view.Serving = w.config.Server(view.Server) != nil && w.states[server] != idle
-	view.Silent = w.missed
+	view.Silent, view.Spread = w.missed, w.spread
 	switch self := []*pb.Server{{Id: view.Server, Address: server, Role: pb.Voter}}; w.states[server] {
 	case foreign:
 		view.Configuration, view.Serving = &pb.Configuration{ClusterId: "theirs", Number: 99, Servers: self}, true

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
@@ -27,9 +28,9 @@ const (
 
 	// Raft sends an empty append for every commit, and for every round that ends while entries are in
 	// flight. Heartbeats carry the commit index too, so those that closely follow another are dropped.
-	// It also probes a follower again, with a full message, for every heartbeat answered. When a cut heals
-	// a thousand answers can come at once, so a probe that closely follows its like is dropped too.
 	needlessAppendGap = 10 * time.Millisecond
+	// A repeated probe keeps its entries, which saves a round trip, only if they fit in a packet.
+	maxRepeatedBytes = 1 << 10
 
 	maxMessageBytes = 512 << 10
 	// 100 MB/s to a follower 20 ms away. More would let one that is catching up fill the queues of the
@@ -71,11 +72,8 @@ type pendingAppend struct {
 	responses []*raftpb.Message // Not to be delivered before it is on disk.
 }
 
-// A sentAppend is enough of an append to know a repeat of it.
-type sentAppend struct {
-	term, after uint64
-	entries     bool
-}
+// A probe is enough of an append to know a repeat of it.
+type probe struct{ term, after uint64 }
 
 type pendingUpdate struct {
 	since  mono.Instant
@@ -242,16 +240,41 @@ func (r *Replica) deliver(messages ...*raftpb.Message) {
 			lane := wire.Control
 			p := r.peer(m.GetTo())
 			if m.GetType() == raftpb.MsgApp {
-				sent := sentAppend{m.GetTerm(), m.GetIndex(), len(m.Entries) > 0}
-				if (!sent.entries || sent == p.appended) && r.now.Sub(p.appendedAt) < needlessAppendGap {
+				if lane = wire.Entries; !r.thin(p, m) {
 					continue
 				}
-				lane, p.appended, p.appendedAt = wire.Entries, sent, r.now
 			}
 			e := r.envelope(p, lane, sizeOf(m.Entries...))
 			e.Raft = append(e.Raft, wire.Encode(m))
 		}
 	}
+}
+
+// thin takes what is needless out of an append, and reports whether the rest is worth sending.
+//
+// Raft probes a follower again, with a full message, for every heartbeat answered. On a slow link those
+// copies would be queued far faster than they left, and nothing would commit until the last had gone. If
+// the first was lost, an empty one does as well to draw an answer.
+func (r *Replica) thin(p *peer, m *raftpb.Message) bool {
+	switch sent := (probe{m.GetTerm(), m.GetIndex()}); {
+	case len(m.Entries) > 0 && !r.probing(p):
+		p.probed = probe{}
+	case len(m.Entries) > 0 && sent != p.probed:
+		p.probed = sent
+	case r.now.Sub(p.appendedAt) < needlessAppendGap:
+		return false
+	case sizeOf(m.Entries...) > maxRepeatedBytes:
+		m.Entries = nil
+	}
+	p.appendedAt = r.now
+	return true
+}
+
+func (r *Replica) probing(p *peer) (is bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		is = is || id == p.id && progress.State == tracker.StateProbe
+	})
+	return is
 }
 
 func (r *Replica) apply(entries []*raftpb.Entry) {

@@ -43,6 +43,7 @@ type gossip struct {
 	download *pb.Download
 	// When only some of the voters were first found able to give a snapshot.
 	fewSourcesSince mono.Instant
+	spreadUntil     mono.Instant // See spread.go.
 }
 
 // A peer is what we know about another server.
@@ -65,9 +66,8 @@ type peer struct {
 	// It is owed gossip, whether or not it is a member.
 	owed bool
 
-	// The last append that it was sent, and when.
-	appended   sentAppend
-	appendedAt mono.Instant
+	appendedAt mono.Instant // When it was last sent an append.
+	probed     probe        // The last with entries, if that was a probe.
 
 	stranger   *pb.Server
 	strangerAt mono.Instant
@@ -127,6 +127,7 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	if g.CommitHint.GetIndex() > r.hint.GetIndex() {
 		r.hint = g.CommitHint
 	}
+	r.spreadUntil = max(r.spreadUntil, r.now.Add(min(time.Duration(g.SpreadNanos), spreadFor)))
 	// A server that we would not write to otherwise may have been removed without hearing, or be retired
 	// and want the news. Only members answer, or two strangers would keep each other talking for ever.
 	p.owed = p.owed || r.known.Server(r.id) != nil || p.knows < r.known.Number
@@ -223,6 +224,7 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	if r.lead == nil {
 		return g
 	}
+	g.SpreadNanos = int64(max(0, r.spreadUntil.Sub(r.now)))
 	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < deafTime
 	if confirmed {
 		g.LeaderTerm = r.lead.term

@@ -54,6 +54,7 @@ type leadership struct {
 	begunAt     mono.Instant
 	crowded     bool // The last round to begin was.
 	confirmedAt mono.Instant
+	strain      strain
 	reads       []round // Confirmed, and waiting for the state to reach their index.
 	blocked     []*call // Confirmed, and waiting for a proposal.
 	unblock     bool
@@ -71,14 +72,15 @@ type proposal struct {
 }
 
 type round struct {
-	index uint64
-	calls []*call
+	begunAt mono.Instant
+	index   uint64
+	calls   []*call
 }
 
 func newLeadership(term uint64) *leadership {
 	return &leadership{
 		term: term, routes: map[lease.NodeID]origin{}, waiting: map[*wire.Command]*call{},
-		reshaping: reshaping{keepingUp: map[uint64]mono.Instant{}},
+		strain: strain{quickest: time.Hour}, reshaping: reshaping{keepingUp: map[uint64]mono.Instant{}},
 	}
 }
 
@@ -337,7 +339,7 @@ func (r *Replica) beginRound() {
 		return
 	}
 	l.crowded = len(l.nextRound) >= crowd
-	l.rounds, l.nextRound = append(l.rounds, round{calls: l.nextRound}), nil
+	l.rounds, l.nextRound = append(l.rounds, round{begunAt: r.now, calls: l.nextRound}), nil
 	l.roundsBegun, l.begunAt = l.roundsBegun+1, r.now
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.term), l.roundsBegun))
 }
@@ -349,10 +351,11 @@ func (r *Replica) confirmRounds(confirmed []raft.ReadState) {
 			continue
 		}
 		r.clock.Served(r.now)
-		calls := l.rounds[0].calls // Raft confirms them in order.
+		r.timeRound(l.rounds[0]) // Raft confirms them in order.
+		calls := l.rounds[0].calls
 		l.rounds[0], l.rounds, l.confirmedAt = round{}, l.rounds[1:], r.now
 		if reads := r.decideAll(calls, s.Index <= r.stored); len(reads) > 0 {
-			l.reads = append(l.reads, round{s.Index, reads})
+			l.reads = append(l.reads, round{index: s.Index, calls: reads})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -35,6 +36,7 @@ type part struct {
 //
 //	from=SERVER,... to=SERVER,... kind=KIND,...
 //	entry=STEP    appends that carry that configuration entry
+//	over=BYTES    Raft messages larger than that
 //	after=STEP    appends that carry a later entry
 //	news=STEP     whatever says that it has committed, be it a commit index or a hint
 //	for=DURATION  and not until heal
@@ -61,10 +63,10 @@ func (s *script) disturb(c command) {
 			p.to.Do(func(r *replica.Replica, now mono.Instant) { r.Receive(now, p.envelope) })
 		}
 		s.kept = nil
-	case "count": // FILTER. It shows how many parts pass it when all that was held is released.
+	case "count": // FILTER. It shows how many parts pass it when all that was held is released, or within=DURATION.
 		spy := s.spy(c)
 		s.disturb(command{verb: "release"})
-		s.Run(replica.TickEvery)
+		s.Run(max(replica.TickEvery, s.duration(cmp.Or(c.options["within"], "0"))))
 		s.say("%d sent", spy.hits)
 	case "heal":
 		s.rules = nil
@@ -162,6 +164,7 @@ func (s *script) matches(r *rule, p part) bool {
 	before, last := p.raft.GetIndex(), p.raft.GetIndex()+uint64(len(p.raft.GetEntries()))
 	return (r.until == 0 || s.Now() < r.until) &&
 		among("from", p.from.Name) && among("to", p.to.Name) && among("kind", p.kind) &&
+		(r.options["over"] == "" || uint64(proto.Size(p.raft)) > s.number(r.options["over"])) &&
 		step("entry", func(index uint64) bool { return before < index && index <= last }) &&
 		step("after", func(index uint64) bool { return before < last && index < last }) &&
 		step("news", func(index uint64) bool {

@@ -8,6 +8,7 @@
 //	log.go         the part of the log that is in memory
 //	election.go    when to campaign, and how to hand over
 //	relay.go       carrying a session's calls to the leader
+//	spread.go      when nodes should come through the followers
 //	gossip.go      what servers tell each other beside Raft
 //	stage.go       from spare to member, and on to retired or condemned
 //	reshape.go     the leader's part in a change of servers

@@ -86,6 +86,8 @@ func (s *script) play(c command) {
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
+	case "latency": // DURATION, one way.
+		s.Latency = world.Range{Min: s.duration(c.words[0]), Max: s.duration(c.words[0])}
 	case "until": // CONDITION [within=DURATION]. It shows nothing unless the time runs out.
 		within := cmp.Or(c.options["within"], "5s")
 		if !s.RunUntil(s.duration(within), s.condition(c)) {
@@ -208,6 +210,9 @@ func (s *script) status(names []string) {
 		}
 		if status.Cluster != nil {
 			line += ", in office"
+		}
+		if status.View.Spread {
+			line += ", spreading"
 		}
 		s.say("%s: %s", server.Name, line)
 	}

@@ -60,7 +60,7 @@ func (r *Replica) Status() Status {
 		Description: d, Stalled: r.stalled(), Counts: r.counts, Needed: r.needed(),
 		View: &pb.View{
 			Configuration: r.known, Server: r.id, Leader: cmp.Or(r.believedLeader(), r.lastLeader), Term: r.counts.term,
-			Serving: (r.member() || r.stage == pb.Description_PROVING) && !r.stopping,
+			Serving: (r.member() || r.stage == pb.Description_PROVING) && !r.stopping, Spread: r.spread(),
 		},
 	}
 	for _, server := range r.known.GetServers() {

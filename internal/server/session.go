@@ -21,7 +21,7 @@ const (
 	maxDeliveryBytes = 1 << 20
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
-	// News of anything but the leader is no hurry, and takes a quarter of a second.
+	// News of anything but where to send calls is no hurry, and takes a quarter of a second.
 	urgentViewsAtOnce, viewsAtOnce = 256, 16
 )
 
@@ -81,7 +81,7 @@ func (all *sessions) deliver(replies []replica.Reply) {
 // show makes a view the current one, if it is news.
 func (all *sessions) show(v *pb.View) {
 	old := all.view.Load()
-	urgent, atOnce := old == nil || old.Server != v.Server || old.Leader != v.Leader || old.Serving != v.Serving, viewsAtOnce
+	urgent, atOnce := old == nil || old.Server != v.Server || old.Leader != v.Leader || old.Serving != v.Serving || old.Spread != v.Spread, viewsAtOnce
 	if urgent {
 		atOnce = urgentViewsAtOnce
 	} else if old.Configuration == v.Configuration && slices.Equal(old.Silent, v.Silent) {

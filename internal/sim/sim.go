@@ -37,9 +37,10 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
+	r.Replica.Spread = seed%5 == 0 // So few nodes would never strain a leader.
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
-	r.Logf("", "strict restarts %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.LogCache, r.Replica.Linger)
+	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)
 
 	var founders []string
 	for range r.size() {

@@ -162,7 +162,9 @@ type Gossip struct {
 	// How much of this leader's log the receiver has acknowledged.
 	Matched uint64 `protobuf:"varint,14,opt,name=matched,proto3" json:"matched,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
-	Trimmed       uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// For how much longer the fleet is to be spread, whoever leads.
+	SpreadNanos   int64 `protobuf:"varint,16,opt,name=spread_nanos,json=spreadNanos,proto3" json:"spread_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Gossip) GetMatched() uint64 {
 func (x *Gossip) GetTrimmed() uint64 {
 	if x != nil {
 		return x.Trimmed
+	}
+	return 0
+}
+
+func (x *Gossip) GetSpreadNanos() int64 {
+	if x != nil {
+		return x.SpreadNanos
 	}
 	return 0
 }
@@ -604,7 +613,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xc4\x04\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xe7\x04\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -624,7 +633,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12\x18\n" +
 	"\amatched\x18\x0e \x01(\x04R\amatched\x12\x18\n" +
-	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\"x\n" +
+	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x12!\n" +
+	"\fspread_nanos\x18\x10 \x01(\x03R\vspreadNanos\"x\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +

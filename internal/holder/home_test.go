@@ -1,0 +1,39 @@
+package holder
+
+import (
+	"fmt"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+)
+
+func TestHomesAreEvenAndStable(t *testing.T) {
+	const nodes, voters = 4000, 5
+	all := &pb.Configuration{Servers: []*pb.Server{{Id: 100}, {Id: 101, Role: pb.Voter, Leaving: true}}}
+	for id := range uint64(voters) {
+		all.Servers = append(all.Servers, &pb.Server{Id: id + 1, Role: pb.Voter})
+	}
+	fewer := &pb.Configuration{Servers: all.Servers[:len(all.Servers)-1]}
+	homeIn := func(config *pb.Configuration, name string) uint64 {
+		n := &Node{}
+		n.config, n.lot, n.open = config, lotOf(name), []*session{{view: &pb.View{Spread: true}}}
+		n.findHome()
+		return n.home.Id
+	}
+	before, after := map[uint64]int{}, map[uint64]int{}
+	for i := range nodes {
+		was, is := homeIn(all, fmt.Sprint("db-", i)), homeIn(fewer, fmt.Sprint("db-", i))
+		if was != is && was != voters {
+			t.Fatalf("node %d moved from %d to %d, though only %d has gone", i, was, is, voters)
+		}
+		before[was]++
+		after[is]++
+	}
+	for servers, shares := range map[int]map[uint64]int{voters: before, voters - 1: after} {
+		for id, share := range shares {
+			if fair := nodes / servers; share < fair*9/10 || share > fair*11/10 {
+				t.Errorf("server %d of %d has %d nodes of %d", id, servers, share, nodes)
+			}
+		}
+	}
+}

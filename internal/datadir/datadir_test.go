@@ -122,7 +122,7 @@ func expect(t *testing.T, dir *Dir, want summary) {
 func TestADirectoryThatIsNotOursToUseIsRefused(t *testing.T) {
 	for file, want := range map[string]string{
 		"notes.txt":       "not a Tenure data directory",
-		"tenure-format-2": "is in format 2",
+		"tenure-format-1": "is in format 1",
 		"lost+found":      "",
 	} {
 		path := t.TempDir()

@@ -141,7 +141,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 		return nil, refusal
 	}
 	n := &Node{cfg: cfg, rng: rng, leases: newLeases(), candidacy: newCandidacy()}
-	n.nextBeat, n.lot = mono.Never, lotOf(cfg.Name)
+	n.nextBeat, n.lot = mono.Never, register.GetRegister().RequestId
 	n.basePatience = n.between(minPatience, maxPatience)
 	n.startDialing(now)
 	n.start(now, &Op{Call: register, purpose: toRegister})

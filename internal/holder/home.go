@@ -1,11 +1,6 @@
 package holder
 
-import (
-	"hash/fnv"
-	"math/rand/v2"
-
-	pb "tenure/api/tenure/v1"
-)
+import pb "tenure/api/tenure/v1"
 
 // appeal ranks the servers that could carry the node's calls. Ordinarily only the leader has any. While
 // the fleet is spread, each node has its own order of the voters that stay. Then the nodes of a server that
@@ -15,7 +10,7 @@ func (n *Node) appeal(server *pb.Server) uint64 {
 	case server == nil:
 		return 0
 	case n.spread && server.Role == pb.Voter && !server.Leaving:
-		return 1 + rand.NewPCG(n.lot, server.Id).Uint64()>>1
+		return scramble(n.lot^server.Id) | 1
 	case !n.spread && server.Id == n.leader:
 		return 1
 	}
@@ -34,9 +29,11 @@ func (n *Node) findHome() {
 
 func (n *Node) atHome(s *session) bool { return s.view != nil && s.view.Server == n.home.GetId() }
 
-// lotOf tells one node's order from another's, and survives its restart.
-func lotOf(name string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return h.Sum64()
+// scramble makes every bit of the result depend on all of x.
+func scramble(x uint64) uint64 {
+	for range 3 {
+		x *= 0x9e3779b97f4a7c15 // 2^64 over the golden ratio.
+		x ^= x >> 32
+	}
+	return x
 }

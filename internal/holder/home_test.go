@@ -1,7 +1,7 @@
 package holder
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	pb "tenure/api/tenure/v1"
@@ -14,15 +14,17 @@ func TestHomesAreEvenAndStable(t *testing.T) {
 		all.Servers = append(all.Servers, &pb.Server{Id: id + 1, Role: pb.Voter})
 	}
 	fewer := &pb.Configuration{Servers: all.Servers[:len(all.Servers)-1]}
-	homeIn := func(config *pb.Configuration, name string) uint64 {
+	homeIn := func(config *pb.Configuration, lot uint64) uint64 {
 		n := &Node{}
-		n.config, n.lot, n.open = config, lotOf(name), []*session{{view: &pb.View{Spread: true}}}
+		n.config, n.lot, n.open = config, lot, []*session{{view: &pb.View{Spread: true}}}
 		n.findHome()
 		return n.home.Id
 	}
 	before, after := map[uint64]int{}, map[uint64]int{}
+	rng := rand.New(rand.NewPCG(1, 1))
 	for i := range nodes {
-		was, is := homeIn(all, fmt.Sprint("db-", i)), homeIn(fewer, fmt.Sprint("db-", i))
+		lot := rng.Uint64()
+		was, is := homeIn(all, lot), homeIn(fewer, lot)
 		if was != is && was != voters {
 			t.Fatalf("node %d moved from %d to %d, though only %d has gone", i, was, is, voters)
 		}

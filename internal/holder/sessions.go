@@ -128,9 +128,9 @@ type sessions struct {
 	active *session
 	proven bool // The active session has served since it took over from one that failed.
 
-	leader, term uint64 // From the view with the highest term.
-	spread       bool   // Some session's view says so.
-	lot          uint64
+	leader, term uint64     // From the view with the highest term.
+	spread       bool       // Some session's view says so.
+	lot          uint64     // Drawn at random, to tell this node's choice of home from others'.
 	home         *pb.Server // Where the calls should go, if it is well; see home.go.
 	basePatience time.Duration
 	roundTrip    time.Duration

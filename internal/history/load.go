@@ -28,9 +28,15 @@ type part struct {
 }
 
 // Load merges every journal found in or below the given paths.
-func Load(paths ...string) (*Record, error) {
+func Load(paths ...string) (*Record, error) { return Clocks(nil).Load(paths...) }
+
+// Load merges the journals, having set their times right.
+func (c Clocks) Load(paths ...string) (*Record, error) {
 	parts, err := readParts(paths)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.correct(parts); err != nil {
 		return nil, err
 	}
 	r := new(Record)

@@ -15,6 +15,7 @@ import (
 type checkCommand struct {
 	Records    []string       `arg:"" name:"history" type:"path" help:"Directories that 'run' or 'fleet' wrote, or any above them."`
 	ClockError *time.Duration `help:"How far each machine's wall clock may have been from true, in place of what the records state."`
+	Clocks     string         `type:"existingfile" placeholder:"FILE" help:"How far ahead each machine's wall clock was measured to be, in lines such as 'part-21 -149ms'."`
 	Diary      string         `type:"existingfile" placeholder:"FILE" help:"What befell servers that the lab did not start; see docs/lab.md."`
 	Out        string         `type:"path" placeholder:"DIR" help:"Write report.json and report.html here."`
 }
@@ -32,7 +33,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 }
 
 func (c *checkCommand) judge() error {
-	record, err := history.Load(c.Records...)
+	clocks, err := c.readClocks()
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Clocks, err)
+	}
+	record, err := clocks.Load(c.Records...)
 	if err != nil {
 		return err
 	}
@@ -52,6 +57,17 @@ func (c *checkCommand) judge() error {
 	}
 	report.Print(os.Stdout, result)
 	return exitCode(report.ExitCode(result))
+}
+
+func (c *checkCommand) readClocks() (history.Clocks, error) {
+	if c.Clocks == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(c.Clocks)
+	if err != nil {
+		return nil, err
+	}
+	return history.ParseClocks(string(text))
 }
 
 func (c *checkCommand) addDiary(record *history.Record) error {

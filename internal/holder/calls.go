@@ -300,7 +300,7 @@ func (n *Node) copyFor(now mono.Instant, s *session, op *Op) *pb.Call {
 	} else {
 		call = &pb.Call{Request: call.Request} // The first may still be waiting to be encoded.
 	}
-	call.Id, call.SeenRevision = s.expect(now, op), n.seenRevision
+	call.Id, call.SeenRevision, call.Shed = s.expect(now, op), n.seenRevision, op.Shed
 	return call
 }
 

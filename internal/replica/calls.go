@@ -31,6 +31,9 @@ var maxOpen = [Classes]int{
 	Metadata: 32 << 10,  // 22,000 a second through an election; or 32 MB, a quarter second of the disk's work.
 }
 
+// Calls that may be shed get only one part in this many, so a flood of them leaves the rest a short queue.
+const shedShare = 4
+
 // Weigh returns a call's class, and its size in kibibytes, rounded up.
 func Weigh(c *pb.Call) (Class, int) {
 	switch r := c.Request.(type) {
@@ -111,7 +114,7 @@ func (r *Replica) admit(c *call) {
 		r.refuse(c, refusal)
 	case !c.plain && aboutCluster(c.Call):
 		r.refuse(c, pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions"))
-	case r.open[class] > maxOpen[class]:
+	case r.open[class] > maxOpen[class], c.Shed && r.open[class] > maxOpen[class]/shedShare:
 		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too many calls of this kind are open").After(r.retryHint()))
 	default:
 		r.byAge = append(r.byAge, c)
@@ -220,7 +223,7 @@ func (r *Replica) answer(c *call, a *pb.Answer) {
 	delete(r.relayed, c.ticket)
 	c.Call, c.request = nil, nil
 	if c.via != nil {
-		r.relayBack(c.origin, a)
+		r.relayBack(c.origin, c.class, a)
 		return
 	}
 	a.Id = c.id

@@ -21,15 +21,29 @@ type relay struct {
 	relayedTerm uint64           // All of them went to the leader of this term.
 	retryAt     mono.Instant
 
-	ledTerm uint64            // The last term that this replica has led.
-	served  map[uint64]uint64 // The last ticket taken in that term, by the boot of its relay.
+	ledTerm uint64                  // The last term that this replica has led.
+	served  map[ticketSource]uint64 // The last ticket taken in that term.
+}
+
+// Tickets arrive in order from one boot of a relay, on one lane.
+type ticketSource struct {
+	boot uint64
+	lane wire.Lane
+}
+
+// Lane is the one on which calls of this class are relayed, and answered.
+func (c Class) Lane() wire.Lane {
+	if c == Metadata {
+		return wire.Bulk
+	}
+	return wire.Relay
 }
 
 func (r *Replica) forward(c *call) {
 	r.tickets++
 	c.ticket, c.inDoubt = r.tickets, changes(c.Call)
 	r.relayed[c.ticket], r.relayedTerm = c, r.term
-	e := r.envelope(r.peer(r.leader), wire.Relay, int(c.weight)<<10)
+	e := r.envelope(r.peer(r.leader), c.class.Lane(), int(c.weight)<<10)
 	e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.session, Call: c.Call, Term: r.term})
 }
 
@@ -53,15 +67,20 @@ func (r *Replica) tickRelay() {
 }
 
 func (r *Replica) takeRelayed(p *peer, relayed *wire.RelayedCall) {
-	// The relay would take a second answer to a ticket for the only one, even if that were NOT_LEADER. So
-	// only the replica that has led the term may answer, and only once.
-	if relayed.Term != r.ledTerm || relayed.Ticket <= r.served[p.boot] || relayed.Call == nil {
+	if relayed.Call == nil {
 		return
 	}
-	r.served[p.boot] = relayed.Ticket
+	class, _ := Weigh(relayed.Call)
+	source := ticketSource{p.boot, class.Lane()}
+	// The relay would take a second answer to a ticket for the only one, even if that were NOT_LEADER. So
+	// only the replica that has led the term may answer, and only once.
+	if relayed.Term != r.ledTerm || relayed.Ticket <= r.served[source] {
+		return
+	}
+	r.served[source] = relayed.Ticket
 	from := origin{session: relayed.Session, via: p, boot: p.boot, id: relayed.Ticket}
 	if r.lead == nil {
-		r.relayBack(from, r.notLeader().Answer())
+		r.relayBack(from, class, r.notLeader().Answer())
 		return
 	}
 	r.admit(&call{Call: relayed.Call, origin: from})
@@ -84,8 +103,8 @@ func (r *Replica) takeReply(reply *wire.RelayedReply) {
 	}
 }
 
-func (r *Replica) relayBack(to origin, a *pb.Answer) {
-	e := r.envelope(to.via, wire.Relay, Reply{Answer: a}.Size())
+func (r *Replica) relayBack(to origin, class Class, a *pb.Answer) {
+	e := r.envelope(to.via, class.Lane(), Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Ticket: to.id, Answer: a})
 }
 

@@ -66,7 +66,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		opts: opts, id: disk.Identity.Id, boot: opts.Rand.Uint64() | 1, now: now, bootedAt: now, tickedAt: now,
 		known: disk.Identity.Configuration, state: disk.State, clock: lease.StartClock(now),
 		calls:  calls{queries: map[uint64]*call{}},
-		relay:  relay{relayed: map[uint64]*call{}, served: map[uint64]uint64{}},
+		relay:  relay{relayed: map[uint64]*call{}, served: map[ticketSource]uint64{}},
 		gossip: gossip{peers: map[uint64]*peer{}},
 	}
 	for _, t := range disk.Identity.Testimony {

@@ -44,11 +44,12 @@ type host struct {
 	feed    *watch.Feed
 
 	events chan event
-	// Relayed calls and replies are taken an intake at a time, so that Raft never queues behind them.
-	relayed chan *wire.Envelope
-	ctx     context.Context // Ends with the loop.
-	end     context.CancelFunc
-	ending  *ending
+	// Relayed calls and replies are taken an intake at a time, so that Raft never queues behind them, nor
+	// renewals behind reads and writes.
+	relayed, bulk chan *wire.Envelope
+	ctx           context.Context // Ends with the loop.
+	end           context.CancelFunc
+	ending        *ending
 
 	workers    sync.WaitGroup
 	appends    queue[replica.Append]
@@ -76,7 +77,8 @@ func (s *server) nextHost() (*host, error) {
 			return nil, fmt.Errorf("set the data aside: %w", err)
 		}
 	}
-	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents), relayed: make(chan *wire.Envelope, maxEvents)}
+	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
+	h.relayed, h.bulk = make(chan *wire.Envelope, maxEvents), make(chan *wire.Envelope, maxEvents)
 	image, err := h.load()
 	if corrupt(err) {
 		s.dir.Condemn(err.Error())
@@ -162,7 +164,9 @@ func (h *host) run(stop context.Context) *ending {
 				intakeAt = h.now().Add(intakeEvery)
 			}
 		case e := <-h.relayed:
-			h.takeRelayed(e)
+			h.takeRelayed(e, h.relayed)
+		case e := <-h.bulk:
+			h.takeRelayed(e, h.bulk)
 		case <-more:
 		case <-intake.C:
 			h.inbox.ring()
@@ -200,10 +204,10 @@ func (h *host) hearAll() {
 }
 
 // takeRelayed goes on to the envelopes behind e. A busy loop turns far less often than they come.
-func (h *host) takeRelayed(e *wire.Envelope) {
-	for taken := 0; ; e = <-h.relayed {
+func (h *host) takeRelayed(e *wire.Envelope, behind chan *wire.Envelope) {
+	for taken := 0; ; e = <-behind {
 		h.replica.Receive(h.now(), e)
-		if taken += len(e.Calls) + len(e.Replies); taken >= maxIntake || len(h.relayed) == 0 {
+		if taken += len(e.Calls) + len(e.Replies); taken >= maxIntake || len(behind) == 0 {
 			return
 		}
 	}
@@ -247,8 +251,12 @@ func (h *host) receive(e *wire.Envelope) {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
 		return
 	}
+	queue := h.relayed
+	if len(e.Calls) > 0 && e.Calls[0].Call != nil && isMetadata(e.Calls[0].Call) { // Then all are; see wire.Bulk.
+		queue = h.bulk
+	}
 	select {
-	case h.relayed <- e:
+	case queue <- e:
 	case <-h.ctx.Done():
 	}
 }

@@ -20,14 +20,18 @@ import (
 // calls, a second's work; this is twice what a node may have open. A frame with more ends its line.
 const maxCallsInFrame = 1 << 15
 
+// At most 16,000 calls a second from 4,000 sessions, which two cores can take beside the renewals.
+const spareEvery = 250 * time.Millisecond
+
 // A stream is a node's session, whether gRPC or the switchboard carries it.
 type stream struct {
 	*server
-	line    switchboard.Line // Nil under gRPC.
-	session *session
-	caller  *certs.Caller
-	shown   *pb.View
-	expiry  *time.Timer
+	line     switchboard.Line // Nil under gRPC.
+	session  *session
+	caller   *certs.Caller
+	shown    *pb.View
+	expiry   *time.Timer
+	sparedAt time.Time
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
@@ -50,7 +54,7 @@ func (c *stream) submit(calls *pb.Calls) {
 	swamped := c.line != nil && c.line.Swamped()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
-		if refusal == nil && swamped && isMetadata(call) {
+		if refusal == nil && swamped && isMetadata(call) && !c.spare(call) {
 			// The flood is queueing in the sockets, with renewals behind it, where no bound of ours sees it.
 			refusal = pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with reading its sessions").After(retryHint())
 		}
@@ -63,6 +67,15 @@ func (c *stream) submit(calls *pb.Calls) {
 			c.session.push(replica.Reply{Answer: answer})
 		}
 	}
+}
+
+// spare lets a call through a swamped server, if its caller would only ask again and has not lately been spared.
+func (c *stream) spare(call *pb.Call) bool {
+	if call.Shed || time.Since(c.sparedAt) < spareEvery {
+		return false
+	}
+	c.sparedAt = time.Now()
+	return true
 }
 
 func isMetadata(call *pb.Call) bool {

@@ -19,7 +19,8 @@ type Lane uint8
 const (
 	Control Lane = iota // Votes, heartbeats, acknowledgements and gossip.
 	Entries             // The leader's log.
-	Relay               // Nodes' calls, and the replies to them.
+	Relay               // Nodes' calls, and the replies to them...
+	Bulk                // ...except their reads and writes, of which there can be a flood.
 	Lanes               // How many there are.
 )
 

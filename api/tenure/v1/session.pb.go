@@ -75,6 +75,8 @@ type Call struct {
 	// The highest revision in any answer that the caller has had. A leader that is behind it has lost
 	// data, and refuses rather than issue a token twice.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	// The caller will not ask again if it is refused as OVERLOADED. Such calls are refused first.
+	Shed bool `protobuf:"varint,26,opt,name=shed,proto3" json:"shed,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -147,6 +149,13 @@ func (x *Call) GetSeenRevision() uint64 {
 		return x.SeenRevision
 	}
 	return 0
+}
+
+func (x *Call) GetShed() bool {
+	if x != nil {
+		return x.Shed
+	}
+	return false
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -1350,11 +1359,12 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x98\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xac\n" +
 	"\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
-	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
+	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x12\n" +
+	"\x04shed\x18\x1a \x01(\bR\x04shed\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +

@@ -123,3 +123,20 @@ func BenchmarkRecord(b *testing.B) {
 		p.End(p.Op())
 	}
 }
+
+func TestMeasuredClocksSetTheRecordRight(t *testing.T) {
+	dir := t.TempDir()
+	for node, machine := range []string{"a", "b"} {
+		j := must(Create(dir, Origin{Name: machine, Machine: machine}))
+		j.Note(NodeChange{At: 5e9, Nodes: []int32{int32(node)}, Now: Paused})
+		j.Begin(Op{Kind: Release, Node: int32(node), Due: 1e9, Sent: 2e9})
+		check(t, j.Close())
+	}
+	r := must(must(ParseClocks("a 0s\nb -150ms\n")).Load(dir))
+	if a, b := r.Ops[0], r.Ops[1]; a.Sent != 2e9 || b.Due != 1.15e9 || b.Sent != 2.15e9 || b.Ended != 0 || r.NodeChanges[1].At != 5.15e9 {
+		t.Errorf("got %+v and %+v", r.Ops, r.NodeChanges)
+	}
+	if _, err := (Clocks{"a": 0}).Load(dir); err == nil {
+		t.Error("a machine whose clock was not measured was taken to be right")
+	}
+}

@@ -324,7 +324,7 @@ func (n *Node) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case n.need == needHome && server.Id == n.home.Id:
+	case n.need == needHome && server.Id == n.home.GetId():
 		return 4
 	}
 	return 3

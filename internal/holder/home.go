@@ -1,6 +1,14 @@
 package holder
 
-import pb "tenure/api/tenure/v1"
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/mono"
+)
+
+// A session is sluggish if it takes twice as long as another, and this on top.
+const sluggishMargin = 50 * time.Millisecond
 
 // appeal ranks the servers that could carry the node's calls. Ordinarily only the leader has any. While
 // the fleet is spread, each node has its own order of the voters that stay. Then the nodes of a server that
@@ -28,6 +36,28 @@ func (n *Node) findHome() {
 }
 
 func (n *Node) atHome(s *session) bool { return s.view != nil && s.view.Server == n.home.GetId() }
+
+// A pace is how long a session's answers take, when they wait for no disk. A slow leader slows every
+// session alike, but a slow follower only its own, and the nodes at home there should go round it.
+type pace struct {
+	last, before time.Duration
+	timedAt      mono.Instant
+	sluggish     bool
+}
+
+// timeAnswer compares sessions when a probe comes back, since only then are both figures fresh. The active
+// one is judged by the better of two waits that do not overlap, so that one election condemns nobody.
+func (n *Node) timeAnswer(now mono.Instant, s *session, c sentCopy) {
+	probe := c.op.purpose == toProbe
+	if !probe && c.op.purpose != toRenew || c.sent < s.timedAt {
+		return
+	}
+	s.last, s.before, s.timedAt = now.Sub(c.sent), s.last, now
+	if active := n.active; probe && active != nil && active != s {
+		usual := min(active.last, active.before)
+		active.sluggish, s.sluggish = usual > 2*s.last+sluggishMargin, s.last > 2*usual+sluggishMargin
+	}
+}
 
 // scramble makes every bit of the result depend on all of x.
 func scramble(x uint64) uint64 {

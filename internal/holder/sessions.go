@@ -69,6 +69,7 @@ type session struct {
 	doubted     bool         // It fell silent or could not reach a leader, and has not served since.
 	restAt      mono.Instant // While in doubt, it is sent nothing before this.
 	probeAt     mono.Instant
+	pace
 }
 
 type sentCopy struct {
@@ -165,7 +166,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	for _, answer := range d.Answers {
 		if c, ok := s.match(answer.Id); ok {
 			n.seenRevision = max(n.seenRevision, answer.Revision)
-			n.judge(now, s, c.sent, answer.GetRefusal())
+			n.judge(now, s, c, answer.GetRefusal())
 			n.answered(now, c.op, c.sent, answer)
 		}
 		if n.stage == ended {
@@ -178,15 +179,16 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 }
 
 // judge learns from an answer whether the session reaches a leader.
-func (n *Node) judge(now mono.Instant, s *session, sent mono.Instant, refusal *pb.Refusal) {
+func (n *Node) judge(now mono.Instant, s *session, c sentCopy, refusal *pb.Refusal) {
 	switch refusal.GetReason() {
 	case pb.Reason_OUTCOME_UNKNOWN:
 	case pb.Reason_NOT_LEADER, pb.Reason_NO_QUORUM:
 		n.doubt(s)
 		s.restAt = now.Add(hint(refusal))
 	default:
-		n.roundTrip += (min(now.Sub(sent), maxRoundTrip) - n.roundTrip) / 8
+		n.roundTrip += (min(now.Sub(c.sent), maxRoundTrip) - n.roundTrip) / 8
 		s.doubted, s.place.failures = false, 0
+		n.timeAnswer(now, s, c)
 		if s != n.active && n.active != nil && !n.proven && s.healthy() {
 			n.doubt(n.active) // Whichever answers first wins.
 			n.activate(s)
@@ -317,6 +319,8 @@ func (n *Node) outranks(s, other *session) bool {
 	switch {
 	case s.healthy() != other.healthy():
 		return s.healthy()
+	case s.healthy() && n.spread && s.sluggish != other.sluggish:
+		return other.sluggish
 	case s.healthy() && n.appeal(s.member) != n.appeal(other.member):
 		return n.appeal(s.member) > n.appeal(other.member)
 	}

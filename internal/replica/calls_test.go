@@ -27,9 +27,9 @@ func (s *script) callOn(c command) {
 	switch c.verb {
 	case "ask": // SERVER CALL [via=session] [seen=REVISION]. It waits for the answer.
 		s.wait(s.send(c, s.show(c)))
-	case "send": // The same, but the answer shows when it comes. With every=DURATION it never does.
+	case "send": // The same, but the answer shows when it comes. With every=DURATION [for=DURATION] it never does.
 		if every := c.options["every"]; every != "" {
-			s.repeat(s.duration(every), func() { s.send(c, func(*pb.Answer) {}) })
+			s.repeat(s.duration(every), s.Now()+s.duration(cmp.Or(c.options["for"], "24h")), func() { s.send(c, func(*pb.Answer) {}) })
 		} else {
 			s.send(c, s.show(c))
 		}
@@ -53,9 +53,11 @@ func (s *script) wait(answered *bool) {
 	}
 }
 
-func (s *script) repeat(every time.Duration, do func()) {
-	do()
-	s.After(every, func() { s.repeat(every, do) })
+func (s *script) repeat(every time.Duration, until world.Time, do func()) {
+	if s.Now() < until {
+		do()
+		s.After(every, func() { s.repeat(every, until, do) })
+	}
 }
 
 func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {

@@ -270,6 +270,8 @@ func (r *Replica) envelope(p *peer, lane wire.Lane, bytes int) *wire.Envelope {
 }
 
 func (r *Replica) flushEnvelopes() {
+	// Bulk leaves last, so that nothing waits while it is measured and queued.
+	slices.SortStableFunc(r.out.Sends, func(a, b Send) int { return cmp.Compare(max(a.Lane, wire.Relay), max(b.Lane, wire.Relay)) })
 	for _, p := range r.outgoing {
 		p.envelopes = [wire.Lanes]*wire.Envelope{}
 	}

@@ -111,15 +111,17 @@ func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	s := idleServer()
 	session, _ := s.openLine(make(fakeLine), nil)
 	if err := session.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{
-		{Id: 1, Request: &pb.Call_Put{Put: &pb.PutRequest{}}},
+		{Id: 1, Request: &pb.Call_Put{Put: &pb.PutRequest{}}, Shed: true},
 		{Id: 2, Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{}}},
+		{Id: 3, Request: &pb.Call_Put{Put: &pb.PutRequest{}}}, // One that may not be shed is spared.
+		{Id: 4, Request: &pb.Call_Put{Put: &pb.PutRequest{}}},
 	}})); err != nil {
 		t.Fatal(err)
 	}
 	var taken []uint64
 	s.inbox.drain(func(r replica.Request) { taken = append(taken, r.Call.Id) })
 	answers := delivered(t, session.(*stream))
-	if !slices.Equal(taken, []uint64{2}) || len(answers) != 1 || answers[0].GetRefusal().GetRetryAfter() == nil {
+	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil {
 		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
 	}
 }

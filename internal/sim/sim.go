@@ -34,10 +34,18 @@ type run struct {
 
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
 func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
+	tally, err := play(seed, false, trace, verbose)
+	if err == nil && seed%5 == 0 { // So few nodes never strain a leader, so some seeds are played again, spread.
+		_, err = play(seed, true, trace, verbose)
+	}
+	return tally, err
+}
+
+func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
-	r.Replica.Spread = seed%5 == 0 // So few nodes would never strain a leader.
+	r.Replica.Spread = spread
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
 	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)

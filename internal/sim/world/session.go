@@ -190,7 +190,7 @@ func (h *host) publish() {
 	}
 	old, view := h.view, h.Status().View
 	if old != nil && old.Configuration == view.Configuration && old.Leader == view.Leader && old.Term == view.Term && old.Serving == view.Serving &&
-		slices.Equal(old.Silent, view.Silent) {
+		slices.Equal(old.Silent, view.Silent) && old.Spread == view.Spread {
 		return
 	}
 	h.view = view

@@ -209,6 +209,7 @@ func (r *Replica) tickLeader() {
 	}
 	l := r.lead
 	r.trackProgress()
+	r.tickSpread()
 	if r.ailing() {
 		r.startHandover(r.successor(raft.None), "it is stopping, or its disk has stalled")
 	}

@@ -57,6 +57,7 @@ type Replica struct {
 	calls
 	relay
 	gossip
+	spreading
 	lead *leadership // Nil unless Raft calls this server leader.
 }
 

@@ -108,9 +108,7 @@ func (r *Replica) Submit(now mono.Instant, req Request) {
 func (r *Replica) admit(c *call) {
 	class, weight := Weigh(c.Call)
 	c.arrived, c.class, c.weight, c.write = r.now, class, int32(weight), state.IsWrite(c.Call)
-	if r.open[class] += weight; r.lead != nil {
-		r.lead.strain.weigh(weight)
-	}
+	r.open[class] += weight
 	switch refusal := c.Validate(); {
 	case refusal != nil:
 		r.refuse(c, refusal)

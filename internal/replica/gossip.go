@@ -43,6 +43,7 @@ type gossip struct {
 	download *pb.Download
 	// When only some of the voters were first found able to give a snapshot.
 	fewSourcesSince mono.Instant
+	spreadUntil     mono.Instant // See spread.go.
 }
 
 // A peer is what we know about another server.
@@ -126,9 +127,7 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	if g.CommitHint.GetIndex() > r.hint.GetIndex() {
 		r.hint = g.CommitHint
 	}
-	if g.LeaderTerm != 0 && g.LeaderTerm >= r.term {
-		r.spreading.adopt(r.now, g.Spreading)
-	}
+	r.spreadUntil = max(r.spreadUntil, r.now.Add(min(time.Duration(g.SpreadNanos), spreadFor)))
 	// A server that we would not write to otherwise may have been removed without hearing, or be retired
 	// and want the news. Only members answer, or two strangers would keep each other talking for ever.
 	p.owed = p.owed || r.known.Server(r.id) != nil || p.knows < r.known.Number
@@ -225,9 +224,10 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	if r.lead == nil {
 		return g
 	}
+	g.SpreadNanos = int64(max(0, r.spreadUntil.Sub(r.now)))
 	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < deafTime
 	if confirmed {
-		g.LeaderTerm, g.Spreading = r.lead.term, r.spreading.tell(r.now)
+		g.LeaderTerm = r.lead.term
 	} else if r.lead.roundsBegun > uint64(len(r.lead.rounds)) {
 		g.Ailing = true // It heard a majority once, so the links are not merely slow.
 	}

@@ -209,7 +209,6 @@ func (r *Replica) tickLeader() {
 	}
 	l := r.lead
 	r.trackProgress()
-	r.tickSpread()
 	if r.ailing() {
 		r.startHandover(r.successor(raft.None), "it is stopping, or its disk has stalled")
 	}

@@ -57,7 +57,6 @@ type Replica struct {
 	calls
 	relay
 	gossip
-	spreading
 	lead *leadership // Nil unless Raft calls this server leader.
 }
 

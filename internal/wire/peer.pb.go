@@ -163,8 +163,8 @@ type Gossip struct {
 	Matched uint64 `protobuf:"varint,14,opt,name=matched,proto3" json:"matched,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
 	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// Absent unless some load has lately strained a leader.
-	Spreading     *Spreading `protobuf:"bytes,16,opt,name=spreading,proto3" json:"spreading,omitempty"`
+	// For how much longer the fleet is to be spread, whoever leads.
+	SpreadNanos   int64 `protobuf:"varint,16,opt,name=spread_nanos,json=spreadNanos,proto3" json:"spread_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,73 +304,11 @@ func (x *Gossip) GetTrimmed() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetSpreading() *Spreading {
+func (x *Gossip) GetSpreadNanos() int64 {
 	if x != nil {
-		return x.Spreading
-	}
-	return nil
-}
-
-type Spreading struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The least such load, and for how much longer it is to be remembered.
-	Load     uint64 `protobuf:"varint,1,opt,name=load,proto3" json:"load,omitempty"`
-	MemoryNs int64  `protobuf:"varint,2,opt,name=memory_ns,json=memoryNs,proto3" json:"memory_ns,omitempty"`
-	// Whether the fleet is spread now.
-	Spread        bool `protobuf:"varint,3,opt,name=spread,proto3" json:"spread,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Spreading) Reset() {
-	*x = Spreading{}
-	mi := &file_wire_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Spreading) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Spreading) ProtoMessage() {}
-
-func (x *Spreading) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Spreading.ProtoReflect.Descriptor instead.
-func (*Spreading) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Spreading) GetLoad() uint64 {
-	if x != nil {
-		return x.Load
+		return x.SpreadNanos
 	}
 	return 0
-}
-
-func (x *Spreading) GetMemoryNs() int64 {
-	if x != nil {
-		return x.MemoryNs
-	}
-	return 0
-}
-
-func (x *Spreading) GetSpread() bool {
-	if x != nil {
-		return x.Spread
-	}
-	return false
 }
 
 // Tickets rise with each call that a replica relays.
@@ -387,7 +325,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +337,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +350,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -457,7 +395,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +407,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +420,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -536,7 +474,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +486,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +499,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -618,7 +556,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +568,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +581,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -675,7 +613,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xfa\x04\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xe7\x04\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -695,12 +633,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12\x18\n" +
 	"\amatched\x18\x0e \x01(\x04R\amatched\x12\x18\n" +
-	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x124\n" +
-	"\tspreading\x18\x10 \x01(\v2\x16.tenure.wire.SpreadingR\tspreading\"T\n" +
-	"\tSpreading\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\x04R\x04load\x12\x1b\n" +
-	"\tmemory_ns\x18\x02 \x01(\x03R\bmemoryNs\x12\x16\n" +
-	"\x06spread\x18\x03 \x01(\bR\x06spread\"x\n" +
+	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x12!\n" +
+	"\fspread_nanos\x18\x10 \x01(\x03R\vspreadNanos\"x\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
@@ -736,45 +670,43 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_peer_proto_goTypes = []any{
 	(*Envelope)(nil),          // 0: tenure.wire.Envelope
 	(*Gossip)(nil),            // 1: tenure.wire.Gossip
-	(*Spreading)(nil),         // 2: tenure.wire.Spreading
-	(*RelayedCall)(nil),       // 3: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 4: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 5: tenure.wire.Greeting
-	(*Welcome)(nil),           // 6: tenure.wire.Welcome
-	(*v1.Configuration)(nil),  // 7: tenure.v1.Configuration
-	(*EntryID)(nil),           // 8: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 9: tenure.v1.Description.Stage
-	(*Testimony)(nil),         // 10: tenure.wire.Testimony
-	(*v1.Download)(nil),       // 11: tenure.v1.Download
-	(*v1.Call)(nil),           // 12: tenure.v1.Call
-	(*v1.Answer)(nil),         // 13: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 14: tenure.v1.Notice
-	(*v1.Description)(nil),    // 15: tenure.v1.Description
+	(*RelayedCall)(nil),       // 2: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 3: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 4: tenure.wire.Greeting
+	(*Welcome)(nil),           // 5: tenure.wire.Welcome
+	(*v1.Configuration)(nil),  // 6: tenure.v1.Configuration
+	(*EntryID)(nil),           // 7: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 8: tenure.v1.Description.Stage
+	(*Testimony)(nil),         // 9: tenure.wire.Testimony
+	(*v1.Download)(nil),       // 10: tenure.v1.Download
+	(*v1.Call)(nil),           // 11: tenure.v1.Call
+	(*v1.Answer)(nil),         // 12: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 13: tenure.v1.Notice
+	(*v1.Description)(nil),    // 14: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	1,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	3,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	4,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	7,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	8,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	9,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
-	11, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	10, // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
-	2,  // 9: tenure.wire.Gossip.spreading:type_name -> tenure.wire.Spreading
-	12, // 10: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	13, // 11: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	14, // 12: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	15, // 13: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	3,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	6,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	7,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	8,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	9,  // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
+	10, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	9,  // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
+	11, // 9: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	12, // 10: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	13, // 11: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	14, // 12: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -789,7 +721,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

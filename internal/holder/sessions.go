@@ -188,7 +188,9 @@ func (n *Node) judge(now mono.Instant, s *session, c sentCopy, refusal *pb.Refus
 	default:
 		n.roundTrip += (min(now.Sub(c.sent), maxRoundTrip) - n.roundTrip) / 8
 		s.doubted, s.place.failures = false, 0
-		n.timeAnswer(now, s, c)
+		if refusal == nil { // A follower can refuse without asking the leader.
+			n.timeAnswer(now, s, c)
+		}
 		if s != n.active && n.active != nil && !n.proven && s.healthy() {
 			n.doubt(n.active) // Whichever answers first wins.
 			n.activate(s)

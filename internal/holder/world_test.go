@@ -194,7 +194,7 @@ func (w *world) receive(send Send) {
 	l.pending = append(l.pending, send.Calls.Calls...)
 	var calls []string
 	for _, call := range send.Calls.Calls {
-		if d := describe(call); d != "heartbeat" && d != "probe" {
+		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; d != "heartbeat" && d != "probe" {
 			calls = append(calls, d)
 		}
 	}

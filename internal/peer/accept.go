@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxLobby bounds the connections that have yet to greet us. Thirteen other servers with three
-	// lanes and three dials each need 117. One more pushes out the oldest, so that connections which
+	// maxLobby bounds the connections that have yet to greet us. Thirteen other servers with four
+	// lanes and three dials each need 156. One more pushes out the oldest, so that connections which
 	// say nothing cannot keep a server out.
 	maxLobby = 256
 	// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's

@@ -38,7 +38,7 @@ func (r *Replica) timeRound(confirmed round) {
 		return
 	}
 	if !r.spread() {
-		r.note(slog.LevelWarn, "quorum rounds are slow; spreading the nodes over the voters", "round", took, "quickest", s.quickest)
+		r.note(slog.LevelWarn, "quorum rounds are slow; spreading the nodes over the voters for an hour (if this recurs, run the servers with --spread)", "round", took, "quickest", s.quickest)
 	}
 	r.spreadUntil = r.now.Add(spreadFor)
 }

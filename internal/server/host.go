@@ -45,7 +45,7 @@ type host struct {
 
 	events chan event
 	// Relayed calls and replies are taken an intake at a time, so that Raft never queues behind them, nor
-	// renewals behind reads and writes.
+	// a relayed renewal behind relayed reads and writes.
 	relayed, bulk chan *wire.Envelope
 	ctx           context.Context // Ends with the loop.
 	end           context.CancelFunc

@@ -124,6 +124,10 @@ func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil {
 		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
 	}
+	c := session.(*stream)
+	if c.sparedAt = c.sparedAt.Add(-spareEvery); !c.spare(&pb.Call{}) {
+		t.Error("no call is spared after the first")
+	}
 }
 
 func TestALineEndsWithItsCertificate(t *testing.T) {

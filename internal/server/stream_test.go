@@ -121,7 +121,7 @@ func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	var taken []uint64
 	s.inbox.drain(func(r replica.Request) { taken = append(taken, r.Call.Id) })
 	answers := delivered(t, session.(*stream))
-	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil {
+	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil || answers[1].GetRefusal().GetRetryAfter() == nil {
 		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
 	}
 	c := session.(*stream)

@@ -209,3 +209,14 @@ server that the node then tried could be the third of the minority.
 
 **Fix.** Only an answer, a notice or a newer term ends a silence. A server that says that most voters are silent is doubted at once, and the node dials one of those that it names.
 The story is `minority`, in which the call reaches the majority after 0.5 s.
+
+## Probes piled up on a slow link
+
+**How it showed.** On 300 machines, writes stopped for 21 s just after an election, while renewals went on.
+
+**Cause,** from the code; the run had no trace that could confirm it. See [narrow links](narrow-links.md#probes). The story is `slow_probes_do_not_pile_up`.
+
+## A node with no home panicked
+
+Found by reading, in the code that let nodes spread, and before any release. If the last known leader had left the configuration just as a third session opened, the node
+read the id of a server that was not there. The story is the last in `holder/testdata/spread`.

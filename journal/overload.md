@@ -46,7 +46,17 @@ needless election. With servers of one core and 200,000 a second no lease was lo
 
 A client in another language gets the refusals, and must do its own halving.
 
-## What is left
+## Writes that may not be shed
 
-On the final code `flood.yaml` lost no lease, and no renewal took over 0.44 s, but it **failed** its limit on the longest wait: 2.17 s against 2, where an earlier run had 1.59. That was a write that
-may not be shed, sent 0.13 s into the surge, when nodes had yet to be refused and were sending all that they had. Sending such requests ahead of those that may be shed would be the next thing to try.
+`flood.yaml` then lost no lease, but failed its limit on the longest wait: 2.17 s against 2. That was a write that may not be shed, sent early in the surge.
+We took it for queueing in the node, and meant to send such writes first. But the server could not tell it from the flood, and would have refused it wherever it stood.
+[Spreading](narrow-links.md) then made renewals worse, since a follower relayed them behind its share of the flood. One run each, on a shared VM:
+
+| | longest renewal | longest wait |
+|---|---|---|
+| spread | 1.0 s | 2.09 s |
+| and reads and writes are relayed on a lane of their own | 0.73 s | 1.72 s (void: the lab was late) |
+| and a call says if it may be shed. Those get a quarter of the room, and a swamped server lets one of the others through for each session in 250 ms | 0.39 s | 0.74 s (void) |
+| the same, with the VM to itself | 0.20 s | 0.43 s |
+
+Refusals now come back so fast that the lab often cannot keep up with its own flood, and the run is void.

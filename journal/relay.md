@@ -35,3 +35,5 @@ every *follower's* failure an outage for half the fleet, where now it costs noth
 
 The relay stays, for standbys and for nodes that cannot reach the leader. If a fleet outgrows one leader's sockets, this is the way to go, with a word from the
 follower that it is alive and holding.
+
+It did outgrow them, on real machines. [Narrow links](narrow-links.md) carries on from here.

@@ -1,7 +1,7 @@
 # What gives way first
 
 Harrowgate is 4,000 nodes, 120,000 shards and 2 GB. What breaks at ten times that, and at a hundred? Nothing here was run above
-Harrowgate's size, or on more than 300 machines. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
+Harrowgate's size, or on more than 400 machines. The measurements are from [real machines](../docs/scale.md), and the rest is arithmetic on them.
 
 ## What we guessed, and what did give way
 
@@ -18,18 +18,18 @@ handshakes. None of them was seen by itself. Other things gave way, mostly when 
    heartbeats the echo had 26 ms. The same 40,000 renewals cost the leader 3.8 cores one way and about 2.2 the other.
 4. **The leader's link.** Nodes' calls, Raft's entries and Raft's heartbeats all share it, and on our rig it was one thread. We had sized a server at 4 cores
    from what its process used; the kernel and the tunnel used as much again, and 4 missed the limits. Three newcomers fed from the log, beside six followers, made
-   a write wait 3.6 s. With the fleet on 300 machines, writes stopped and leaders were deposed 14 times, though no leader's process averaged 2 cores. That the link was the
-   cause is our best guess, and not a finding: we had no whole echo there, and no second run.
+   a write wait 3.6 s. With the fleet on 300 machines, writes stopped and leaders were deposed 14 times, though no leader's process averaged 2 cores.
+   That led to [spreading the fleet](narrow-links.md), and the story has since passed on 300 and 400.
 
-So Harrowgate itself is already at the edge of such a rig, and the table below assumes a better network. What we would try first is a separate interface for Raft, and then
-fewer connections to the leader: nodes that stay with followers.
+Spreading divides the packets by the number of voters that are up, and no more. So Harrowgate is within a factor of two or three of such a rig's limit, and
+the table below assumes a better network.
 
 ## Ten times: 40,000 nodes, 1.2 million shards, 20 GB
 
 | in order of giving way | at Harrowgate | at ten times | what would help |
 |---|---|---|---|
 | writes | 20,000/s; loading the state ran at 45,000-180,000/s, in full messages | 200,000/s is beyond one log | fewer writes; or several clusters |
-| messages into the leader | 30,000/s, on about 2 cores | 300,000/s | heartbeats every 2 s; nodes that stay with followers, which relay in batches |
+| messages into the leader | 30,000/s, on about 2 cores | 300,000/s | heartbeats every 2 s; seven voters, with the fleet spread. The leader's loop still sees every call |
 | granting after a large loss | 36,000 shards in 1.5 s; 120,000 in 7 s, with rejoining | a tenth of the fleet is 120,000 shards: some 5 s on top of the ttl, and a minute for all | fewer, fuller messages; [not canvassing early](mass-grants.md) |
 | a newcomer | 2.5 GB at 230 MB/s at best | 110 s, while the log grows by 6 MB/s for each 20,000 writes | a `--log-limit` to match: 2 GB lasts 35 s at ten times the writes |
 | open files | 4,000 sessions at the leader | 40,000 | a higher limit; the server uses up to 131,072 |

@@ -37,6 +37,7 @@ type cluster struct {
 	lastLeader atomic.Pointer[server]
 	lastRelay  atomic.Pointer[server]
 	ambush     atomic.Pointer[ambush]
+	census     census
 
 	serversMu sync.Mutex
 	servers   []*server
@@ -92,7 +93,7 @@ func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
 		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
 			"--certs", filepath.Join(c.authority(), "server"), "--log-format=json")
-		cmd.Env = []string{"GOMAXPROCS=4"}
+		cmd.Env = []string{"GOMAXPROCS=4", fmt.Sprint("TENURE_SPREAD=", *spread)}
 		stderr, err := cmd.StderrPipe()
 		must(err)
 		must(cmd.Start())

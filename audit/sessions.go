@@ -36,7 +36,7 @@ func (c caller) sessionTo(to *server) *session {
 	life, end := context.WithCancelCause(context.Background())
 	s := &session{life: life, out: make(chan *pb.Calls)}
 	c.sessions[to] = s
-	go func() { end(s.run(pb.NewSessionServiceClient(conn), c.hear)) }()
+	go func() { end(s.run(pb.NewSessionServiceClient(conn), c.hear, c.census.see)) }()
 	return s
 }
 
@@ -47,20 +47,23 @@ func (c caller) hear(n *pb.Notice) {
 	}
 }
 
-func (s *session) run(service pb.SessionServiceClient, hear func(*pb.Notice)) error {
+func (s *session) run(service pb.SessionServiceClient, hear func(*pb.Notice), see func(*pb.View)) error {
 	stream, err := service.Open(s.life)
 	if err != nil {
 		return err
 	}
-	if _, err := stream.Recv(); err != nil { // The first view.
+	opening, err := stream.Recv()
+	if err != nil {
 		return err
 	}
+	see(opening.View)
 	go s.transmit(stream)
 	for {
 		delivery, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		see(delivery.View)
 		for _, a := range delivery.Answers {
 			if waiter, ok := s.waiting.LoadAndDelete(a.Id); ok {
 				waiter.(chan arrival) <- arrival{a, now()}

@@ -31,9 +31,9 @@ func (c *census) String() string {
 		c.spreadViews.Load(), c.views.Load(), 100*c.toFollowers.Load()/max(1, c.sent.Load()))
 }
 
-// wasSpread asks for half. An even spread sends followers two thirds, and under these faults a gathered fleet two fifths.
+// wasSpread asks for 55%. An even spread sends followers two thirds, and under these faults a gathered fleet two fifths.
 func (c *census) wasSpread() bool {
-	return c.spreadViews.Load() > 0 && 2*c.toFollowers.Load() > c.sent.Load()
+	return c.spreadViews.Load() > 0 && 100*c.toFollowers.Load() > 55*c.sent.Load()
 }
 
 // counted returns the finder, with all that is written to its connections going into the census.

@@ -1,0 +1,22 @@
+# Judging records from machines whose clocks differ
+
+## The problem
+
+The judge found two holders, twice, in a run on 300 machines ([run 31](../docs/scale.md#clocks)). Both times one node seemed to be granted a shard 54 to 66 ms
+before the release that freed it was sent. We had assumed that every clock was within 25 ms of true, and had never measured one. Measured, that node's machine was
+69 ms behind the median, and the other 291 were within 32 ms of it.
+
+## The options
+
+| | |
+|---|---|
+| allow 70 ms for each clock | passes the run by making the judge blind to any overlap under 140 ms. Not done |
+| infer each offset from the order of tokens | gave 67 ms for that machine, and so was a good check. But it trusts the very system that is being judged |
+| **measure each clock, and correct its record** | round trips of 1 ms to one server. It is `check --clocks` |
+
+Corrected, the run passes with an allowance of 2.5 ms for each machine, and even with 0.5. Planted overlaps of 6 and 10 ms were caught, and one of 4 ms was not.
+
+## The wrong guess
+
+That 2.5 ms was then the resolution. The machines drift apart by up to 19 ms in eight minutes, and one offset stands for a whole run, so an overlap under about 25 ms
+could still be missed. A drift for each machine, from a measurement before and one after, would narrow that.

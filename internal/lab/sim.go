@@ -16,9 +16,18 @@ type simCommand struct {
 	Runs      uint   `default:"1" help:"How many seeds to run, on every core. A single one prints its trace."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"Put every envelope and every renewal in the trace."`
+	Digests   bool   `help:"Print only a hash of each seed's trace, to compare two builds."`
 }
 
 func (c *simCommand) Run() error {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(simHeapBytes)
+	if c.Digests {
+		for n, digest := range sim.Digests(c.Seed, int(c.Runs)) {
+			fmt.Printf("%d %016x\n", c.Seed+uint64(n), digest)
+		}
+		return nil
+	}
 	failures := c.search()
 	for _, f := range failures {
 		fmt.Printf("seed %d: %v\n", f.Seed, f.Err)
@@ -40,8 +49,6 @@ func (c *simCommand) search() []sim.Failure {
 		}
 		return nil
 	}
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(simHeapBytes)
 	tally, failures := sim.Search(c.Seed, int(c.Runs), c.KeepGoing)
 	tally.Print(os.Stdout)
 	return failures

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
+	"hash/fnv"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,30 +19,48 @@ type Failure struct {
 // Search runs seeds from first on, on every core, and returns the failures in order of seed. Unless
 // told to keep going it begins none after a failure, so the first is the same on any machine.
 func Search(first uint64, runs int, keepGoing bool) (total Tally, failures []Failure) {
-	var (
-		begun   atomic.Int64
-		failed  atomic.Bool
-		mu      sync.Mutex
-		workers sync.WaitGroup
-	)
+	var mu sync.Mutex
+	onEveryCore(runs, func(n int) (more bool) {
+		seed := first + uint64(n)
+		tally, err := Run(seed, nil, false)
+		mu.Lock()
+		defer mu.Unlock()
+		total.add(tally)
+		if err != nil {
+			failures = append(failures, Failure{seed, err})
+		}
+		return keepGoing || failures == nil
+	})
+	slices.SortFunc(failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
+	return total, failures
+}
+
+// Digests returns a hash of each seed's whole trace, every envelope included. A change to the code that
+// leaves them all as they were has changed no behaviour that the simulator reaches.
+func Digests(first uint64, runs int) []uint64 {
+	digests := make([]uint64, runs)
+	onEveryCore(runs, func(n int) (more bool) {
+		trace := fnv.New64a()
+		_, err := Run(first+uint64(n), trace, true)
+		fmt.Fprint(trace, err)
+		digests[n] = trace.Sum64()
+		return true
+	})
+	return digests
+}
+
+// onEveryCore begins runs 0, 1, 2... in order, until there are enough or one of them wants no more.
+func onEveryCore(runs int, run func(n int) (more bool)) {
+	var begun atomic.Int64
+	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for keepGoing || !failed.Load() {
-				n := begun.Add(1) - 1
-				if n >= int64(runs) {
+			for n := begun.Add(1) - 1; n < int64(runs); n = begun.Add(1) - 1 {
+				if !run(int(n)) {
 					return
 				}
-				tally, err := Run(first+uint64(n), nil, false)
-				mu.Lock()
-				if total.add(tally); err != nil {
-					failures = append(failures, Failure{first + uint64(n), err})
-					failed.Store(true)
-				}
-				mu.Unlock()
 			}
 		})
 	}
 	workers.Wait()
-	slices.SortFunc(failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
-	return total, failures
 }

@@ -8,13 +8,13 @@ build:
 
 # The lab's programs for `--system etcd` and `--system echo`. etcd's modules stay out of go.mod.
 drivers:
-	go build -trimpath -o bin/tenure-lab-echo ./drivers/echo
-	go build -C drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
+	go build -trimpath -o bin/tenure-lab-echo ./verify/drivers/echo
+	go build -C verify/drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
 
-# The measurements of docs/performance.md, as root on 32 cores: hours for all, minutes for ROW=leader.
+# The measurements of docs/evidence/performance.md, as root on 32 cores: hours for all, minutes for ROW=leader.
 RUNS ?= 3
 bench: build drivers
-	go run ./internal/lab/bench --runs $(RUNS) $(ROW)
+	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
 test:
@@ -28,12 +28,12 @@ sim: build
 # Plants real bugs, one at a time, and fails unless the simulator finds each and every scripted story
 # fails without its guard.
 mutants:
-	go run ./internal/sim/mutants
+	go run ./verify/mutants
 
 # An independent check of every promise, in two and a half minutes. It needs ip, nft and user namespaces.
 SEED ?= 1
 audit: build
-	go run ./audit -seed $(SEED)
+	go run ./verify/audit -seed $(SEED)
 
 # Each workload of reshaping/ and fleet/, by the command in its opening comment: a quarter of an hour, as
 # root on 32 cores. It runs them all, and then fails if any did not pass.
@@ -53,7 +53,7 @@ PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 pro
 acceptance: tools
 	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || \
 		{ apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends $(PACKAGES); }
-	go test -tags acceptance -count 1 -timeout 5m -run Acceptance -v ./internal/e2e
+	go test -tags acceptance -count 1 -timeout 5m -run Acceptance -v ./verify/e2e
 
 lint: tools
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }

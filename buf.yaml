@@ -1,4 +1,4 @@
 version: v2
 modules:
   - path: api
-  - path: internal
+  - path: internal/core

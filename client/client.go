@@ -35,7 +35,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/holder"
+	"tenure/internal/core/holder"
 )
 
 // The cluster's refusals. [tenurev1.RefusalOf] returns the refusal itself, with its retry hint.

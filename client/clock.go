@@ -3,7 +3,7 @@ package client
 import (
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/mono"
+	"tenure/internal/core/mono"
 )
 
 // An Instant is a reading of the clock that leases are timed by, in nanoseconds. Every process on a

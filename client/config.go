@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tenure/internal/holder"
+	"tenure/internal/core/holder"
 )
 
 // Config describes a node. Only Name and a way to find the Cluster are required.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"tenure/internal/holder"
-	"tenure/internal/mono"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.

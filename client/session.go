@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
 	"tenure/internal/frame"
-	"tenure/internal/holder"
 )
 
 // A node's messages are a few dozen bytes. A large one gets a buffer of its own.

@@ -1,4 +1,4 @@
-# Prometheus alerts for Tenure. Each has an entry of the same name in docs/runbook.md, and a test in
+# Prometheus alerts for Tenure. Each has an entry of the same name in docs/operate/runbook.md, and a test in
 # alerts_test.yml. They assume one job for each cluster, with a name that begins with "tenure".
 groups:
   - name: tenure

@@ -5,7 +5,7 @@ Each bug found in the system: how it showed, its cause and its fix.
 ## Found by a second reader
 
 The replica and the packages under it were read once more, with the Raft library's source beside them, by
-someone who had not written them. Each suspicion became a story in `internal/replica/testdata/scripts`, or a
+someone who had not written them. Each suspicion became a story in `internal/core/replica/testdata/scripts`, or a
 test, that failed before its fix. The reading found no way to two holders or two leaders.
 
 **A leader that could never take office.** `leader_needs_a_voter_behind_the_log`: two of three servers up, a
@@ -65,7 +65,7 @@ No leader proposes either; they are seeds of `FuzzEntry`. Both now do nothing.
 
 ## Found by the simulator
 
-None was a wrong answer: all but one crash cost progress. The tests named are in `internal/sim/world`, and each
+None was a wrong answer: all but one crash cost progress. The tests named are in `verify/sim/world`, and each
 fails with its fix taken out. The search also found, by itself, three that the second reader had: the leader that could
 never take office (8 of its first 1,000 seeds), the stalled leader that nobody could succeed, and the refused write
 that took effect.

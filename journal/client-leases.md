@@ -1,7 +1,7 @@
 # What a node is told about its lease
 
 The client's one safety duty is that the application stops before anyone else may start. That is decided in
-`internal/holder`, which has no clock or socket, so the scripts in its `testdata` and the simulator run the code that ships.
+`internal/core/holder`, which has no clock or socket, so the scripts in its `testdata` and the simulator run the code that ships.
 
 ## Two rules
 

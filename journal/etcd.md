@@ -1,6 +1,6 @@
 # Running etcd at its best
 
-A comparison is worth only as much as the effort spent on the other side. `drivers/etcd` runs etcd 3.7.5 under the same
+A comparison is worth only as much as the effort spent on the other side. `verify/drivers/etcd` runs etcd 3.7.5 under the same
 fleet, faults and judge as Tenure. Its timeouts are the defaults. Everything else leans its way.
 
 ## What it is given

@@ -21,7 +21,7 @@ for 8 ms, including the move of leadership.
 
 The library puts a configuration in force when it is *applied*, not when it is appended as in the thesis. What a
 server knows to be committed therefore decides which majority it counts. Ten failures were reproduced on the bare
-library before any of Tenure was written. Each is now a script in `internal/replica/testdata`.
+library before any of Tenure was written. Each is now a script in `internal/core/replica/testdata`.
 
 | what goes wrong | the guard |
 |---|---|

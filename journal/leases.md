@@ -10,7 +10,7 @@ that load, and lost 5,747 leases when its leader was killed.
 
 Ownership is logged, and renewals are confirmed by a quorum round and kept in the leader's memory. The other
 way, logging them, was built and measured too: see [renewals.md](renewals.md). The argument for safety is at the
-top of `internal/lease/table.go`. What follows is where writing the code changed the first design.
+top of `internal/core/lease/table.go`. What follows is where writing the code changed the first design.
 
 **A token alone names a lease.** Each grant takes its own revision, so no two leases share a token. A renewal is
 therefore a number on a heartbeat, with no shard name to send, decode or hash.

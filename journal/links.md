@@ -10,7 +10,7 @@ Yet a link that is only slow, or a receiver that is busy, must not be torn down 
 - **`TCP_USER_TIMEOUT`, or a deadline on writes.** Not tried. Both also fire when the receiver is alive and not reading,
   which is how it pushes back. Neither sees a cut beyond a proxy that goes on acknowledging.
 - **Pulses from the receiver**, five a second, from a goroutine that does not wait for delivery. The sender hangs up after a
-  second without one. Delay does not matter, only gaps. This is what `internal/peer` does.
+  second without one. Delay does not matter, only gaps. This is what `internal/server/transport` does.
 
 Dialling has the same dilemma: a short timeout never completes three slow round trips, and a long one sleeps through the
 healing. So a dial is given 5 s, another is started beside it every 400 ms, and the first to be welcomed wins.

@@ -2,7 +2,7 @@
 
 **The problem.** The failures that matter need several things to go wrong within one round trip of a reshape's
 step. Real processes meet a few dozen reshapes an hour. The deciding code has no clock, socket or file, so it can be
-run under a seed instead. `docs/testing.md` says what that covers; `bugs.md` tells what it found.
+run under a seed instead. `docs/evidence/testing.md` says what that covers; `bugs.md` tells what it found.
 
 **Speed.** The target was 100 ms of CPU a seed. The first version took 48 ms, and 20,000 seeds now take 876 s of CPU
 (44 ms each, for 6.6 simulated seconds and 1.4 completed reshapes). So it was never profiled. Ticks and timeouts are

@@ -4,8 +4,8 @@ package main
 import (
 	"os"
 
-	"tenure/internal/lab"
-	"tenure/internal/lab/driver"
+	"tenure/verify/lab"
+	"tenure/verify/lab/driver"
 )
 
 func main() { os.Exit(lab.Main(os.Args[1:], driver.Tenure)) }

@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tenure/internal/backup"
-	"tenure/internal/datadir"
-	"tenure/internal/disk"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
+	"tenure/internal/storage/backup"
+	"tenure/internal/storage/datadir"
+	"tenure/internal/storage/disk"
 )
 
 type backupCommand struct {

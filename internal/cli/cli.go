@@ -21,7 +21,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 	"tenure/internal/server"
 )
 

@@ -19,7 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 const (

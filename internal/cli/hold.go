@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/hold"
+	"tenure/internal/cli/sidecar"
 	"tenure/internal/logqueue"
 )
 
@@ -40,8 +40,8 @@ type holdCommand struct {
 
 func (c *holdCommand) Validate() error {
 	switch {
-	case min(c.DemoteTime, c.StopTime) < hold.MinHookTime:
-		return fmt.Errorf("--demote-time and --stop-time must each be at least %v", hold.MinHookTime)
+	case min(c.DemoteTime, c.StopTime) < sidecar.MinHookTime:
+		return fmt.Errorf("--demote-time and --stop-time must each be at least %v", sidecar.MinHookTime)
 	case c.DemoteTime+c.StopTime > c.TTL/2:
 		return fmt.Errorf("--demote-time and --stop-time take more than half of the ttl, and leave too little for renewing; give --ttl=%v",
 			2*(c.DemoteTime+c.StopTime))
@@ -63,9 +63,9 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	log, closeLog := p.hookLog()
 	defer closeLog()
 	cluster.StateFile, cluster.ID, cluster.Log = c.StateFile, c.ClusterID, log
-	o := hold.Options{
+	o := sidecar.Options{
 		Node:        client.Config{Cluster: cluster, Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
-		Hooks:       hold.Hooks{Position: c.Position, Promote: c.Promote, Check: c.Check, Demote: c.Demote, Stop: c.Stop},
+		Hooks:       sidecar.Hooks{Position: c.Position, Promote: c.Promote, Check: c.Check, Demote: c.Demote, Stop: c.Stop},
 		PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime,
 		Watchdog: func() *exec.Cmd {
 			return &exec.Cmd{Path: self, Args: []string{"tenure", "watchdog", fmt.Sprint("--json=", p.JSON)}}
@@ -74,7 +74,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	for _, shard := range c.Shards {
 		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority})
 	}
-	return hold.Run(ctx, o)
+	return sidecar.Run(ctx, o)
 }
 
 // ownProgram names the very file that is running, even after an upgrade has put another at its path.
@@ -99,5 +99,5 @@ func (watchdog) Run(p *program) error {
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	log, closeLog := p.hookLog()
 	defer closeLog()
-	return hold.Watch(p.stdin, p.stdout, log)
+	return sidecar.Watch(p.stdin, p.stdout, log)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 // pollEvery is how often a command that waits for shards to move looks at them.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 type metaCommands struct {

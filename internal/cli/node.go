@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 type nodeCommands struct {

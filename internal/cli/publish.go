@@ -13,7 +13,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published

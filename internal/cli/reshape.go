@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/operator"
+	"tenure/internal/cli/operator"
 )
 
 type reshapeFlags struct {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"tenure/internal/wire"
+	"tenure/internal/core/wire"
 )
 
 type version struct{}

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/backup"
 	"tenure/internal/certs"
+	"tenure/internal/storage/backup"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/disk"
-	"tenure/internal/replica"
-	"tenure/internal/state"
-	"tenure/internal/store"
-	"tenure/internal/wire"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/store"
 )
 
 func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {

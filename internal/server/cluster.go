@@ -12,9 +12,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/membership"
-	"tenure/internal/mono"
-	"tenure/internal/replica"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
 )
 
 // How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.

@@ -11,13 +11,13 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/mono"
-	"tenure/internal/raftlog"
-	"tenure/internal/replica"
-	"tenure/internal/snapshot"
-	"tenure/internal/state"
-	"tenure/internal/store"
-	"tenure/internal/wire"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/raftlog"
+	"tenure/internal/storage/snapshot"
+	"tenure/internal/storage/store"
 )
 
 const (

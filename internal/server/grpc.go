@@ -22,7 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/switchboard"
+	"tenure/internal/server/switchboard"
 )
 
 const (

@@ -9,15 +9,15 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/datadir"
-	"tenure/internal/disk"
-	"tenure/internal/mono"
-	"tenure/internal/raftlog"
-	"tenure/internal/replica"
-	"tenure/internal/state"
-	"tenure/internal/store"
-	"tenure/internal/watch"
-	"tenure/internal/wire"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/server/watch"
+	"tenure/internal/storage/datadir"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
+	"tenure/internal/storage/store"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/replica"
+	"tenure/internal/core/replica"
 )
 
 // In replica.Weigh's kibibytes, for each class: two thirds of a second of the fleet's renewals. It fills

@@ -6,8 +6,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/metrics"
-	"tenure/internal/statuspage"
+	"tenure/internal/server/metrics"
+	"tenure/internal/server/statuspage"
 )
 
 // handleObservers adds what shows the server to people: metrics, profiles and the status page.

@@ -23,16 +23,16 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/datadir"
-	"tenure/internal/disk"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
 	"tenure/internal/logqueue"
-	"tenure/internal/metrics"
-	"tenure/internal/mono"
-	"tenure/internal/peer"
-	"tenure/internal/replica"
-	"tenure/internal/snapshot"
-	"tenure/internal/switchboard"
-	"tenure/internal/wire"
+	"tenure/internal/server/metrics"
+	"tenure/internal/server/switchboard"
+	"tenure/internal/server/transport"
+	"tenure/internal/storage/datadir"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/snapshot"
 )
 
 // Options configure a server. Zero values mean the defaults.
@@ -68,7 +68,7 @@ type server struct {
 	started time.Time
 	disk    disk.Disk
 	dir     *datadir.Dir
-	links   *peer.Links
+	links   *transport.Links
 	metrics *metrics.Metrics
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
@@ -131,9 +131,9 @@ func (s *server) serve(ctx context.Context) error {
 	}
 }
 
-func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *peer.Links {
+func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *transport.Links {
 	post := func(event event) { s.host.Load().post(event) }
-	return peer.Start(peer.Options{
+	return transport.Start(transport.Options{
 		Listener: listener, Certs: s.Certs, Log: s.Log, Describe: s.description,
 		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },

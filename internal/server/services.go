@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/replica"
+	"tenure/internal/core/replica"
 )
 
 // The replica answers sooner than this. It is the last word if the loop itself is held up.

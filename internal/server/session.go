@@ -8,7 +8,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/replica"
+	"tenure/internal/core/replica"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/replica"
-	"tenure/internal/switchboard"
+	"tenure/internal/core/replica"
+	"tenure/internal/server/switchboard"
 )
 
 // Other nodes' renewals wait while a poller takes in a frame. The largest has room for two million empty

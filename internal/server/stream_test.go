@@ -12,9 +12,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/metrics"
-	"tenure/internal/replica"
-	"tenure/internal/wire"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
+	"tenure/internal/server/metrics"
 )
 
 func idleServer() *server {

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/replica"
-	"tenure/internal/state"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
 )
 
 const (

@@ -1,0 +1,277 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// settled returns a node that has been running for long enough to have the sessions that it wants.
+func settled(t testing.TB, seed uint64, cfg Config) *world {
+	cfg.Servers = []string{"s1", "s2", "s3"}
+	w, err := newWorld(seed, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.advance(10 * time.Second)
+	w.now, w.began, w.dials = w.wake, w.wake, nil
+	return w
+}
+
+const fleet = 400
+
+func TestStandbysAreSpreadEvenly(t *testing.T) {
+	active, standby := map[string]int{}, map[string]int{}
+	for seed := range uint64(fleet) {
+		sessions := settled(t, seed, Config{}).sessions()
+		if len(sessions) != 2 {
+			t.Fatalf("seed %d has sessions %v", seed, sessions)
+		}
+		active[sessions[0]]++
+		standby[sessions[1]]++
+	}
+	if active["s1"] != fleet || min(standby["s2"], standby["s3"]) < fleet*4/10 {
+		t.Errorf("the active sessions are at %v and the standbys at %v", active, standby)
+	}
+}
+
+func TestLosingTheLeaderCausesNoStormOfHandshakes(t *testing.T) {
+	var perHalfSecond [20]int
+	for seed := range uint64(fleet) {
+		w := settled(t, seed, Config{})
+		w.states["s1"], w.states["s2"], w.states["s3"] = silent, holding, holding
+		w.node.Submit(w.now, &Op{Call: &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: "a"}}}})
+		w.advance(600 * time.Millisecond) // An election with one split vote.
+		w.states["s2"], w.states["s3"] = "up", "up"
+		w.elect("s2")
+		w.advance(9 * time.Second)
+		for _, d := range w.dials {
+			if d.address != "s1" {
+				perHalfSecond[d.at.Sub(w.began)/(500*time.Millisecond)]++
+			}
+		}
+		if got := w.sessions(); !slices.Equal(got, []string{"s2", "s3"}) {
+			t.Fatalf("seed %d ends with sessions %v", seed, got)
+		}
+	}
+	t.Logf("handshakes in each half second: %v", perHalfSecond)
+	if perHalfSecond[0] > 0 || slices.Max(perHalfSecond[:]) > fleet/5 {
+		t.Errorf("%d nodes made these handshakes in each half second: %v", fleet, perHalfSecond)
+	}
+}
+
+func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
+	var slowest time.Duration
+	for seed := range uint64(fleet) {
+		w := settled(t, seed, Config{})
+		w.states["s1"], w.states["s2"], w.states["s3"] = silent, silent, silent
+		w.advance(30*time.Second + time.Duration(seed)*10*time.Millisecond)
+		// A connection that was made before or during the outage never recovers.
+		w.configure(4, "s4", "s5", "s6")
+		w.elect("s4")
+		w.source = []string{"s4", "s5", "s6"}
+		mended, rejoined := w.now, mono.Never
+		w.tap = func(out *Effects) {
+			if slices.ContainsFunc(out.Finished, func(op *Op) bool { return op.Err == nil }) {
+				rejoined = min(rejoined, w.now)
+			}
+		}
+		w.advance(5 * time.Second)
+		slowest = max(slowest, rejoined.Sub(mended))
+	}
+	if t.Logf("the slowest took %v", slowest); slowest > 2*time.Second {
+		t.Fail()
+	}
+}
+
+func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
+	const leases = 30
+	w := settled(t, 1, Config{RenewBatch: 1, RenewInterval: 3 * time.Second, RenewPhase: func(shard string) time.Duration {
+		return time.Duration(len(shard)) * 100 * time.Millisecond
+	}})
+	for i := range leases {
+		w.hold(fmt.Sprintf("%0*d", i+1, i), uint64(i+1))
+	}
+	w.states["s1"], w.states["s2"], w.states["s3"] = down, down, down
+	w.advance(9 * time.Second)
+	clear(w.states)
+
+	sent, reported, mended := 0, 0, w.now
+	w.tap = func(out *Effects) {
+		for _, send := range out.Sends {
+			if calls := send.Calls.Calls; len(calls[0].GetHeartbeat().GetTokens()) > 0 {
+				if sent++; len(calls) != 1 || len(calls[0].GetHeartbeat().Tokens) != 1 {
+					t.Errorf("a renewal shares its message: %v", send.Calls)
+				}
+			}
+		}
+		for _, op := range out.Finished {
+			if op.Err == nil && op.Due <= mended && len(op.Call.GetHeartbeat().GetTokens()) > 0 {
+				reported++
+			}
+		}
+	}
+	for sent == 0 {
+		w.advance(10 * time.Millisecond)
+	}
+	if sent != leases || reported != 3*leases {
+		t.Errorf("%d renewals were sent and %d reported; want %d and %d", sent, reported, leases, 3*leases)
+	}
+}
+
+func TestAClusterWithoutAQuorumIsSentOneCallAtATime(t *testing.T) {
+	w := settled(t, 1, Config{RenewBatch: 1})
+	for i := range 30 {
+		w.hold(fmt.Sprint(i), uint64(i+1))
+	}
+	w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
+	w.advance(4 * time.Second)
+	sent := 0
+	w.tap = func(out *Effects) {
+		for _, send := range out.Sends {
+			sent += len(send.Calls.Calls)
+		}
+	}
+	// Three servers, each with a hint of a second.
+	if w.advance(5 * time.Second); sent == 0 || sent > 3*5 {
+		t.Errorf("%d calls were sent", sent)
+	}
+}
+
+func TestOpenWritesStayWithinTheWindow(t *testing.T) {
+	w := settled(t, 1, Config{})
+	var highest uint64
+	w.tap = func(out *Effects) {
+		for _, send := range out.Sends {
+			for _, call := range send.Calls.Calls {
+				highest = max(highest, call.GetPut().GetRequestId())
+			}
+		}
+	}
+	var ops []*Op
+	for i := range maxUnfinished + 1 {
+		ops = append(ops, put(fmt.Sprint("k", i), 1))
+		w.node.Submit(w.now, ops[i])
+	}
+	if last := ops[maxUnfinished]; !errors.Is(last.Err, pb.Refuse(pb.Reason_OVERLOADED, "")) || last.Uncertain() {
+		t.Errorf("one write too many ended with %v", last.Err)
+	}
+	w.settle()
+	w.answer("", "put k1 ", &pb.Answer{})
+	if w.settle(); highest != pb.WriteWindow {
+		t.Errorf("with write 1 open, write %d was sent", highest)
+	}
+	w.node.Abandon(w.now, ops[0], errors.New("abandoned"))
+	if w.settle(); highest != pb.WriteWindow+2 {
+		t.Errorf("with write 3 open, the highest sent is %d", highest)
+	}
+}
+
+func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
+	w := settled(t, 1, Config{})
+	total := 0
+	w.tap = func(out *Effects) {
+		for _, send := range out.Sends {
+			size := proto.Size(send.Calls)
+			if total += size; size > pb.MaxMessageBytes {
+				t.Errorf("a message has %d bytes", size)
+			}
+		}
+	}
+	for range 20 {
+		w.node.Submit(w.now, put("k", pb.MaxValueBytes))
+	}
+	if w.settle(); total < maxWriteBytes || total > maxWriteBytes+pb.MaxValueBytes {
+		t.Errorf("%d bytes are in flight", total)
+	}
+}
+
+func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
+	w := settled(t, 1, Config{})
+	sent, hasty, patient := put("sent", maxWriteBytes), put("hasty", 1), put("patient", 1)
+	hasty.Shed = true
+	for _, op := range []*Op{sent, hasty, patient} {
+		w.node.Submit(w.now, op)
+	}
+	w.settle()
+	overloaded := pb.Refuse(pb.Reason_OVERLOADED, "")
+	w.answer("", "put sent ", overloaded.Answer())
+	if w.settle(); !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
+		t.Errorf("the writes ended with %v, %v and %v, and only the second should have", sent.Err, hasty.Err, patient.Err)
+	}
+}
+
+func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
+	w := settled(t, 1, Config{})
+	w.hold("a", 9)
+	w.hold("b", 7)
+	op := put("k", 1)
+	w.node.Submit(w.now, op)
+	if w.settle(); op.Call.SeenRevision != 9 {
+		t.Errorf("seen_revision is %d", op.Call.SeenRevision)
+	}
+}
+
+func TestACallIsGivenUpAfterATTL(t *testing.T) {
+	w := settled(t, 1, Config{TTL: 4 * time.Second})
+	w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
+	op := put("k", 1)
+	w.node.Submit(w.now, op)
+	w.advance(5 * time.Second)
+	if !errors.Is(op.Err, ErrNoAnswer) || op.Uncertain() || op.Ended.Sub(op.Due) != 4*time.Second {
+		t.Errorf("it ended after %v with %v (uncertain: %v)", op.Ended.Sub(op.Due), op.Err, op.Uncertain())
+	}
+}
+
+func TestAConfigThatCannotWorkIsRefused(t *testing.T) {
+	for _, cfg := range []Config{
+		{},
+		{Name: "a b"},
+		{Name: "n", TTL: time.Second},
+		{Name: "n", Margin: 10 * time.Second},
+		{Name: "n", Margin: 5 * time.Second, RenewInterval: 5 * time.Second},
+		{Name: "n", HeartbeatInterval: 5 * time.Second},
+		{Name: "n", RenewBatch: -1},
+	} {
+		if _, err := New(0, cfg, rand.New(rand.NewPCG(1, 1))); err == nil {
+			t.Errorf("%+v was accepted", cfg)
+		}
+	}
+}
+
+// BenchmarkRenewal is the deciding cost of one lease's renewal, from falling due to its answer.
+func BenchmarkRenewal(b *testing.B) {
+	phase := func(string) time.Duration { return rand.N(time.Hour) }
+	for name, cfg := range map[string]Config{"riding": {}, "alone": {RenewBatch: 1, RenewPhase: phase}} {
+		b.Run(name, func(b *testing.B) {
+			w := settled(b, 1, cfg)
+			for i := range 300 {
+				w.hold(fmt.Sprint(i), uint64(i+1))
+			}
+			answer := &pb.Answer{}
+			delivery := &pb.Delivery{Answers: []*pb.Answer{answer}}
+			b.ReportAllocs()
+			b.ResetTimer()
+			for renewed := 0; renewed < b.N; {
+				out := w.node.Flush(w.now)
+				if renewed += len(out.Leases); len(out.Sends) == 0 {
+					w.now = out.Wake
+				}
+				for _, send := range out.Sends {
+					for _, call := range send.Calls.Calls {
+						answer.Id = call.Id
+						w.node.Delivered(w.now, send.Session, delivery)
+					}
+				}
+			}
+		})
+	}
+}

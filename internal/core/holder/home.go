@@ -1,0 +1,69 @@
+package holder
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// A session is sluggish if it takes twice as long as another, and this on top.
+const sluggishMargin = 50 * time.Millisecond
+
+// appeal ranks the servers that could carry the node's calls. Ordinarily only the leader has any. While
+// the fleet is spread, each node has its own order of the voters that stay. Then the nodes of a server that
+// fails are shared by all the others, a newcomer takes its share from each, and an election moves nobody.
+func (n *Node) appeal(server *pb.Server) uint64 {
+	switch {
+	case server == nil:
+		return 0
+	case n.spread && server.Role == pb.Voter && !server.Leaving:
+		return scramble(n.lot^server.Id) | 1
+	case !n.spread && server.Id == n.leader:
+		return 1
+	}
+	return 0
+}
+
+// findHome chooses the server with the most appeal, if any has some.
+func (n *Node) findHome() {
+	n.home, n.spread = nil, n.count(func(s *session) bool { return s.view.GetSpread() }) > 0
+	for _, server := range n.config.GetServers() {
+		if n.appeal(server) > n.appeal(n.home) {
+			n.home = server
+		}
+	}
+}
+
+func (n *Node) atHome(s *session) bool { return s.view != nil && s.view.Server == n.home.GetId() }
+
+// A pace is how long a session's answers take, when they wait for no disk. A slow leader slows every
+// session alike, but a slow follower only its own, and the nodes at home there should go round it.
+type pace struct {
+	last, before time.Duration
+	timedAt      mono.Instant
+	sluggish     bool
+}
+
+// timeAnswer compares sessions when a probe comes back, since only then are both figures fresh. The active
+// one is judged by the better of two waits that do not overlap, so that one election condemns nobody.
+func (n *Node) timeAnswer(now mono.Instant, s *session, c sentCopy) {
+	probe := c.op.purpose == toProbe
+	if !probe && c.op.purpose != toRenew || c.sent < s.timedAt {
+		return
+	}
+	s.last, s.before, s.timedAt = now.Sub(c.sent), s.last, now
+	if active := n.active; probe && active != nil && active != s {
+		usual := min(active.last, active.before)
+		active.sluggish, s.sluggish = usual > 2*s.last+sluggishMargin, s.last > 2*usual+sluggishMargin
+	}
+}
+
+// scramble makes every bit of the result depend on all of x.
+func scramble(x uint64) uint64 {
+	for range 3 {
+		x *= 0x9e3779b97f4a7c15 // 2^64 over the golden ratio.
+		x ^= x >> 32
+	}
+	return x
+}

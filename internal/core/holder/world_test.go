@@ -1,0 +1,350 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// A world is one Node and some make-believe servers, s1 to s9, whose names are their addresses. A
+// server that is up opens sessions and answers registrations, heartbeats and probes at once. Other
+// calls wait for the test to answer them.
+type world struct {
+	node  *Node
+	now   mono.Instant
+	wake  mono.Instant
+	began mono.Instant // Times are shown from here.
+
+	config *pb.Configuration
+	leader string
+	term   uint64
+	states map[string]string // By server. Any other than those below means up.
+	source []string
+	stale  []uint64
+	spread bool
+	missed []uint64 // The servers that the others have not heard from.
+
+	links []*link
+	dials []dialed
+	log   strings.Builder
+	tap   func(*Effects)
+}
+
+const (
+	silent   = "silent"   // Packets vanish.
+	down     = "down"     // Connections are refused.
+	holding  = "holding"  // It accepts connections and calls, and answers later.
+	noQuorum = "noquorum" // It refuses every call.
+	idle     = "idle"     // It is not serving.
+	foreign  = "foreign"  // It belongs to another cluster.
+	outdated = "outdated" // It believes that it is alone in configuration 1.
+)
+
+type link struct {
+	Dial
+	dialed  mono.Instant
+	view    string // The last sent, in brief.
+	pending []*pb.Call
+}
+
+type dialed struct {
+	at      mono.Instant
+	address string
+}
+
+func newWorld(seed uint64, cfg Config) (*world, error) {
+	w := &world{now: mono.Instant(time.Hour), leader: "s1", term: 1, states: map[string]string{}}
+	w.began, w.wake = w.now, w.now
+	w.configure(1, "s1", "s2", "s3")
+	cfg.Name = "n1"
+	var err error
+	w.node, err = New(w.now, cfg, rand.New(rand.NewPCG(seed, 0)))
+	return w, err
+}
+
+func serverID(name string) uint64 {
+	id, _ := strconv.ParseUint(strings.TrimPrefix(name, "s"), 10, 64)
+	return id
+}
+
+// configure takes names, with + before a learner that is joining and - before a voter that is leaving.
+func (w *world) configure(number uint64, servers ...string) {
+	w.config = &pb.Configuration{ClusterId: "ours", Number: number}
+	for _, s := range servers {
+		name := strings.TrimLeft(s, "+-")
+		server := &pb.Server{Name: name, Address: name, Id: serverID(name), Role: pb.Voter, Joining: s[0] == '+', Leaving: s[0] == '-'}
+		if server.Joining {
+			server.Role = pb.Learner
+		}
+		w.config.Servers = append(w.config.Servers, server)
+	}
+}
+
+func (w *world) elect(leader string) { w.leader, w.term = leader, w.term+1 }
+
+func (w *world) say(format string, args ...any) {
+	fmt.Fprintf(&w.log, "%7s %s\n", w.show(w.now), fmt.Sprintf(format, args...))
+}
+
+func (w *world) show(t mono.Instant) string { return fmt.Sprintf("%.3f", t.Sub(w.began).Seconds()) }
+
+// advance lets time pass, waking the Node only when it has asked to be.
+func (w *world) advance(d time.Duration) {
+	end := w.now.Add(d)
+	for w.settle(); w.now < end; w.settle() {
+		next := min(end, w.wake)
+		for _, l := range w.links {
+			if l.view == "" && w.states[l.Address] == silent {
+				next = min(next, l.dialed.Add(time.Second))
+			}
+		}
+		if next <= w.now {
+			panic("the node asked to be woken in the past")
+		}
+		w.now = next
+	}
+}
+
+// settle lets the Node and the servers talk until neither has more to say.
+func (w *world) settle() {
+	for busy := true; busy; {
+		busy = w.apply(w.node.Flush(w.now))
+		for _, l := range slices.Clone(w.links) {
+			busy = w.serve(l) || busy
+		}
+	}
+}
+
+func (w *world) apply(out *Effects) (busy bool) {
+	if w.wake = out.Wake; w.tap != nil {
+		w.tap(out)
+	}
+	for _, op := range out.Finished {
+		w.sayFinished(op)
+	}
+	for _, e := range out.Leases {
+		if e.Change == Granted || e.Change == Renewed || e.Change == Resumed {
+			w.say("%s#%d %v until %s", e.Shard, e.Token, e.Change, w.show(e.Deadline))
+		} else {
+			w.say("%s#%d %v", e.Shard, e.Token, e.Change)
+		}
+	}
+	for _, err := range out.Troubles {
+		w.say("trouble: %v", err)
+	}
+	for _, id := range out.Hangups {
+		if i := slices.IndexFunc(w.links, func(l *link) bool { return l.Session == id }); i >= 0 {
+			w.say("hang up %s", w.links[i].Address)
+			w.links = slices.Delete(w.links, i, i+1)
+		}
+	}
+	for _, dial := range out.Dials {
+		w.say("dial %s", dial.Address)
+		w.links, w.dials = append(w.links, &link{Dial: dial, dialed: w.now}), append(w.dials, dialed{w.now, dial.Address})
+	}
+	for _, send := range out.Sends {
+		w.receive(send)
+	}
+	if len(out.Canvass) > 0 {
+		w.say("position wanted for %v", out.Canvass)
+	}
+	if out.Save != nil {
+		w.say("save configuration %d", out.Save.Number)
+	}
+	if out.Discover {
+		if w.source != nil {
+			w.say("discover: %v", w.source)
+		}
+		w.node.Discovered(w.now, w.source)
+	}
+	return out.Discover
+}
+
+func (w *world) sayFinished(op *Op) {
+	what, outcome := fmt.Sprintf("caller: token %d", op.Token), "ok"
+	if op.Call != nil {
+		what = describe(op.Call)
+	} else if op.Token == 0 {
+		what = "caller"
+	}
+	if op.Err != nil {
+		outcome = strings.TrimSuffix(op.Err.Error(), ": ")
+	}
+	if op.Err != nil && op.Uncertain() {
+		outcome += " (may have taken effect)"
+	}
+	if late := op.Ended > op.Due; what == "heartbeat" || op.purpose == toRenew && op.Err == nil && !late {
+		return
+	} else if late {
+		outcome += ", due at " + w.show(op.Due)
+	}
+	w.say("%s: %s", what, outcome)
+}
+
+func (w *world) receive(send Send) {
+	l := w.links[slices.IndexFunc(w.links, func(l *link) bool { return l.Session == send.Session })]
+	l.pending = append(l.pending, send.Calls.Calls...)
+	var calls []string
+	for _, call := range send.Calls.Calls {
+		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; d != "heartbeat" && d != "probe" {
+			calls = append(calls, d)
+		}
+	}
+	if len(calls) > 0 {
+		w.say("-> %s: %s", l.Address, strings.Join(calls, "; "))
+	}
+}
+
+func describe(call *pb.Call) string {
+	switch r := call.Request.(type) {
+	case *pb.Call_Register:
+		return "register"
+	case *pb.Call_GetLease:
+		return "probe"
+	case *pb.Call_Heartbeat:
+		if len(r.Heartbeat.Tokens) == 0 {
+			return "heartbeat"
+		}
+		return fmt.Sprint("renew ", r.Heartbeat.Tokens)
+	case *pb.Call_Acquire:
+		return fmt.Sprintf("acquire %s id=%d", r.Acquire.Shard, r.Acquire.RequestId)
+	case *pb.Call_Accept:
+		return fmt.Sprintf("accept %s id=%d", strings.Join(r.Accept.Shards, ","), r.Accept.RequestId)
+	case *pb.Call_Release:
+		return fmt.Sprintf("release %s#%d", r.Release.Shard, r.Release.Token)
+	case *pb.Call_Put:
+		return fmt.Sprintf("put %s id=%d settled_below=%d", r.Put.Key, r.Put.RequestId, r.Put.SettledBelow)
+	case *pb.Call_GetMeta:
+		return "get " + r.GetMeta.Key
+	case *pb.Call_Stand:
+		var shards []string
+		for _, c := range r.Stand.Candidacies {
+			shards = append(shards, c.Shard)
+		}
+		return fmt.Sprintf("stand for %v not %v id=%d", shards, r.Stand.Withdrawn, r.Stand.RequestId)
+	}
+	text := "bid"
+	for _, bid := range call.GetBid().GetBids() {
+		if text += " " + bid.Shard; bid.Decline {
+			text += "=declined"
+		} else {
+			text += fmt.Sprint("=", bid.Position)
+		}
+	}
+	return text
+}
+
+// serve does what a server would do next on a link, and reports whether there was anything.
+func (w *world) serve(l *link) bool {
+	state := w.states[l.Address]
+	if state == down || state == silent && l.view == "" && w.now >= l.dialed.Add(time.Second) {
+		w.links = slices.DeleteFunc(w.links, func(o *link) bool { return o == l })
+		w.node.Broke(w.now, l.Session, errors.New(state))
+		return true
+	}
+	if state == silent {
+		return false
+	}
+	d := &pb.Delivery{}
+	view := w.view(l.Address)
+	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent, view.Spread); brief != l.view {
+		w.node.Reached(w.now, l.Session)
+		d.View, l.view = view, brief
+	}
+	l.pending = slices.DeleteFunc(l.pending, func(call *pb.Call) bool {
+		answer := w.reflex(state, view, call)
+		if answer != nil {
+			answer.Id = call.Id
+			d.Answers = append(d.Answers, answer)
+		}
+		return answer != nil
+	})
+	if d.View == nil && d.Answers == nil {
+		return false
+	}
+	w.node.Delivered(w.now, l.Session, d)
+	return true
+}
+
+func (w *world) view(server string) *pb.View {
+	view := &pb.View{Configuration: w.config, Server: serverID(server), Leader: serverID(w.leader), Term: w.term}
+	view.Serving = w.config.Server(view.Server) != nil && w.states[server] != idle
+	view.Silent, view.Spread = w.missed, w.spread
+	switch self := []*pb.Server{{Id: view.Server, Address: server, Role: pb.Voter}}; w.states[server] {
+	case foreign:
+		view.Configuration, view.Serving = &pb.Configuration{ClusterId: "theirs", Number: 99, Servers: self}, true
+	case outdated:
+		view.Configuration, view.Serving = &pb.Configuration{ClusterId: "ours", Number: 1, Servers: self}, true
+	}
+	return view
+}
+
+func (w *world) reflex(state string, view *pb.View, call *pb.Call) *pb.Answer {
+	switch {
+	case state == holding:
+	case state == noQuorum:
+		return pb.Refuse(pb.Reason_NO_QUORUM, "").After(time.Second).Answer()
+	case !view.Serving:
+		return pb.Refuse(pb.Reason_NOT_LEADER, "").Answer()
+	case call.GetRegister() != nil:
+		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: 1}}}
+	case call.GetHeartbeat() != nil:
+		stale := slices.DeleteFunc(slices.Clone(call.GetHeartbeat().Tokens), func(t uint64) bool { return !slices.Contains(w.stale, t) })
+		return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: &pb.HeartbeatResponse{Stale: stale}}}
+	case call.GetGetLease() != nil:
+		return &pb.Answer{}
+	}
+	return nil
+}
+
+// answer answers the oldest waiting call whose description begins with what, at any server if "".
+func (w *world) answer(server, what string, answer *pb.Answer) bool {
+	for _, l := range w.links {
+		i := slices.IndexFunc(l.pending, func(call *pb.Call) bool { return strings.HasPrefix(describe(call), what) })
+		if i >= 0 && (server == "" || server == l.Address) {
+			answer.Id = l.pending[i].Id
+			l.pending = slices.Delete(l.pending, i, i+1)
+			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{answer}})
+			return true
+		}
+	}
+	return false
+}
+
+func grant(token uint64) *pb.Answer {
+	return &pb.Answer{Revision: token, Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: token}}}
+}
+
+// hold has the Node acquire a shard with the given token.
+func (w *world) hold(shard string, token uint64) {
+	w.node.Acquire(w.now, shard)
+	w.settle()
+	w.answer("", "acquire "+shard, grant(token))
+	w.settle()
+}
+
+func put(key string, size int) *Op {
+	return &Op{Call: &pb.Call{Request: &pb.Call_Put{Put: &pb.PutRequest{Shard: "a", Node: "n1", Incarnation: 1, Key: key, Value: make([]byte, size)}}}}
+}
+
+// sessions lists the servers to which there are sessions, the active one first.
+func (w *world) sessions() []string {
+	others := map[string]bool{}
+	for _, l := range w.links {
+		others[l.Address] = true
+	}
+	active := "none"
+	if w.node.active != nil {
+		active = w.node.active.place.address
+	}
+	delete(others, active)
+	return append([]string{active}, slices.Sorted(maps.Keys(others))...)
+}

@@ -1,0 +1,27 @@
+package lease
+
+import (
+	"time"
+
+	"tenure/internal/core/mono"
+)
+
+// A leader confirms its quorum several times in this long, and its followers hear from it as often.
+const maxCredit = 250 * time.Millisecond
+
+// A Clock counts the time during which a holder could have renewed. It stops soon after the last sign
+// that the cluster is serving, because our outage is not the holder's fault. It starts at zero and
+// never runs faster than the clock that drives it, so waiting on it is always safe.
+type Clock struct {
+	reading  mono.Instant
+	servedAt mono.Instant
+}
+
+func StartClock(now mono.Instant) Clock { return Clock{servedAt: now} }
+
+func (c *Clock) Read(now mono.Instant) mono.Instant {
+	return c.reading.Add(min(now.Sub(c.servedAt), maxCredit))
+}
+
+// Served notes that the cluster is serving.
+func (c *Clock) Served(now mono.Instant) { c.reading, c.servedAt = c.Read(now), now }

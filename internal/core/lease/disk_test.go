@@ -1,0 +1,104 @@
+package lease
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// A disk keeps a table's records, as package state does.
+type disk struct {
+	nodes  map[string]*wire.Node
+	shards map[string]*wire.Shard
+	slates map[string]*wire.Slate
+}
+
+func newDisk() disk {
+	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.Slate{}}
+}
+
+func (d disk) store(c Changes) {
+	for _, n := range c.Nodes {
+		d.nodes[n.Name] = n
+	}
+	for _, s := range c.Shards {
+		d.shards[s.Name] = s
+	}
+	for _, name := range c.Removed {
+		delete(d.shards, name)
+	}
+	for _, s := range c.Slates {
+		d.slates[fmt.Sprintf("%s %9d", s.Node, s.Page)] = s
+	}
+	maps.DeleteFunc(d.slates, func(_ string, s *wire.Slate) bool { return len(s.Candidacies) == 0 })
+}
+
+func (d disk) load(t *testing.T, like *Table) *Table {
+	table := NewTable(&wire.Head{Revision: like.Revision(), Embargo: like.Embargoed()})
+	for _, name := range slices.Sorted(maps.Keys(d.nodes)) {
+		table.LoadNode(d.nodes[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.shards)) {
+		if !table.LoadShard(d.shards[name]) {
+			t.Fatalf("shard %s does not load", name)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(d.slates)) {
+		if !table.LoadSlate(d.slates[key]) {
+			t.Fatalf("slate %s does not load", key)
+		}
+	}
+	return table
+}
+
+func TestCandidaciesOfManyPagesSurviveRestarts(t *testing.T) {
+	rng, d, table := rand.New(rand.NewPCG(1, 2)), newDisk(), NewTable(&wire.Head{})
+	apply := func(c *pb.Call) {
+		if refusal := table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: c}}).GetRefusal(); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	want := map[string]map[string]int32{} // Priorities, by node and shard.
+	for range 500 {
+		node := fmt.Sprint("n", rng.IntN(3))
+		if want[node] == nil || rng.IntN(30) == 0 {
+			apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}})
+			want[node] = map[string]int32{}
+		}
+		r := &pb.StandRequest{Node: node, Incarnation: table.NodeNamed(node).Incarnation}
+		for range rng.IntN(slateSize) {
+			r.Withdrawn = append(r.Withdrawn, fmt.Sprint(rng.IntN(6*slateSize)))
+			delete(want[node], r.Withdrawn[len(r.Withdrawn)-1])
+		}
+		for range rng.IntN(slateSize) {
+			c := &pb.Candidacy{Shard: fmt.Sprint(rng.IntN(6 * slateSize)), Priority: rng.Int32()}
+			r.Candidacies, want[node][c.Shard] = append(r.Candidacies, c), c.Priority
+		}
+		if apply(&pb.Call{Request: &pb.Call_Stand{Stand: r}}); rng.IntN(2) == 0 {
+			continue
+		}
+		d.store(table.TakeChanges())
+		table = d.load(t, table)
+		got := map[string]map[string]int32{}
+		for node := range want {
+			got[node] = map[string]int32{}
+		}
+		for id := range table.ShardIDs {
+			s := table.Shard(id)
+			if s.unused() {
+				t.Fatalf("shard %s is still stored, with no candidate", s.Name)
+			}
+			for _, c := range s.Candidates {
+				got[table.name(c.Node)][s.Name] = c.Priority
+			}
+		}
+		if !maps.EqualFunc(got, want, maps.Equal) {
+			t.Fatalf("after a restart the candidacies are %v, want %v", got, want)
+		}
+	}
+}

@@ -1,0 +1,259 @@
+package lease
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// TestStories plays the scripts in testdata on two tables that apply the same log: the leader's, and
+// that of the follower who would succeed it. A block is some commands, one to a line, and then what
+// they showed. Times are in seconds.
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &story{t: t}
+		s.start(&wire.Head{})
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			first := d.Cmd
+			for _, arg := range d.CmdArgs {
+				first += " " + arg.String()
+			}
+			for line := range strings.Lines(first + "\n" + d.Input) {
+				s.words = strings.Fields(line)
+				s.play()
+			}
+			defer s.out.Reset()
+			return s.out.String()
+		})
+	})
+}
+
+type story struct {
+	t     *testing.T
+	words []string
+	out   strings.Builder
+
+	now              time.Duration
+	leader, follower *server
+	office           *Office
+	disk             disk // The follower's.
+}
+
+type server struct {
+	*Table
+	started time.Duration
+}
+
+func (s *story) clock(of *server) mono.Instant { return mono.Instant(s.now - of.started) }
+
+func (s *story) start(head *wire.Head) {
+	s.leader, s.follower = &server{NewTable(head), s.now}, &server{NewTable(head), s.now}
+	s.office = s.leader.TakeOffice(0)
+	s.disk = newDisk()
+}
+
+func (s *story) play() {
+	now := s.clock(s.leader)
+	switch s.words[0] {
+	case "restored": // A new cluster, from a backup.
+		s.start(&wire.Head{Revision: s.number("revision"), Embargo: true})
+	case "propose": // CALL, which waits for commit.
+		s.words = s.words[1:]
+		s.office.Propose(s.command())
+	case "commit":
+		s.commit()
+	case "run": // DURATION [uncommitted] [slowly]
+		s.run(s.duration(s.words[1]), slices.Contains(s.words, "uncommitted"))
+	case "elect": // The two change places, and what was proposed is lost.
+		s.office.Leave()
+		s.leader, s.follower = s.follower, s.leader
+		s.office = s.leader.TakeOffice(s.clock(s.leader))
+	case "restart": // The follower does, from its disk.
+		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
+	case "renew": // NODE [token=N], or NODE SHARD token=N.
+		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
+	case "reacquire": // As acquire, but brought to the office after a round.
+		s.say("%s: %s", s.line(), describe(s.office.Acquire(now, s.acquire())))
+	case "grantable":
+		s.say("%s: %t", s.line(), s.office.Grantable(now, s.acquire()))
+	case "check": // SHARD token=N
+		s.say("%s: %s", s.line(), describe(cmp.Or(refused(s.office.Check(s.words[1], Token(s.number("token")))), &pb.Answer{})))
+	case "show": // SHARD
+		s.show(s.office.Shard(s.office.ShardNamed(s.words[1])))
+	default: // CALL, through the log.
+		s.office.Propose(s.command())
+		s.commit()
+	}
+}
+
+// command reads VERB NODE [SHARD]. A call is made by the newest incarnation unless it says as=N.
+func (s *story) command() *wire.Command {
+	node, id, c := s.words[1], s.number("id"), &pb.Call{}
+	switch s.words[0] {
+	case "register":
+		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
+		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
+	case "acquire":
+		c.Request = &pb.Call_Acquire{Acquire: s.acquire()}
+	case "accept": // NODE SHARD,SHARD [permitted=SHARD,SHARD]
+		terms, permitted := s.acquire(), strings.Split(cmp.Or(s.option("permitted"), s.words[2]), ",")
+		r := &pb.AcceptRequest{Node: node, Incarnation: terms.Incarnation, Shards: strings.Split(terms.Shard, ","), Ttl: terms.Ttl, RequestId: id}
+		c.Request = &pb.Call_Accept{Accept: s.office.Narrow(s.clock(s.leader), r, func(shard ShardID, _ NodeID) bool {
+			return slices.Contains(permitted, s.office.Shard(shard).Name)
+		})}
+	case "release":
+		c.Request = &pb.Call_Release{Release: &pb.ReleaseRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
+	case "put":
+		c.Request = &pb.Call_Put{Put: &pb.PutRequest{Node: node, Incarnation: s.incarnation(), Shard: s.words[2], Token: s.number("token")}}
+	case "stand":
+		candidacy := &pb.Candidacy{Shard: s.words[2], Unfit: slices.Contains(s.words, "unfit")}
+		c.Request = &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: s.incarnation(), RequestId: id, Candidacies: []*pb.Candidacy{candidacy}}}
+	case "withdraw":
+		c.Request = &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: s.incarnation(), RequestId: id, Withdrawn: s.words[2:3]}}
+	case "move":
+		c.Request = &pb.Call_Move{Move: &pb.MoveRequest{Node: node, Shard: s.words[2]}}
+	case "drain", "undrain":
+		c.Request = &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node, Undo: s.words[0] == "undrain"}}
+	default:
+		s.t.Fatalf("there is no command %q", s.words[0])
+	}
+	return &wire.Command{Kind: &wire.Command_Call{Call: c}}
+}
+
+func (s *story) acquire() *pb.AcquireRequest {
+	return &pb.AcquireRequest{
+		Node: s.words[1], Incarnation: s.incarnation(), Shard: s.words[2],
+		Ttl: durationpb.New(s.duration(cmp.Or(s.option("ttl"), "10s"))), RequestId: s.number("id"),
+	}
+}
+
+func (s *story) renewal() *pb.Call {
+	node, token := s.words[1], s.number("token")
+	if len(s.words) > 2 && !strings.Contains(s.words[2], "=") {
+		held := []*pb.RenewRequest_Held{{Shard: s.words[2], Token: token}}
+		return &pb.Call{Request: &pb.Call_Renew{Renew: &pb.RenewRequest{Node: node, Incarnation: s.incarnation(), Leases: held}}}
+	}
+	heartbeat := &pb.HeartbeatRequest{Node: node, Incarnation: s.incarnation()}
+	if token != 0 {
+		heartbeat.Tokens = []uint64{token}
+	}
+	return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: heartbeat}}
+}
+
+func (s *story) incarnation() uint64 {
+	if n := s.office.NodeNamed(s.words[1]); n != nil && s.option("as") == "" {
+		return n.Incarnation
+	}
+	return s.number("as")
+}
+
+func (s *story) run(d time.Duration, uncommitted bool) {
+	for end := s.now + d; s.now < end; {
+		s.now += 10 * time.Millisecond
+		s.office.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
+		s.office.LiftEmbargo(s.clock(s.leader), time.UnixMicro(1e6))
+		if !uncommitted {
+			s.commit()
+		}
+	}
+}
+
+func (s *story) commit() {
+	for _, cmd := range s.office.TakeProposals() {
+		answer := s.leader.Apply(s.clock(s.leader), cmd)
+		if other := s.follower.Apply(s.clock(s.follower), cmd); describe(other) != describe(answer) {
+			s.t.Fatalf("the leader says %v to %v, and the follower %v", answer, cmd, other)
+		}
+		s.report(cmd, answer)
+	}
+	s.leader.TakeChanges()
+	s.disk.store(s.follower.TakeChanges())
+}
+
+// report rounds times down to a tenth of a second, which is the period of the sweep.
+func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
+	at := s.now.Truncate(sweepPeriod).Seconds()
+	switch k := cmd.Kind.(type) {
+	case *wire.Command_Expire:
+		s.say("%.1f: token %d expires", at, k.Expire.Token)
+	case *wire.Command_Mark:
+		s.say("%.1f: %s is silent; marked: %t", at, k.Mark.Node, s.leader.NodeNamed(k.Mark.Node).marked())
+	case *wire.Command_Unmark:
+		s.say("%.1f: %s is unmarked", at, k.Unmark.Node)
+	case *wire.Command_LiftEmbargo:
+		s.say("%.1f: the embargo ends at revision %d", at, s.leader.Revision())
+	case *wire.Command_Call:
+		request := k.Call.ProtoReflect()
+		outcome := describe(answer)
+		if answer == nil {
+			outcome = "passed on"
+		}
+		s.say("%s: %s", request.WhichOneof(request.Descriptor().Oneofs().Get(0)).Name(), outcome)
+	}
+}
+
+func (s *story) show(shard *Shard) {
+	var candidates []string
+	for _, c := range shard.Candidates {
+		candidates = append(candidates, s.office.name(c.Node))
+	}
+	s.say("%s: holder %q, token %d, successor %q, candidates %v",
+		s.line(), s.office.name(shard.Holder), shard.Token, s.office.name(shard.Successor), candidates)
+}
+
+func describe(a *pb.Answer) string {
+	switch {
+	case a == nil:
+		return "waits"
+	case a.GetRefusal() != nil:
+		return a.GetRefusal().Reason.String()
+	case a.GetRegister() != nil:
+		return fmt.Sprint("incarnation ", a.GetRegister().Incarnation)
+	case a.GetAcquire() != nil:
+		return fmt.Sprint("token ", a.GetAcquire().Token)
+	case a.GetAccept() != nil:
+		return fmt.Sprint("tokens ", a.GetAccept().Tokens)
+	case len(a.GetHeartbeat().GetStale())+len(a.GetRenew().GetStale()) > 0:
+		return "stale"
+	}
+	return "ok"
+}
+
+func (s *story) line() string                   { return strings.Join(s.words, " ") }
+func (s *story) say(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+func (s *story) option(key string) string {
+	for _, word := range s.words {
+		if value, ok := strings.CutPrefix(word, key+"="); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+func (s *story) number(key string) uint64 {
+	n, err := strconv.ParseUint(cmp.Or(s.option(key), "0"), 10, 64)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return n
+}
+
+func (s *story) duration(word string) time.Duration {
+	d, err := time.ParseDuration(word)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return d
+}

@@ -1,0 +1,348 @@
+// Package lease decides who holds each shard, and until when.
+//
+// Ownership is logged and renewals are not, so the rules come in two halves. A Table is the
+// replicated half: every server applies the same commands to it and gets the same grants, tokens and
+// candidacies. An Office is the leader's half: it renews leases in memory, and proposes the marks and
+// expiries that the passing of time calls for.
+//
+// Two nodes never hold a shard at once because a shard is granted only while vacant, and falls vacant
+// in only two ways. A release comes from a holder that has already stopped. An expiry comes from a
+// leader whose deadline has passed, and that deadline is later than the holder's own:
+//
+//   - the holder counts mono.AtMost(ttl) from sending a request, and the leader counts
+//     mono.AtLeast(ttl) from granting or renewing on it (Shard.extend). Any copy of an accept may be
+//     the one that was granted, so there the holder counts from the first;
+//   - a new leader cannot know what its predecessor renewed, so it starts every count again
+//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.frozen).
+//
+// Every instant in this package is a reading of a Clock.
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A Token fences off earlier holders of a shard. It is the revision of its grant, so it is above
+// every token before it, of any shard. A renewal keeps it.
+type Token uint64
+
+// NodeID and ShardID are places in one server's Table, and mean nothing outside it. They stand in for
+// pointers so that the garbage collector has little to follow. Zero is none.
+type (
+	NodeID  int32
+	ShardID int32
+)
+
+// A Node is a database node. Other packages only read it.
+type Node struct {
+	*wire.Node
+	ID     NodeID
+	Held   []ShardID // By any of its incarnations.
+	Stands []ShardID
+
+	heard mono.Instant // Kept by the Office.
+	dirty bool
+}
+
+// A Shard is in the Table while it has a holder or a candidate. Other packages only read it.
+type Shard struct {
+	Name       string
+	Token      Token // Zero while vacant.
+	Holder     NodeID
+	Successor  NodeID
+	Candidates []Candidate
+
+	incarnation uint64
+	ttl         time.Duration
+	address     string
+	request     uint64
+	slot        int32 // Its place in the holder's Held.
+	dirty       bool  // Its record has changed...
+	touched     bool  // ...or at least its candidates have.
+
+	// Not replicated. It is right on the leader, and for a frozen lease on every server.
+	deadline mono.Instant
+}
+
+type Candidate struct {
+	Node     NodeID
+	Priority int32
+	Unfit    bool
+
+	slot int32 // The shard's place in the node's Stands.
+}
+
+// Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
+const shardsInBlock = 256
+
+// A Table is the replicated state of nodes and shards.
+type Table struct {
+	revision   uint64
+	embargo    bool
+	embargoEnd mono.Instant
+
+	nodes    []*Node
+	shards   []*[shardsInBlock]Shard
+	lastID   ShardID
+	free     []ShardID
+	nodeIDs  map[string]NodeID
+	shardIDs map[string]ShardID
+	tokens   map[Token]ShardID
+
+	candidacies int
+	limits      limits
+
+	office      *Office // Nil unless this server leads.
+	dirtyNodes  []NodeID
+	dirtySlates []slate
+	touched     []ShardID
+	changes     Changes
+}
+
+// Changes is what commands have done to a Table since it was last asked.
+type Changes struct {
+	// The records to store, and the shards whose records to delete. An empty slate is deleted too.
+	Nodes   []*wire.Node
+	Shards  []*wire.Shard
+	Slates  []*wire.Slate
+	Removed []string
+	// Every change of holder, in order.
+	Holders []*pb.WatchResponse_Change
+	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
+	// it released.
+	Touched []ShardID
+	Vacated map[ShardID]NodeID
+}
+
+// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadSlate, in that order, fill it.
+func NewTable(head *wire.Head) *Table {
+	return &Table{
+		revision:   max(head.GetRevision(), 1), // To a watcher, zero means no revision.
+		embargo:    head.GetEmbargo(),
+		embargoEnd: mono.Instant(0).Add(mono.AtLeast(pb.MaxTTL)),
+		nodes:      make([]*Node, 1),
+		shards:     []*[shardsInBlock]Shard{{}},
+		nodeIDs:    map[string]NodeID{},
+		shardIDs:   map[string]ShardID{},
+		tokens:     map[Token]ShardID{},
+		limits:     limits{maxNodes, maxShards, maxCandidacies},
+	}
+}
+
+func (t *Table) LoadNode(record *wire.Node) *Node {
+	n := &Node{Node: record, ID: NodeID(len(t.nodes))}
+	t.nodes = append(t.nodes, n)
+	t.nodeIDs[n.Name] = n.ID
+	return n
+}
+
+// LoadShard reports false if the record names a node that the table lacks.
+func (t *Table) LoadShard(record *wire.Shard) bool {
+	id := t.addShard(record.Name)
+	s := t.Shard(id)
+	s.Successor = t.nodeIDs[record.Successor]
+	if record.Token == 0 {
+		return true
+	}
+	n := t.NodeNamed(record.Holder)
+	if n == nil {
+		return false
+	}
+	t.hold(id, n, Token(record.Token))
+	s.incarnation, s.ttl, s.address, s.request = record.Incarnation, time.Duration(record.TtlNs), record.Address, record.RequestId
+	// How long we were down is unknown, so a frozen lease's count starts again.
+	s.extend(0)
+	if n.marked() && s.incarnation == n.Incarnation {
+		s.deadline = mono.Instant(n.MarkRemainingNs)
+	}
+	return true
+}
+
+func (t *Table) Revision() uint64 { return t.revision }
+func (t *Table) Embargoed() bool  { return t.embargo }
+func (t *Table) Leases() int      { return len(t.tokens) }
+
+// Nodes returns every node, in the order of their ids.
+func (t *Table) Nodes() []*Node              { return t.nodes[1:] }
+func (t *Table) Node(id NodeID) *Node        { return t.nodes[id] }
+func (t *Table) NodeNamed(name string) *Node { return t.nodes[t.nodeIDs[name]] }
+
+// ShardIDs yields the id of every shard.
+func (t *Table) ShardIDs(yield func(ShardID) bool) {
+	for id := range t.lastID + 1 {
+		if t.Shard(id).Name != "" && !yield(id) {
+			return
+		}
+	}
+}
+
+// Shard is good until the next command. The shard with id zero is vacant and has no candidates.
+func (t *Table) Shard(id ShardID) *Shard { return &t.shards[id/shardsInBlock][id%shardsInBlock] }
+
+func (t *Table) ShardNamed(name string) ShardID { return t.shardIDs[name] }
+
+// Lease describes a shard to a caller.
+func (t *Table) Lease(shard string) *pb.Lease {
+	record := t.record(t.Shard(t.shardIDs[shard]))
+	record.Name = shard
+	return Describe(record)
+}
+
+// Describe turns a stored shard into what callers see of it.
+func Describe(s *wire.Shard) *pb.Lease {
+	l := &pb.Lease{Shard: s.Name, Holder: s.Holder, Token: s.Token, Address: s.Address, Successor: s.Successor}
+	if s.Token != 0 {
+		l.Ttl = durationpb.New(time.Duration(s.TtlNs))
+	}
+	return l
+}
+
+// Check refuses every token but the shard's live one.
+func (t *Table) Check(shard string, token Token) *pb.Refusal {
+	if token == 0 || t.Shard(t.shardIDs[shard]).Token != token {
+		return pb.Refuse(pb.Reason_STALE_TOKEN, "%d is not the live token of shard %s", token, shard)
+	}
+	return nil
+}
+
+// Current returns the node, or refuses any incarnation but its newest.
+func (t *Table) Current(node string, incarnation uint64) (*Node, *pb.Refusal) {
+	switch n := t.NodeNamed(node); {
+	case n == nil:
+		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s has not registered", node)
+	case n.Incarnation != incarnation:
+		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s is at incarnation %d, not %d", node, n.Incarnation, incarnation)
+	default:
+		return n, nil
+	}
+}
+
+// A Claim is a request made under a lease.
+type Claim interface {
+	GetShard() string
+	GetToken() uint64
+	GetNode() string
+	GetIncarnation() uint64
+}
+
+// Fence passes a claim only from the incarnation that was granted the shard's live token.
+func (t *Table) Fence(c Claim) *pb.Refusal {
+	n, refusal := t.Current(c.GetNode(), c.GetIncarnation())
+	if refusal != nil {
+		return refusal
+	}
+	if s := t.Shard(t.shardIDs[c.GetShard()]); s.Token != Token(c.GetToken()) || !s.heldBy(n) {
+		return pb.Refuse(pb.Reason_STALE_TOKEN, "node %s does not hold shard %s under token %d", n.Name, c.GetShard(), c.GetToken())
+	}
+	return nil
+}
+
+func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
+
+func (s *Shard) heldBy(n *Node) bool { return s.Holder == n.ID && s.incarnation == n.Incarnation }
+
+// extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
+func (s *Shard) extend(now mono.Instant) {
+	s.deadline = max(s.deadline, now.Add(mono.AtLeast(s.ttl)))
+}
+
+func (n *Node) marked() bool { return n.MarkRemainingNs != 0 }
+
+// frozen reports whether the log itself rules out renewing the lease, so that every server can count
+// down its time, and elections do not keep a dead node's leases alive.
+func (t *Table) frozen(s *Shard) bool {
+	n := t.nodes[s.Holder]
+	return n.marked() || s.incarnation != n.Incarnation
+}
+
+// TakeChanges returns what has changed since the last call, as values that the caller may keep.
+func (t *Table) TakeChanges() Changes {
+	c := t.changes
+	for _, id := range t.dirtyNodes {
+		t.nodes[id].dirty = false
+		c.Nodes = append(c.Nodes, proto.CloneOf(t.nodes[id].Node))
+	}
+	for _, id := range t.touched {
+		s := t.Shard(id)
+		switch {
+		case s.unused():
+			c.Removed, t.free = append(c.Removed, s.Name), append(t.free, id)
+			delete(t.shardIDs, s.Name)
+			*s = Shard{}
+		case s.dirty:
+			c.Shards = append(c.Shards, t.record(s))
+		}
+		s.dirty, s.touched = false, false
+	}
+	c.Slates, c.Touched = t.takeSlates(), slices.Clone(t.touched)
+	t.changes, t.dirtyNodes, t.touched = Changes{}, t.dirtyNodes[:0], t.touched[:0]
+	return c
+}
+
+func (t *Table) record(s *Shard) *wire.Shard {
+	return &wire.Shard{
+		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: s.incarnation,
+		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor),
+	}
+}
+
+func (t *Table) name(id NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	return t.nodes[id].Name
+}
+
+func (t *Table) addShard(name string) ShardID {
+	id := t.shardIDs[name]
+	if id != 0 {
+		return id
+	}
+	if last := len(t.free) - 1; last >= 0 {
+		id, t.free = t.free[last], t.free[:last]
+	} else {
+		t.lastID++
+		if id = t.lastID; id%shardsInBlock == 0 {
+			t.shards = append(t.shards, new([shardsInBlock]Shard))
+		}
+	}
+	t.Shard(id).Name, t.shardIDs[name] = name, id
+	return id
+}
+
+func (t *Table) hold(id ShardID, n *Node, token Token) {
+	s := t.Shard(id)
+	s.Token, s.Holder, s.slot = token, n.ID, int32(len(n.Held))
+	n.Held = append(n.Held, id)
+	t.tokens[token] = id
+}
+
+// editShard and editNode are the way to anything that a command changes, so that it gets stored.
+func (t *Table) editShard(id ShardID) *Shard {
+	s := t.touch(id)
+	s.dirty = true
+	return s
+}
+
+func (t *Table) touch(id ShardID) *Shard {
+	s := t.Shard(id)
+	if !s.touched {
+		s.touched, t.touched = true, append(t.touched, id)
+	}
+	return s
+}
+
+func (t *Table) editNode(n *Node) *Node {
+	if !n.dirty {
+		n.dirty, t.dirtyNodes = true, append(t.dirtyNodes, n.ID)
+	}
+	return n
+}

@@ -1,0 +1,151 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// A Sighting is what answered at an address that an operator named.
+type Sighting struct {
+	Address string
+	Found   *pb.Description // Nil if nothing did.
+	Trouble string
+}
+
+// Plan judges an operator's request. With no refusal, it returns the answer as things stand and, unless
+// there is nothing to do, the step that begins the change.
+func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uint64) bool) (*pb.ReshapeResponse, *wire.Step, *pb.Refusal) {
+	to, refusal := s.resolve(sightings)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	from, change := asVoters(Outgoing(s.Config())), s.Change()
+	up := func(id uint64) bool {
+		// The voters wanted were looked for just now. One that died a moment ago still passes for live.
+		if slices.ContainsFunc(to, func(s *pb.Server) bool { return s.Id == id }) {
+			return slices.ContainsFunc(sightings, func(seen Sighting) bool { return seen.Found.GetServer().GetId() == id })
+		}
+		return live(id)
+	}
+	answer := &pb.ReshapeResponse{
+		Change: &pb.Change{From: from, To: to},
+		Before: tolerance(up, from), During: tolerance(up, from, to), After: tolerance(up, to),
+		Warnings: warnings(to, up),
+	}
+	last := s.LastChange()
+	switch {
+	case change != nil && !change.Repair && sameAddresses(change.To, to),
+		change == nil && last.GetPhase() == pb.Change_DONE && r.IfConfig+1 == last.Id && sameIDs(last.To, to):
+		answer.Change = last // This is a retry of the request that began it.
+		return answer, nil, nil
+	case change != nil && !change.Repair:
+		return nil, nil, pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d, to %s, is in phase %v; wait for it or cancel it", change.Id, names(change.To), change.Phase)
+	case change != nil && change.Phase != pb.Change_CATCHING_UP:
+		return nil, nil, pb.Refuse(pb.Reason_OVERLOADED, "the repair of a server is about to end").After(retrySoon)
+	case r.IfConfig != 0 && r.IfConfig != s.Config().Number:
+		return nil, nil, pb.Refuse(pb.Reason_CONFLICT, "the configuration is number %d, not %d; look at the cluster's status again", s.Config().Number, r.IfConfig)
+	case change == nil && sameIDs(from, to):
+		answer.Change.Phase = pb.Change_DONE
+		return answer, nil, nil
+	case Margin(up, to) < 0:
+		return nil, nil, pb.Refuse(pb.Reason_INVALID, "only %d of the %d voters wanted are up, which is no majority", count(to, up), len(to))
+	case r.DryRun:
+		return answer, nil, nil
+	}
+	step := s.Step(wire.Step_BEGIN)
+	step.To = to
+	return answer, step, nil
+}
+
+const retrySoon = 100 * time.Millisecond
+
+func (s State) resolve(sightings []Sighting) ([]*pb.Server, *pb.Refusal) {
+	var to []*pb.Server
+	for _, seen := range sightings {
+		server, refusal := s.identify(seen)
+		if refusal != nil {
+			return nil, refusal
+		}
+		for _, other := range to {
+			switch {
+			case other.Id == server.Id:
+				return nil, pb.Refuse(pb.Reason_INVALID, "server %s is named twice, the second time as %s", server.Name, seen.Address)
+			case other.Name == server.Name || other.Address == server.Address:
+				return nil, pb.Refuse(pb.Reason_INVALID, "%s at %s and %s at %s share a name or an address; give each server its own", other.Name, other.Address, server.Name, server.Address)
+			}
+		}
+		to = append(to, server)
+	}
+	return asVoters(to), nil
+}
+
+// identify says which server an address stands for. A member need not answer; a newcomer must.
+func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
+	config, found := s.Config(), seen.Found
+	if found == nil {
+		// Backwards, so that a server under repair is known by its new id.
+		for _, member := range slices.Backward(config.Servers) {
+			if member.Address == seen.Address {
+				return member, nil
+			}
+		}
+		return nil, pb.Refuse(pb.Reason_INVALID, "no server answers at %s (%s); start one there on an empty directory", seen.Address, seen.Trouble)
+	}
+	id := found.GetServer().GetId()
+	switch {
+	case config.Server(id) != nil:
+		return config.Server(id), nil
+	case !validID(id) || pb.ValidName("server", found.Server.Name) != nil:
+		return nil, pb.Refuse(pb.Reason_INVALID, "what answers at %s has no valid id and name", seen.Address)
+	case found.Stage == pb.Description_SPARE:
+		return found.Server.ReachedAt(seen.Address), nil
+	case found.Configuration.GetClusterId() != config.ClusterId:
+		return nil, pb.Refuse(pb.Reason_INVALID, "%s belongs to another cluster, %s", seen.Address, found.Configuration.GetClusterId())
+	case found.Stage == pb.Description_RETIRED || s.EverVoted(id):
+		return nil, pb.Refuse(pb.Reason_INVALID, "%s was removed from this cluster; restart it on an empty directory to add it again", seen.Address)
+	}
+	return nil, pb.Refuse(pb.Reason_OVERLOADED, "%s is still leaving a cancelled change", seen.Address).After(retrySoon)
+}
+
+func warnings(to []*pb.Server, up func(id uint64) bool) (warnings []string) {
+	if len(to)%2 == 0 {
+		warnings = append(warnings, fmt.Sprintf("%d voters survive no more failures than %d do", len(to), len(to)-1))
+	}
+	if down := filter(to, func(s *pb.Server) bool { return !up(s.Id) }); len(down) > 0 {
+		warnings = append(warnings, "these voters stay although they are down: "+names(down))
+	}
+	return warnings
+}
+
+func names(servers []*pb.Server) (list string) {
+	for i, s := range servers {
+		if i > 0 {
+			list += ", "
+		}
+		list += s.Name
+	}
+	return list
+}
+
+func sameIDs(a, b []*pb.Server) bool { return len(a) == len(b) && len(without(a, b)) == 0 }
+
+func sameAddresses(a, b []*pb.Server) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(s *pb.Server) bool {
+		return !slices.ContainsFunc(b, func(other *pb.Server) bool { return other.Address == s.Address })
+	})
+}
+
+// ValidFounding refuses a first configuration that is not 3 to 7 distinct voters.
+func ValidFounding(c *pb.Configuration) *pb.Refusal {
+	settled := func(s *pb.Server) bool {
+		return s.GetRole() == pb.Voter && !s.Joining && !s.Leaving && s.RaftAddress != ""
+	}
+	if c.GetNumber() != 1 || c.Joint || c.ClusterId == "" || !validVoters(c.Servers) || len(filter(c.Servers, settled)) != len(c.Servers) {
+		return pb.Refuse(pb.Reason_INVALID, "a cluster starts as configuration 1, with an id and %d to %d distinct voters", pb.MinVoters, pb.MaxVoters)
+	}
+	return nil
+}

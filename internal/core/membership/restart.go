@@ -1,0 +1,51 @@
+package membership
+
+import (
+	"fmt"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// How long a restarted server waits for the servers that could contradict it before it settles for a
+// bare majority. Those that are up answer within a few round trips.
+const graceTime = 500 * time.Millisecond
+
+// Forgotten says what a disk has lost, given what it holds and what it was known to hold. It returns
+// "" if nothing.
+func Forgotten(holds, held *wire.Testimony) string {
+	switch {
+	case holds.GetTerm() < held.GetTerm():
+		return fmt.Sprintf("it had reached term %d, and is now at %d", held.GetTerm(), holds.GetTerm())
+	case holds.GetTerm() == held.GetTerm() && held.GetVoted() && !holds.GetVoted():
+		return fmt.Sprintf("it has forgotten its vote in term %d", held.GetTerm())
+	case holds.GetIndex() < held.GetIndex():
+		return fmt.Sprintf("it had stored entry %d, and its log now ends at %d", held.GetIndex(), holds.GetIndex())
+	}
+	return ""
+}
+
+// Merge returns the most that a server is known to have held, from two testimonies.
+func Merge(a, b *wire.Testimony) *wire.Testimony {
+	later := a
+	if b.GetTerm() > a.GetTerm() || b.GetTerm() == a.GetTerm() && b.GetVoted() {
+		later = b
+	}
+	return &wire.Testimony{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex())}
+}
+
+// Vindicated reports whether a restarted server may take part, given which other servers have looked
+// at its disk and found nothing forgotten.
+//
+// Whatever it helped to decide, some majority decided with it, so confirmations that meet every
+// majority include a server that would know. Short of that, a bare majority after a power cut looks just
+// like one with a rolled-back disk, and an honest one must serve; strict would rather wait.
+func Vindicated(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
+	meetsAll := true
+	for _, set := range Deciders(c) {
+		meetsAll = meetsAll && count(set, confirmed) > len(set)-majority(set)
+	}
+	up := func(id uint64) bool { return id == self || confirmed(id) }
+	return meetsAll || !strict && waited >= graceTime && Margin(up, Deciders(c)...) >= 0
+}

@@ -1,0 +1,72 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+func TestForgotten(t *testing.T) {
+	held := &wire.Testimony{Term: 5, Voted: true, Index: 100}
+	for holds, forgot := range map[*wire.Testimony]bool{
+		held:                               false,
+		{Term: 6, Index: 101}:              false,
+		{}:                                 true,
+		{Term: 4, Voted: true, Index: 100}: true,
+		{Term: 5, Index: 100}:              true,
+		{Term: 6, Voted: true, Index: 99}:  true,
+	} {
+		if reason := Forgotten(holds, held); (reason != "") != forgot {
+			t.Errorf("a disk with {%v} after {%v}: %q", holds, held, reason)
+		}
+	}
+}
+
+// A vote counts only in its own term, or an honest server would be condemned for one it never cast.
+func TestMergeKeepsAVoteWithItsTerm(t *testing.T) {
+	for _, c := range [][3]*wire.Testimony{
+		{{Term: 5, Voted: true, Index: 9}, {Term: 6}, {Term: 6, Index: 9}},
+		{{Term: 5, Voted: true}, {Term: 5, Index: 9}, {Term: 5, Voted: true, Index: 9}},
+		{nil, {Term: 5}, {Term: 5}},
+	} {
+		if a, b := Merge(c[0], c[1]), Merge(c[1], c[0]); !proto.Equal(a, c[2]) || !proto.Equal(b, c[2]) {
+			t.Errorf("{%v} and {%v} make {%v} or {%v}", c[0], c[1], a, b)
+		}
+	}
+}
+
+func TestVindicated(t *testing.T) {
+	three, five, seven := founded(1, 2, 3), founded(1, 2, 3, 4, 5), founded(1, 2, 3, 4, 5, 6, 7)
+	swap := three.reshaped(4, 5, 6)[joint]
+	const atOnce, afterGrace, never = "at once", "after the grace time, unless strict", "never"
+	for _, c := range []struct {
+		config    *pb.Configuration
+		confirmed []uint64
+		want      string
+	}{
+		{three.Config(), nil, never},
+		{three.Config(), []uint64{2}, afterGrace},
+		{three.Config(), []uint64{2, 3}, atOnce},
+		{three.Config(), []uint64{8, 9}, never},
+		{five.Config(), []uint64{2}, never},
+		{five.Config(), []uint64{2, 3}, afterGrace},
+		{five.Config(), []uint64{2, 3, 4}, atOnce},
+		{seven.Config(), []uint64{2, 3, 4}, afterGrace},
+		{seven.Config(), []uint64{2, 3, 4, 5}, atOnce},
+		{swap.Config(), []uint64{2, 3, 4}, never},
+		{swap.Config(), []uint64{2, 4, 5}, afterGrace},
+		{swap.Config(), []uint64{2, 3, 4, 5}, atOnce},
+	} {
+		verdict := func(waited time.Duration, strict bool) bool {
+			return Vindicated(c.config, 1, among(c.confirmed...), waited, strict)
+		}
+		got := [...]bool{verdict(0, true), verdict(graceTime-1, false), verdict(time.Hour, true), verdict(graceTime, false)}
+		if now := c.want == atOnce; got != [...]bool{now, now, now, c.want != never} {
+			t.Errorf("s1 of %v, confirmed by %v, should take part %s: %v", ids(c.config.Servers), c.confirmed, c.want, got)
+		}
+	}
+}

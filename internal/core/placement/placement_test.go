@@ -1,0 +1,366 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A fleet is the nodes n1 to n3 under one leader. They stay alive until they are silenced.
+type fleet struct {
+	t       *testing.T
+	now     mono.Instant
+	office  *lease.Office
+	chooser *Chooser
+	silent  []string
+}
+
+func newFleet(t *testing.T) *fleet {
+	f := &fleet{t: t, office: lease.NewTable(&wire.Head{}).TakeOffice(0)}
+	f.elect()
+	for _, node := range []string{"n1", "n2", "n3"} {
+		f.apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}})
+	}
+	return f
+}
+
+// canvassed is a fleet in which all three stand for the shard "a", and have been asked for positions.
+func canvassed(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+	f.run(gatherTime)
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	return f
+}
+
+// held is a fleet in which n1 holds "a", and all three stand for it.
+func held(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.acquire("n1", "a")
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2", "n3")
+	return f
+}
+
+func (f *fleet) elect() {
+	f.chooser = New(f.now, f.office, func(lease.NodeID) bool { return true })
+}
+
+func (f *fleet) apply(c *pb.Call) {
+	f.t.Helper()
+	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: c}})
+	if refusal := f.office.Apply(f.now, f.office.TakeProposals()[0]).GetRefusal(); refusal != nil {
+		f.t.Fatal(refusal)
+	}
+	f.chooser.Changed(f.now, f.office.TakeChanges())
+}
+
+func (f *fleet) incarnation(node string) uint64 { return f.office.NodeNamed(node).Incarnation }
+
+func (f *fleet) stand(c *pb.Candidacy, nodes ...string) {
+	for _, node := range nodes {
+		f.apply(&pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: f.incarnation(node), Candidacies: []*pb.Candidacy{c}}}})
+	}
+}
+
+func (f *fleet) acquire(node, shard string) {
+	f.apply(&pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: f.incarnation(node), Ttl: durationpb.New(pb.MaxTTL)}}})
+}
+
+func (f *fleet) release(shard string) {
+	l := f.office.Lease(shard)
+	f.apply(&pb.Call{Request: &pb.Call_Release{Release: &pb.ReleaseRequest{Shard: shard, Token: l.Token, Node: l.Holder, Incarnation: f.incarnation(l.Holder)}}})
+}
+
+// bid answers for n1, n2 and so on, with these positions.
+func (f *fleet) bid(shard string, positions ...uint64) {
+	for i, position := range positions {
+		f.chooser.Bid(f.now, f.office.Nodes()[i], []*pb.BidRequest_Bid{{Shard: shard, Position: position}})
+	}
+}
+
+func (f *fleet) permits(shard, node string) bool {
+	return f.chooser.Permits(f.now, f.office.ShardNamed(shard), f.office.NodeNamed(node).ID)
+}
+
+func (f *fleet) decline(node, shard string) {
+	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true}})
+}
+
+func (f *fleet) run(d time.Duration) {
+	for end := f.now.Add(d); f.now < end; {
+		f.now = f.now.Add(scanEvery)
+		for _, n := range f.office.Nodes() {
+			if !slices.Contains(f.silent, n.Name) {
+				f.office.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
+			}
+		}
+		f.chooser.Tick(f.now)
+	}
+}
+
+// expect takes the notices since the last call. It does not count repeats.
+func (f *fleet) expect(want ...string) {
+	f.t.Helper()
+	var got []string
+	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
+		name := f.office.Node(id).Name
+		for _, shard := range n.Canvass {
+			got = append(got, name+" canvass "+shard)
+		}
+		for _, shard := range n.Invite {
+			got = append(got, name+" invite "+shard)
+		}
+		if len(n.Yield) > 0 {
+			got = append(got, fmt.Sprintf("%s yield %d", name, len(slices.Compact(n.Yield))))
+		}
+	})
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		f.t.Fatalf("the notices are [%s], want [%s]", strings.Join(got, ", "), strings.Join(want, ", "))
+	}
+}
+
+func TestTheFirstCandidateDoesNotWinByStartingFirst(t *testing.T) {
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1")
+	f.run(gatherTime - scanEvery)
+	f.expect()
+	f.stand(&pb.Candidacy{Shard: "a"}, "n2")
+	f.run(scanEvery)
+	f.expect("n1 canvass a", "n2 canvass a")
+}
+
+func TestNobodyIsInvitedUntilAllHaveBid(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 5, 9)
+	f.expect()
+	f.bid("a", 5, 9, 7)
+	f.expect("n2 invite a")
+	if f.permits("a", "n1") || !f.permits("a", "n2") {
+		t.Error("the shard is not kept for the node that was invited")
+	}
+	if f.acquire("n2", "a"); f.chooser.Unled() != 0 {
+		t.Error("the shard still counts as unled")
+	}
+}
+
+func TestPositionThenPriorityThenLoad(t *testing.T) {
+	for _, c := range []struct {
+		positions []uint64
+		favoured  string
+		want      string
+	}{
+		{[]uint64{9, 5, 5}, "n2", "n1"},
+		{[]uint64{5, 5, 5}, "n2", "n2"},
+		{[]uint64{5, 5, 5}, "", "n3"},
+	} {
+		f := canvassed(t)
+		f.acquire("n1", "x")
+		f.acquire("n2", "y")
+		f.stand(&pb.Candidacy{Shard: "a", Priority: 1}, strings.Fields(c.favoured)...)
+		f.bid("a", c.positions...)
+		f.expect(c.want + " invite a")
+	}
+}
+
+func TestOpenInvitationsCountAsLoad(t *testing.T) {
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2")
+	f.stand(&pb.Candidacy{Shard: "b"}, "n1", "n2")
+	f.run(gatherTime)
+	f.expect("n1 canvass a", "n1 canvass b", "n2 canvass a", "n2 canvass b")
+	f.bid("a", 0, 0)
+	f.bid("b", 0, 0)
+	f.expect("n1 invite a", "n2 invite b")
+}
+
+func TestAnInvitationPassesOn(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 9, 8, 7)
+	f.expect("n1 invite a")
+	f.decline("n1", "a")
+	f.expect("n2 invite a")
+	f.run(f.chooser.patience())
+	f.expect("n2 invite a") // Repeated, in case it was lost.
+	f.run(scanEvery)
+	f.expect("n3 invite a")
+	f.decline("n3", "a")
+	f.run(repeatEvery)
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a") // With nobody left, it starts again.
+}
+
+func TestTheDeadTheUnfitAndTheDrainedAreNotWaitedFor(t *testing.T) {
+	for name, disqualify := range map[string]func(*fleet){
+		"dead":    func(f *fleet) { f.silent = []string{"n3"}; f.run(2 * time.Second) },
+		"unfit":   func(f *fleet) { f.stand(&pb.Candidacy{Shard: "a", Unfit: true}, "n3") },
+		"drained": func(f *fleet) { f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n3"}}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := held(t)
+			disqualify(f)
+			f.release("a")
+			f.expect("n1 canvass a", "n2 canvass a")
+			f.bid("a", 9, 5)
+			f.expect("n2 invite a") // And not n1, which has just given it up.
+		})
+	}
+}
+
+func TestAShardWithNoLiveCandidateGoesToWhoeverAsks(t *testing.T) {
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1")
+	if f.permits("a", "n2") || !f.permits("b", "n2") {
+		t.Error("only the shard with a candidate should be reserved")
+	}
+	f.silent = []string{"n1"}
+	if f.run(2 * time.Second); !f.permits("a", "n2") {
+		t.Error("the shard is reserved for a dead node")
+	}
+}
+
+func TestANewLeaderAsksForPositionsAgain(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 1, 2, 3)
+	f.elect()
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+}
+
+func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 1)
+	for _, n := range f.office.Nodes()[:2] {
+		f.chooser.Rerouted(n.ID)
+	}
+	f.expect("n2 canvass a")
+}
+
+func TestANodeThatKeepsChangingSessionsCostsLittle(t *testing.T) {
+	f := newFleet(t)
+	for i := range 3 * scanAtOnce {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
+	}
+	f.run(gatherTime + 4*scanEvery)
+	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
+	f.run(scanEvery)
+	for range 1000 { // The heartbeats of one intake, on two sessions in turn.
+		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+	}
+	told := 0
+	f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) { told += len(n.Canvass) })
+	if told == 0 || told > scanAtOnce {
+		t.Errorf("n1 was told again of %d shards, want some and at most %d", told, scanAtOnce)
+	}
+}
+
+func TestAMoveNeedsNoCanvass(t *testing.T) {
+	f := held(t)
+	f.apply(&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: "a", Node: "n3"}}})
+	f.expect("n1 yield 1")
+	f.elect()
+	f.expect("n1 yield 1")
+	f.release("a")
+	f.expect("n3 invite a")
+}
+
+func TestNobodyYieldsToADeadSuccessor(t *testing.T) {
+	f := held(t)
+	f.apply(&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: "a", Node: "n3"}}})
+	f.silent = []string{"n3"}
+	f.run(2 * time.Second)
+	f.expect("n1 yield 1")
+	f.run(2 * time.Second)
+	f.expect()
+}
+
+func TestADrainedNodeKeepsWhatNobodyElseCanTake(t *testing.T) {
+	f := held(t)
+	f.acquire("n1", "lonely")
+	f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n1"}}})
+	if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 {
+		t.Errorf("%d leases are stranded, want 1", stranded)
+	}
+	f.expect("n1 yield 1")
+}
+
+func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
+	f := held(t)
+	for _, node := range []string{"n1", "n2", "n3"} {
+		f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}})
+		f.chooser.Drain(f.now, f.office.NodeNamed(node))
+	}
+	f.expect("n1 yield 1")
+	f.release("a")
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	f.bid("a", 0, 9, 5)
+	f.expect("n2 invite a")
+	f.acquire("n2", "a")
+	f.run(2 * repeatEvery)
+	f.expect() // It is stranded there, and is not passed round.
+}
+
+func TestManyVacanciesTakeTurns(t *testing.T) {
+	const shards = 30 * scanAtOnce // 750 ms for each to have its turn.
+	f := newFleet(t)
+	for i := range shards {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
+	}
+	told, done, ticks := map[string]int{}, 0, 0
+	for done < shards {
+		if f.run(scanEvery); f.now.Sub(0) > 4*time.Second {
+			t.Fatalf("n1 was canvassed %d times for only %d shards", timesTold, done)
+		}
+		ticks++
+		f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) {
+			first := 0
+			for _, shard := range n.Canvass {
+				switch told[shard]++; told[shard] {
+				case 1:
+					first++
+				case timesTold:
+					done++
+				case timesTold + 1:
+					t.Fatalf("n1 was canvassed more than %d times for shard %s", timesTold, shard)
+				}
+			}
+			if again := len(n.Canvass) - first; first > ticks*beginAtOnce || again > ticks*scanAtOnce {
+				t.Fatalf("%d ticks began %d canvasses and repeated %d", ticks, first, again)
+			}
+			ticks = 0
+		})
+	}
+	f.bid("20000", 1) // Late, but no later than the leader is with its questions.
+	f.now = f.now.Add(maxAwaited / awaitedPerMillisecond * time.Millisecond)
+	f.expect("n1 invite 20000")
+}
+
+func TestCanvassingSlowsWhileManyAnswersAreAwaited(t *testing.T) {
+	f := newFleet(t)
+	for i := range maxAwaited {
+		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1", "n2")
+	}
+	f.run(gatherTime + 30*scanEvery)
+	if got := f.chooser.awaited; got <= maxAwaited+2*beginAtOnce || got > maxAwaited+4*beginAtOnce {
+		t.Errorf("%d answers are awaited, want a little over %d, and still rising", got, maxAwaited)
+	}
+}
+
+func TestAReturningFleetIsGatheredToo(t *testing.T) {
+	f := canvassed(t)
+	f.silent = []string{"n1", "n2", "n3"}
+	f.run(2 * time.Second)
+	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
+	f.silent = []string{"n2", "n3"}
+	f.run(gatherTime - scanEvery)
+	f.expect()
+	f.silent = []string{"n3"}
+	f.run(2 * scanEvery)
+	f.expect("n1 canvass a", "n2 canvass a")
+}

@@ -1,0 +1,254 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/state"
+)
+
+// A call that is still open after this long is refused, which leaves half a second of the 2 s promise
+// for queues and the network.
+const callPatience = 1500 * time.Millisecond
+
+// A Class is a kind of call with a bound of its own, so that a flood of one cannot crowd out another.
+type Class uint8
+
+const (
+	Renewals Class = iota // Heartbeats too.
+	Grants                // And all else that changes who holds what, and operators' calls.
+	Metadata              // And other reads.
+	Classes               // How many there are.
+)
+
+// Beyond these, calls are refused at once with a retry hint. The unit is what Weigh returns.
+var maxOpen = [Classes]int{
+	Renewals: 128 << 10, // The fleet's 48,000 a second through an election, several times over.
+	Grants:   128 << 10, // Every shard at once.
+	Metadata: 32 << 10,  // 22,000 a second through an election; or 32 MB, a quarter second of the disk's work.
+}
+
+// Calls that may be shed get only one part in this many, so a flood of them leaves the rest a short queue.
+const shedShare = 4
+
+// Weigh returns a call's class, and its size in kibibytes, rounded up.
+func Weigh(c *pb.Call) (Class, int) {
+	switch r := c.Request.(type) {
+	case *pb.Call_Heartbeat:
+		return Renewals, 1 + len(r.Heartbeat.GetTokens())>>7
+	case *pb.Call_Renew:
+		return Renewals, 1 + len(r.Renew.GetLeases())>>3
+	case *pb.Call_Put:
+		return Metadata, 1 + (len(r.Put.GetKey())+len(r.Put.GetValue()))>>10
+	case *pb.Call_Delete, *pb.Call_GetMeta, *pb.Call_GetLease, *pb.Call_Check:
+		return Metadata, 1
+	case *pb.Call_ListMeta, *pb.Call_ListLeases, *pb.Call_ListNodes:
+		return Metadata, 1 << 10 // For the answer.
+	case *pb.Call_Register:
+		return Grants, 12 // It withdraws the candidacies of the incarnation before, typically 90.
+	case *pb.Call_Stand:
+		return Grants, 1 + (len(r.Stand.GetCandidacies())+len(r.Stand.GetWithdrawn()))>>3
+	case *pb.Call_Accept:
+		return Grants, 1 + len(r.Accept.GetShards())>>2
+	case *pb.Call_Bid:
+		return Grants, 1 + len(r.Bid.GetBids())>>3
+	}
+	return Grants, 1
+}
+
+type calls struct {
+	open    [Classes]int
+	byAge   []*call // Every open call, among some that have ended.
+	parked  []*call // Waiting for a leader to be known, or to take office.
+	queries map[uint64]*call
+	tickets uint64
+}
+
+// A call is open from its arrival until it is answered, which happens exactly once. It may linger in a
+// queue after that, and is skipped there.
+type call struct {
+	*pb.Call // Nil once answered.
+	origin
+	arrived mono.Instant
+	class   Class
+	weight  int32
+	plain   bool
+	write   bool
+	// A copy has been proposed or relayed, and might take effect without our hearing of it.
+	inDoubt bool
+	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
+	resent  bool
+	ticket  uint64   // While it is relayed.
+	request *Request // Only for a reshape.
+}
+
+// An origin is a session on this server or, with via, on one that relays.
+type origin struct {
+	session uint64
+	via     *peer
+	boot    uint64
+	id      uint64 // The relay's ticket, or the caller's own id.
+}
+
+func (c *call) answered() bool { return c.Call == nil }
+
+// Submit takes a call from one of this server's callers. It is answered by exactly one Reply.
+func (r *Replica) Submit(now mono.Instant, req Request) {
+	r.now = now
+	c := &call{Call: req.Call, origin: origin{session: req.Session, id: req.Call.Id}, plain: req.Plain}
+	if c.GetReshape() != nil {
+		c.request = new(req)
+	}
+	r.admit(c)
+}
+
+func (r *Replica) admit(c *call) {
+	class, weight := Weigh(c.Call)
+	c.arrived, c.class, c.weight, c.write = r.now, class, int32(weight), state.IsWrite(c.Call)
+	r.open[class] += weight
+	switch refusal := c.Validate(); {
+	case refusal != nil:
+		r.refuse(c, refusal)
+	case !c.plain && aboutCluster(c.Call):
+		r.refuse(c, pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions"))
+	case r.open[class] > maxOpen[class], c.Shed && r.open[class] > maxOpen[class]/shedShare:
+		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too many calls of this kind are open").After(r.retryHint()))
+	default:
+		r.byAge = append(r.byAge, c)
+		r.route(c)
+	}
+}
+
+// route sends a call on its way, at first and again whenever the leader changes under it.
+func (r *Replica) route(c *call) {
+	switch {
+	case c.answered():
+	case c.inDoubt && c.GetTransfer() != nil && r.lead == nil:
+		if r.leader == raft.None {
+			r.parked = append(r.parked, c)
+		} else {
+			r.answerTransfer(c)
+		}
+	case c.inDoubt && (c.plain || c.via != nil || !repeatable(c.Call)):
+		r.giveUp(c)
+	case r.lead.inOffice():
+		c.inDoubt, c.resent = false, c.resent || c.inDoubt
+		r.serve(c)
+	case r.lead != nil:
+		r.parked = append(r.parked, c)
+	case c.plain || c.via != nil || !r.member() && r.stage != pb.Description_PROVING || r.ended:
+		r.refuse(c, r.notLeader())
+	case r.leader == raft.None:
+		r.parked = append(r.parked, c)
+	default:
+		c.inDoubt, c.resent = false, c.resent || c.inDoubt
+		r.forward(c)
+	}
+}
+
+// reroute tries again all that was waiting for a leader, or was with the last one.
+func (r *Replica) reroute() {
+	waiting := append(r.recall(), r.parked...)
+	r.parked = nil
+	for _, c := range waiting {
+		r.route(c)
+	}
+}
+
+func (r *Replica) tickCalls() {
+	for len(r.byAge) > 0 && (r.byAge[0].answered() || r.now.Sub(r.byAge[0].arrived) >= callPatience) {
+		r.giveUp(r.byAge[0])
+		r.byAge[0], r.byAge = nil, r.byAge[1:]
+	}
+	for len(r.parked) > 0 && r.parked[0].answered() {
+		r.parked[0], r.parked = nil, r.parked[1:]
+	}
+	if r.lead.inOffice() {
+		r.lead.withdrawRefused()
+	}
+	r.tickRelay()
+}
+
+func (r *Replica) refuseAll() {
+	for _, c := range r.byAge {
+		if !c.answered() && !c.inDoubt {
+			r.refuse(c, r.notLeader())
+		}
+		r.giveUp(c)
+	}
+	r.byAge, r.parked = nil, nil
+}
+
+func (r *Replica) giveUp(c *call) {
+	if c.inDoubt {
+		r.refuse(c, r.outcomeUnknown())
+	} else if !c.answered() {
+		r.refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has answered in time").After(r.retryHint()))
+	}
+}
+
+func (r *Replica) outcomeUnknown() *pb.Refusal {
+	return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the call was passed on, and not seen to commit").After(r.retryHint())
+}
+
+func (r *Replica) notLeader() *pb.Refusal {
+	refusal := pb.Refuse(pb.Reason_NOT_LEADER, "server %s is not the leader; its stage is %v", r.opts.Self.Name, r.stage).After(r.retryHint())
+	if leader := r.believedLeader(); leader != r.id {
+		refusal.Leader = r.known.Server(leader).GetAddress()
+	}
+	return refusal
+}
+
+// Retry hints spread the callers that one event has refused over a fifth of a second.
+const MinRetryHint, RetrySpread = 50 * time.Millisecond, 200 * time.Millisecond
+
+func (r *Replica) retryHint() time.Duration { return MinRetryHint + r.upTo(RetrySpread) }
+
+func (r *Replica) refuse(c *call, refusal *pb.Refusal) { r.answer(c, refusal.Answer()) }
+
+func (r *Replica) answer(c *call, a *pb.Answer) {
+	if c == nil || c.answered() {
+		return
+	}
+	refusal := a.GetRefusal()
+	if refusal != nil && c.resent {
+		a = r.outcomeUnknown().Answer()
+	} else if a.Revision == 0 && r.state != nil && (refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID) {
+		a.Revision = r.state.Leases.Revision()
+	}
+	r.open[c.class] -= int(c.weight)
+	delete(r.relayed, c.ticket)
+	c.Call, c.request = nil, nil
+	if c.via != nil {
+		r.relayBack(c.origin, c.class, a)
+		return
+	}
+	a.Id = c.id
+	r.out.Replies = append(r.out.Replies, Reply{Session: c.session, Answer: a, Class: c.class, Waited: r.now.Sub(c.arrived)})
+}
+
+// changes reports whether the call may end up in the log.
+func changes(c *pb.Call) bool {
+	switch c.Request.(type) {
+	case *pb.Call_Put, *pb.Call_Delete, *pb.Call_Acquire, *pb.Call_Accept, *pb.Call_Release, *pb.Call_Register, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain:
+		return true
+	}
+	return false
+}
+
+// repeatable reports whether a second copy of a changing call is harmless.
+func repeatable(c *pb.Call) bool {
+	return c.GetRelease() != nil || c.GetAccept() != nil || c.GetPut().GetRequestId() != 0 || c.GetDelete().GetRequestId() != 0 ||
+		c.GetAcquire().GetRequestId() != 0 || c.GetRegister().GetRequestId() != 0 || c.GetStand().GetRequestId() != 0
+}
+
+func aboutCluster(c *pb.Call) bool {
+	switch c.Request.(type) {
+	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Transfer, *pb.Call_Status, *pb.Call_History:
+		return true
+	}
+	return false
+}

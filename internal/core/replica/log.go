@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/membership"
+	"tenure/internal/core/wire"
+)
+
+const (
+	defaultLogCache = 16 << 20 // Two seconds of Harrowgate's writes. A follower further behind is served from disk.
+	maxPages        = 8        // One for each server that could be catching up at once.
+	entryOverhead   = 128      // Bytes of memory beside an entry's data.
+)
+
+// memoryLog is the raft.Storage. It has the term of every entry on disk, but the entries only of the
+// tail, which includes all that are not yet applied. Raft asks for older ones only to send them to a
+// follower. It is told that they are gone, while they are fetched for the next time that it asks.
+type memoryLog struct {
+	hard    *raftpb.HardState
+	initial *raftpb.ConfState
+	base    *wire.EntryID   // The last entry cut from the disk.
+	terms   []*wire.EntryID // Where each term starts.
+	last    uint64
+
+	tail      []*raftpb.Entry // Ends at last.
+	tailBytes int
+	pages     [][]*raftpb.Entry // Fetched entries. They are applied, so they cannot change.
+	fetching  []uint64
+	wanted    []uint64
+}
+
+func newMemoryLog(disk Disk) *memoryLog {
+	applied := disk.State.Applied
+	l := &memoryLog{
+		initial: membership.ConfState(disk.State.Members.Config()),
+		base:    disk.Base, terms: slices.Clone(disk.Terms), last: applied.Index,
+	}
+	l.append(disk.Entries)
+	term, vote := disk.Hard.GetTerm(), disk.Hard.GetVote()
+	if term < applied.Term { // A snapshot came from a term that we had not seen.
+		term, vote = applied.Term, raft.None
+	}
+	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(committedAtStart(disk))}
+	return l
+}
+
+// committedAtStart is the highest index that a disk proves committed. A leader proposes a configuration
+// entry only after applying the one before, so all but the last in a log are committed. A server that
+// started from less could count votes by a configuration two changes old.
+func committedAtStart(disk Disk) uint64 {
+	commit, newest := max(disk.Hard.GetCommit(), disk.State.Applied.Index), uint64(0)
+	for _, e := range disk.Entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			commit, newest = max(commit, newest), e.GetIndex()
+		}
+	}
+	return commit
+}
+
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.hard, l.initial, nil
+}
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+func (l *memoryLog) LastIndex() (uint64, error)  { return l.last, nil }
+
+// Snapshot never has one. A server that needs a snapshot hears so in gossip, and fetches it itself.
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+func (l *memoryLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index > l.last:
+		return 0, raft.ErrUnavailable
+	}
+	after := sort.Search(len(l.terms), func(i int) bool { return l.terms[i].Index > index })
+	if index == l.base.Index || after == 0 {
+		return l.base.Term, nil
+	}
+	return l.terms[after-1].Term, nil
+}
+
+func (l *memoryLog) holds(id *wire.EntryID) bool {
+	term, err := l.Term(id.GetIndex())
+	return err == nil && term == id.GetTerm()
+}
+
+func (l *memoryLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if entries := cut(l.tail, lo, hi, maxSize); entries != nil {
+		return entries, nil
+	}
+	for _, page := range l.pages {
+		if entries := cut(page, lo, hi, maxSize); entries != nil {
+			return entries, nil
+		}
+	}
+	if !slices.Contains(l.fetching, lo) && len(l.fetching) < maxPages {
+		l.fetching, l.wanted = append(l.fetching, lo), append(l.wanted, lo)
+	}
+	return nil, raft.ErrCompacted
+}
+
+// cut returns the entries from lo, at least one if it is there, and no more than hi and maxSize allow.
+func cut(entries []*raftpb.Entry, lo, hi, maxSize uint64) []*raftpb.Entry {
+	from, found := slices.BinarySearchFunc(entries, lo, func(e *raftpb.Entry, index uint64) int { return cmp.Compare(e.GetIndex(), index) })
+	if !found {
+		return nil
+	}
+	to := from + 1
+	for size := uint64(sizeOf(entries[from])); to < len(entries) && entries[to].GetIndex() < hi; to++ {
+		if size += uint64(sizeOf(entries[to])); size > maxSize {
+			break
+		}
+	}
+	return entries[from:to:to]
+}
+
+func sizeOf(entries ...*raftpb.Entry) (size int) {
+	for _, e := range entries {
+		size += len(e.Data) + entryOverhead
+	}
+	return size
+}
+
+// append adds entries, in place of any that it had from their first index on.
+func (l *memoryLog) append(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	first := entries[0].GetIndex()
+	if first <= l.last {
+		keep := len(l.tail) - int(l.last+1-first)
+		l.tailBytes -= sizeOf(l.tail[keep:]...)
+		l.tail = slices.Clone(l.tail[:keep]) // Raft may still hold the old slice.
+	}
+	l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index >= first })
+	for _, e := range entries {
+		if len(l.terms) == 0 || l.terms[len(l.terms)-1].Term != e.GetTerm() {
+			l.terms = append(l.terms, &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
+		}
+	}
+	l.tail, l.tailBytes = append(l.tail, entries...), l.tailBytes+sizeOf(entries...)
+	l.last = entries[len(entries)-1].GetIndex()
+}
+
+// evict drops applied entries from memory while the tail is over its size.
+func (l *memoryLog) evict(applied uint64, size int) {
+	for l.tailBytes > size && l.tail[0].GetIndex() <= applied {
+		l.tailBytes, l.tail = l.tailBytes-sizeOf(l.tail[0]), l.tail[1:]
+	}
+}
+
+func (l *memoryLog) takeWanted() (wanted []uint64) {
+	wanted, l.wanted = l.wanted, nil
+	return wanted
+}
+
+// Fetched takes entries read from the log, or none if they have been trimmed.
+func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) {
+	l := r.log
+	r.fetchedAt = r.now
+	l.fetching = slices.DeleteFunc(l.fetching, func(index uint64) bool { return index == from })
+	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() > r.state.Applied.Index })
+	if len(entries) > 0 {
+		l.pages = append(l.pages[max(0, len(l.pages)+1-maxPages):], entries)
+	}
+}
+
+// Trimmed notes that the log on disk now starts after base. The host may trim, within its own limit in
+// bytes, whatever the state has synced and Status does not name as needed.
+func (r *Replica) Trimmed(base *wire.EntryID) {
+	l := r.log
+	if l != nil && base.Index > l.base.Index { // A server that started retired has no log in memory.
+		l.base, l.pages = base, nil
+		l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index <= base.Index })
+	}
+}

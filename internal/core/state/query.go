@@ -1,0 +1,112 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+const maxPageBytes = 1 << 20 // With one more value of the largest size, half of the largest message.
+
+// Query answers a read from the disk. The caller sees to it that the disk is new enough.
+func Query(r Reader, c *pb.Call) (*pb.Answer, error) {
+	switch req := c.Request.(type) {
+	case *pb.Call_GetMeta:
+		value, revision, err := getMeta(r, appendMetaKey(nil, req.GetMeta.Shard, req.GetMeta.Key))
+		if revision == 0 {
+			return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no key %q", req.GetMeta.Shard, req.GetMeta.Key).Answer(), err
+		}
+		return &pb.Answer{Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value, Revision: revision}}}, nil
+	case *pb.Call_ListMeta:
+		page, err := listMeta(r, req.ListMeta)
+		return &pb.Answer{Response: &pb.Answer_ListMeta{ListMeta: page}}, err
+	default:
+		page, err := ListLeases(r, c.GetListLeases())
+		return &pb.Answer{Response: &pb.Answer_ListLeases{ListLeases: page}}, err
+	}
+}
+
+// PageSize is how many items a list may return.
+func PageSize(limit uint32) int {
+	if limit == 0 {
+		return pb.MaxPage
+	}
+	return int(min(limit, pb.MaxPage))
+}
+
+// ListLeases returns a page of the shards that have a holder or a candidate.
+func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
+	page := &pb.ListLeasesResponse{}
+	return page, scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {
+		if len(page.Leases) == PageSize(req.Limit) {
+			page.Next = page.Leases[len(page.Leases)-1].Shard
+			return false
+		}
+		page.Leases = append(page.Leases, lease.Describe(s))
+		return true
+	})
+}
+
+// Head reads how far a stored state has got.
+func Head(r Reader) (*wire.Head, error) {
+	head := &wire.Head{}
+	return head, get(r, HeadKey, head)
+}
+
+func listMeta(r Reader, req *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
+	shard := string(appendMetaKey(nil, req.Shard, ""))
+	page, size := &pb.ListMetaResponse{}, 0
+	var bad error
+	err := scanKeys(r, shard+req.Prefix, shard+req.After, func(key, record []byte) bool {
+		if len(page.Items) == PageSize(req.Limit) || size >= maxPageBytes {
+			page.Next = page.Items[len(page.Items)-1].Key
+			return false
+		}
+		item := &pb.ListMetaResponse_Item{Key: string(key[len(shard):])}
+		item.Value, item.Revision, bad = decodeMeta(key, slices.Clone(record))
+		page.Items, size = append(page.Items, item), size+len(key)+len(record)
+		return bad == nil
+	})
+	return page, errors.Join(err, bad)
+}
+
+func appendMetaKey(b []byte, shard, key string) []byte {
+	return append(append(append(append(b, metaPrefix...), shard...), 0), key...)
+}
+
+// getMeta returns revision zero for a key that is absent.
+func getMeta(r Reader, key []byte) (value []byte, revision uint64, err error) {
+	record, found, err := r.Get(key)
+	if !found || err != nil {
+		return nil, 0, err
+	}
+	return decodeMeta(key, record)
+}
+
+func decodeMeta(key, record []byte) (value []byte, revision uint64, err error) {
+	if len(record) < 8 {
+		return nil, 0, fmt.Errorf("%w: record %q", ErrCorrupt, key)
+	}
+	return record[8:], binary.BigEndian.Uint64(record), nil
+}
+
+// ClusterID reads which cluster a stored state is of.
+func ClusterID(r Reader) (string, error) {
+	members := &wire.Membership{}
+	if err := get(r, membershipKey, members); err != nil {
+		return "", err
+	} else if len(members.Configurations) == 0 {
+		return "", fmt.Errorf("%w: it has no configuration", ErrCorrupt)
+	}
+	return members.Configurations[0].ClusterId, nil
+}
+
+// ScanMetadata visits every record for which IsMetadata holds, in order, until visit returns false.
+func ScanMetadata(r Reader, visit func(key, record []byte) bool) error {
+	return scanKeys(r, metaPrefix, "", visit)
+}

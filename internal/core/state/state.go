@@ -1,0 +1,241 @@
+// Package state is the replicated state: how entries change it, and how it is laid out on disk.
+//
+// An entry is applied in two stages, so that nothing about leases waits for a disk. Memory applies it
+// to the leases and the membership, inside the replica, and checks each write of metadata against its
+// fence. What changed comes out as an Update, which a Storer writes beside the replica, finishing the
+// writes as it goes: only they need to read the disk.
+//
+//	h                    wire.Head
+//	c                    wire.Membership
+//	n NODE               wire.Node
+//	s SHARD              wire.Shard
+//	t NODE 0x00 PAGE     wire.Slate; the page is four bytes, big-endian
+//	r NODE               the outcomes of the node's recent writes; see receipts
+//	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// ErrCorrupt marks a record or an entry that we cannot have written.
+var ErrCorrupt = errors.New("the state is corrupt")
+
+var membershipKey = []byte("c")
+
+const (
+	nodePrefix     = "n"
+	shardPrefix    = "s"
+	slatePrefix    = "t"
+	receiptsPrefix = "r"
+	metaPrefix     = "m"
+)
+
+// Memory is the part of the state that a replica keeps in memory.
+type Memory struct {
+	Applied *wire.EntryID
+	Leases  *lease.Table
+	Members membership.State
+
+	stored *wire.Membership
+	writes []Write
+}
+
+// An Update is what some entries did, for a Storer to write as one batch.
+type Update struct {
+	Head       *wire.Head
+	Membership *wire.Membership // Nil if unchanged.
+	lease.Changes
+	Writes []Write
+}
+
+// A Write is a put or a delete that has been through the fence.
+type Write struct {
+	Call     *pb.Call
+	Revision uint64
+	Refusal  *pb.Refusal
+	// Whether somebody on this server waits for its answer.
+	Awaited bool
+}
+
+// Load reads the memory's part of the state.
+func Load(r Reader) (*Memory, error) {
+	head, members := &wire.Head{}, &wire.Membership{}
+	if err := errors.Join(get(r, HeadKey, head), get(r, membershipKey, members)); err != nil {
+		return nil, err
+	}
+	if head.Applied == nil || len(members.Configurations) == 0 {
+		return nil, fmt.Errorf("%w: it has no position or no configuration", ErrCorrupt)
+	}
+	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
+	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
+		return nil, err
+	}
+	whole := true
+	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { whole = m.Leases.LoadShard(s); return whole }); err != nil {
+		return nil, err
+	}
+	if err := scan(r, slatePrefix, "", func(s *wire.Slate) bool { whole = whole && m.Leases.LoadSlate(s); return whole }); err != nil {
+		return nil, err
+	}
+	if !whole {
+		return nil, fmt.Errorf("%w: a record refers to another that is not there", ErrCorrupt)
+	}
+	return m, nil
+}
+
+// Apply applies the next entry. It returns what lease.Table.Apply said of each command, except that a
+// write's answer always comes from the Storer; awaited says whether to ask it for them.
+func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.Answer, error) {
+	if e.GetIndex() != m.Applied.Index+1 {
+		panic(fmt.Sprintf("entry %d applied after %d", e.GetIndex(), m.Applied.Index))
+	}
+	m.Applied = &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		step, err := decodeStep(e)
+		if err != nil {
+			return nil, err
+		}
+		m.Members, _ = m.Members.Apply(step)
+		m.Members = m.Members.At(m.Applied)
+		return nil, nil
+	}
+	var batch wire.Batch
+	if err := proto.Unmarshal(e.Data, &batch); err != nil {
+		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	}
+	answers := make([]*pb.Answer, len(batch.Commands))
+	for i, cmd := range batch.Commands {
+		answer := m.Leases.Apply(now, cmd)
+		switch {
+		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
+			m.Members, _ = m.Members.Apply(cmd.GetStep())
+		case IsWrite(cmd.GetCall()):
+			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), awaited})
+		default:
+			answers[i] = answer
+		}
+	}
+	return answers, nil
+}
+
+// IsWrite reports whether the call changes metadata.
+func IsWrite(c *pb.Call) bool { return c.GetPut() != nil || c.GetDelete() != nil }
+
+// TakeUpdate returns what the entries applied since the last call have done.
+func (m *Memory) TakeUpdate() *Update {
+	u := &Update{
+		Head:    &wire.Head{Applied: m.Applied, Revision: m.Leases.Revision(), Embargo: m.Leases.Embargoed()},
+		Changes: m.Leases.TakeChanges(),
+		Writes:  m.writes,
+	}
+	if m.Members.Membership != m.stored {
+		u.Membership = m.Members.Membership
+	}
+	m.stored, m.writes = m.Members.Membership, nil
+	return u
+}
+
+// ConfChange wraps a step as a configuration entry. The library looks at the changes only to tell a
+// leave from the rest; the real ones come from membership.ConfChanges.
+func ConfChange(step *wire.Step) *raftpb.ConfChangeV2 {
+	cc := &raftpb.ConfChangeV2{Context: wire.Encode(step)}
+	if step.Kind != wire.Step_LEAVE {
+		cc.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode.Enum()}}
+	}
+	return cc
+}
+
+func decodeStep(e *raftpb.Entry) (*wire.Step, error) {
+	var cc raftpb.ConfChangeV2
+	var step wire.Step
+	if err := errors.Join(proto.Unmarshal(e.Data, &cc), proto.Unmarshal(cc.Context, &step)); err != nil {
+		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	}
+	return &step, nil
+}
+
+// Found writes a cluster's first state, on an empty store or on one that Seed has prepared.
+func Found(w Writer, first *pb.Configuration) error {
+	head := &wire.Head{}
+	if err := get(w, HeadKey, head); err != nil {
+		return err
+	}
+	head.Applied = &wire.EntryID{Index: 1, Term: 1}
+	w.Set(HeadKey, wire.Encode(head))
+	w.Set(membershipKey, wire.Encode(membership.Founded(first)))
+	return nil
+}
+
+// IsMetadata reports whether a key is of the part of the state that outlives a cluster.
+func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
+
+// Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have
+// granted leases that its backup does not show, so the new one starts under embargo; see
+// wire.LiftEmbargo for how it ends.
+func Seed(w Writer, revision uint64) {
+	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true}))
+}
+
+// Replay applies entries straight to a store, as a recovery does with the tail of a survivor's log.
+func Replay(w Writer, entries []*raftpb.Entry) error {
+	m, err := Load(w)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if _, err := m.Apply(0, e, false); err != nil {
+			return err
+		}
+	}
+	_, err = NewStorer().Store(w, m.TakeUpdate())
+	return err
+}
+
+func get(r Reader, key []byte, into proto.Message) error {
+	value, _, err := r.Get(key)
+	if err != nil {
+		return err
+	}
+	return decode(key, value, into)
+}
+
+func decode(key, value []byte, into proto.Message) error {
+	if err := proto.Unmarshal(value, into); err != nil {
+		return fmt.Errorf("%w: record %q: %v", ErrCorrupt, key, err)
+	}
+	return nil
+}
+
+// scanKeys visits the keys that have the prefix and are above after, until visit returns false.
+func scanKeys(r Reader, prefix, after string, visit func(key, value []byte) bool) error {
+	// Names and keys are UTF-8, which has no 0xff.
+	from, to := max(prefix, after+"\x00"), prefix+"\xff"
+	if from >= to {
+		return nil
+	}
+	return r.Scan([]byte(from), []byte(to), visit)
+}
+
+func scan[T any, P interface {
+	*T
+	proto.Message
+}](r Reader, prefix, after string, visit func(P) bool) error {
+	var bad error
+	err := scanKeys(r, prefix, after, func(key, value []byte) bool {
+		record := P(new(T))
+		bad = decode(key, value, record)
+		return bad == nil && visit(record)
+	})
+	return errors.Join(err, bad)
+}

@@ -1,0 +1,216 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+// A Storer writes updates, in order.
+type Storer struct {
+	receipts map[string]*receipts // By node; read from disk on first use.
+	dirty    []*receipts
+	key      []byte
+	value    []byte
+}
+
+func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}} }
+
+// Store writes an update, and returns the answers to its awaited writes, in order.
+func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
+	for _, write := range u.Writes {
+		revision, refusal, err := s.finish(w, write)
+		switch {
+		case err != nil:
+			return nil, err
+		case write.Awaited && refusal != nil:
+			answers = append(answers, refusal.Answer())
+		case write.Awaited:
+			answers = append(answers, &pb.Answer{Response: &pb.Answer_Write{Write: &pb.WriteResponse{Revision: revision}}})
+		}
+	}
+	for _, r := range s.dirty {
+		s.value, r.dirty = r.encode(s.value[:0]), false
+		w.Set(r.key, s.value)
+	}
+	s.dirty = s.dirty[:0]
+	storeChanges(w, u.Changes)
+	if u.Membership != nil {
+		w.Set(membershipKey, wire.Encode(u.Membership))
+	}
+	w.Set(HeadKey, wire.Encode(u.Head))
+	return answers, nil
+}
+
+func storeChanges(w Writer, c lease.Changes) {
+	for _, n := range c.Nodes {
+		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
+	}
+	for _, shard := range c.Shards {
+		w.Set([]byte(shardPrefix+shard.Name), wire.Encode(shard))
+	}
+	for _, name := range c.Removed {
+		w.Delete([]byte(shardPrefix + name))
+	}
+	for _, slate := range c.Slates {
+		if key := binary.BigEndian.AppendUint32([]byte(slatePrefix+slate.Node+"\x00"), slate.Page); len(slate.Candidacies) == 0 {
+			w.Delete(key)
+		} else {
+			w.Set(key, wire.Encode(slate))
+		}
+	}
+}
+
+// A writeRequest is a PutRequest or a DeleteRequest.
+type writeRequest interface {
+	GetShard() string
+	GetNode() string
+	GetIncarnation() uint64
+	GetKey() string
+	GetRequestId() uint64
+	GetSettledBelow() uint64
+}
+
+// finish carries out a write, unless a copy of it has been before.
+func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Refusal, err error) {
+	var req writeRequest
+	var ifRevision *uint64
+	if put := write.Call.GetPut(); put != nil {
+		req, ifRevision = put, put.IfRevision
+	} else {
+		req, ifRevision = write.Call.GetDelete(), write.Call.GetDelete().IfRevision
+	}
+	id := req.GetRequestId()
+	r, err := s.receiptsOf(w, req.GetNode(), write.Refusal == nil)
+	if err != nil {
+		return 0, nil, err
+	}
+	if id != 0 && r.incarnation == req.GetIncarnation() {
+		if i, found := r.find(id); found {
+			return r.kept[i].outcome()
+		}
+		if id < r.floor {
+			return 0, pb.Refuse(pb.Reason_TOO_OLD, "request %d is too old to tell whether it has taken effect", id), nil
+		}
+	}
+	if write.Refusal != nil {
+		return 0, write.Refusal, nil
+	}
+
+	s.key = appendMetaKey(s.key[:0], req.GetShard(), req.GetKey())
+	done := receipt{id: id, revision: write.Revision}
+	if ifRevision != nil {
+		_, current, err := getMeta(w, s.key)
+		if err != nil {
+			return 0, nil, err
+		}
+		if current != *ifRevision {
+			done.revision = 0
+		}
+	}
+	switch put := write.Call.GetPut(); {
+	case done.revision == 0:
+	case put != nil:
+		s.value = append(binary.BigEndian.AppendUint64(s.value[:0], write.Revision), put.Value...)
+		w.Set(s.key, s.value)
+	default:
+		w.Delete(s.key)
+	}
+	if id != 0 {
+		r.add(req.GetIncarnation(), min(req.GetSettledBelow(), id), done)
+		if !r.dirty {
+			r.dirty, s.dirty = true, append(s.dirty, r)
+		}
+	}
+	return done.outcome()
+}
+
+// receiptsOf keeps only those of nodes known to exist, so that made-up names cannot fill the memory.
+func (s *Storer) receiptsOf(w Reader, node string, exists bool) (*receipts, error) {
+	if r := s.receipts[node]; r != nil {
+		return r, nil
+	}
+	r := &receipts{key: []byte(receiptsPrefix + node)}
+	value, found, err := w.Get(r.key)
+	if err != nil {
+		return nil, err
+	}
+	if found && !r.decode(value) {
+		return nil, fmt.Errorf("%w: record %q", ErrCorrupt, r.key)
+	}
+	if exists {
+		s.receipts[node] = r
+	}
+	return r, nil
+}
+
+// receipts are the outcomes of one incarnation's recent writes. On disk, as unsigned varints:
+//
+//	incarnation  floor  (id - floor, revision)*
+type receipts struct {
+	key         []byte
+	incarnation uint64
+	floor       uint64    // Requests below it are refused.
+	kept        []receipt // By id; at most pb.WriteWindow.
+	dirty       bool
+}
+
+// A receipt's revision is zero if the write's condition failed.
+type receipt struct{ id, revision uint64 }
+
+func (r receipt) outcome() (uint64, *pb.Refusal, error) {
+	if r.revision == 0 {
+		return 0, pb.Refuse(pb.Reason_CONFLICT, "the key is not at the revision given; read it again"), nil
+	}
+	return r.revision, nil, nil
+}
+
+func (r *receipts) find(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.kept, id, func(k receipt, id uint64) int { return cmp.Compare(k.id, id) })
+}
+
+func (r *receipts) add(incarnation, settledBelow uint64, done receipt) {
+	if r.incarnation != incarnation {
+		r.incarnation, r.floor, r.kept = incarnation, 0, nil
+	}
+	i, _ := r.find(done.id)
+	r.kept = slices.Insert(r.kept, i, done)
+	r.floor = max(r.floor, settledBelow)
+	if len(r.kept) > pb.WriteWindow {
+		r.floor = max(r.floor, r.kept[0].id+1)
+	}
+	i, _ = r.find(r.floor)
+	r.kept = slices.Delete(r.kept, 0, i)
+}
+
+func (r *receipts) encode(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, r.incarnation), r.floor)
+	for _, k := range r.kept {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, k.id-r.floor), k.revision)
+	}
+	return b
+}
+
+func (r *receipts) decode(b []byte) (ok bool) {
+	var numbers []uint64
+	for len(b) > 0 {
+		number, size := binary.Uvarint(b)
+		if size <= 0 {
+			return false
+		}
+		numbers, b = append(numbers, number), b[size:]
+	}
+	if len(numbers) < 2 || len(numbers)%2 != 0 {
+		return false
+	}
+	r.incarnation, r.floor = numbers[0], numbers[1]
+	for pair := range slices.Chunk(numbers[2:], 2) {
+		r.kept = append(r.kept, receipt{pair[0] + r.floor, pair[1]})
+	}
+	return true
+}

@@ -1,0 +1,133 @@
+// Package metrics shows one server to Prometheus.
+//
+// Most figures are read at each scrape from the status that the server has last published, and cost
+// nothing in between. The rest are counted as they happen, without a lock: a scrape never holds up
+// the server's loop. Only the leader reports on the cluster as a whole. docs/operate/production.md lists the
+// figures, and deploy/alerts.yml says which are worth waking somebody for.
+package metrics
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica"
+)
+
+// A Reading is what a server can say of itself at any moment.
+type Reading struct {
+	*replica.Status
+	Sessions int
+	// When its certificate expires; zero for plain text.
+	Expires time.Time
+}
+
+// Metrics are those of one server. They are safe for concurrent use.
+type Metrics struct {
+	read     func() Reading
+	waits    [replica.Classes]histogram
+	syncs    histogram
+	refusals []atomic.Uint64 // By reason.
+}
+
+// New returns metrics that call read once for each scrape.
+func New(read func() Reading) *Metrics {
+	return &Metrics{read: read, refusals: make([]atomic.Uint64, len(pb.Reason_name))}
+}
+
+// Replied counts the answers among the replies.
+func (m *Metrics) Replied(replies []replica.Reply) {
+	for i := range replies {
+		if r := &replies[i]; r.Answer != nil {
+			m.waits[r.Class].observe(r.Waited)
+			if refusal := r.Answer.GetRefusal(); refusal != nil {
+				m.Refused(refusal)
+			}
+		}
+	}
+}
+
+// Refused counts a refusal that did not come from the replica.
+func (m *Metrics) Refused(refusal *pb.Refusal) {
+	// A newer leader may relay a reason that this server has never heard of.
+	if reason := uint(refusal.Reason); reason < uint(len(m.refusals)) {
+		m.refusals[reason].Add(1)
+	}
+}
+
+// Synced counts one write and sync of the log.
+func (m *Metrics) Synced(took time.Duration) { m.syncs.observe(took) }
+
+// Handler serves the metrics, with those of the process and the Go runtime.
+func (m *Metrics) Handler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{m}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// A collector describes nothing in advance, because what a server reports depends on whether it leads.
+type collector struct{ *Metrics }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+var classNames = [replica.Classes]string{replica.Renewals: "renewals", replica.Grants: "grants", replica.Metadata: "metadata"}
+
+func (c collector) Collect(to chan<- prometheus.Metric) {
+	s, reading := scrape(to), c.read()
+	for class, name := range classNames {
+		s.histogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", &c.waits[class], "class", name)
+	}
+	s.histogram("log_sync_seconds", "Time to write and sync a batch of log entries.", &c.syncs)
+	for reason := 1; reason < len(c.refusals); reason++ {
+		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())
+	}
+	s.server(reading)
+	if reading.Cluster != nil {
+		s.cluster(reading.Cluster)
+	}
+}
+
+func (s scrape) server(r Reading) {
+	d := r.Description
+	for stage := pb.Description_SPARE; stage <= pb.Description_RETIRED; stage++ {
+		s.flag("stage", "Where this server is in its life.", d.Stage == stage, "stage", strings.ToLower(stage.String()))
+	}
+	s.flag("is_leader", "Whether this server is the leader in office.", r.Cluster != nil)
+	s.flag("has_leader", "Whether this server knows of a leader.", d.Leader != "")
+	s.flag("disk_stalled", "Whether a read or a write has been waiting for this server's disk for too long.", r.Stalled)
+	s.gauge("configuration", "The number of the newest configuration that this server has heard of.", float64(d.Configuration.GetNumber()))
+	s.gauge("sessions", "Open sessions, and plain calls that are waiting for an answer.", float64(r.Sessions))
+	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
+	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
+	if !r.Expires.IsZero() {
+		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires.", float64(r.Expires.Unix()))
+	}
+}
+
+func (s scrape) cluster(c *pb.StatusResponse) {
+	s.gauge("failures_tolerated", "How many more voters may fail, whichever they are.", float64(c.Tolerates))
+	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
+	s.gauge("leases", "Leases held.", float64(c.Leases))
+	s.gauge("unled_shards", "Shards that have a candidate and no holder.", float64(c.Unled))
+	for phase := pb.Change_CATCHING_UP; phase <= pb.Change_LEAVING; phase++ {
+		s.flag("change_phase", "The phase of the reshape in flight.", c.Change.GetPhase() == phase, "phase", strings.ToLower(phase.String()))
+	}
+	config := pb.Configuration{Servers: c.Servers}
+	for _, p := range c.Progress {
+		// A server that lost its data is listed twice while it is replaced, so a name is not enough.
+		labels := []string{"server", p.Name, "role", config.Server(p.Id).GetRole(), "id", fmt.Sprintf("%016x", p.Id)}
+		s.flag("server_live", "Whether the leader hears from a server.", p.Live, labels...)
+		s.gauge("server_lag_seconds", "How far a server trails the commit index, up to about a minute.", p.Lag.AsDuration().Seconds(), labels...)
+		if d := p.Download; d != nil {
+			s.gauge("server_downloaded_bytes", "How much of a snapshot a server has.", float64(d.Bytes), labels...)
+			s.gauge("server_download_size_bytes", "The size of the snapshot that a server is fetching.", float64(d.TotalBytes), labels...)
+		}
+	}
+}

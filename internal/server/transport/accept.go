@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"tenure/internal/certs"
+	"tenure/internal/core/wire"
+	"tenure/internal/frame"
+)
+
+const (
+	// maxLobby bounds the connections that have yet to greet us. Thirteen other servers with four
+	// lanes and three dials each need 156. One more pushes out the oldest, so that connections which
+	// say nothing cannot keep a server out.
+	maxLobby = 256
+	// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
+	// job, so this only has to free it in the end.
+	abandonAfter = 5 * maxSilence
+)
+
+func (l *Links) accept() {
+	for {
+		socket, err := l.opts.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil: // Out of file descriptors, most likely.
+			l.warn("cannot accept on the Raft port", "error", err)
+			time.Sleep(redialAfter)
+		default:
+			l.enterLobby(socket)
+			l.running.Go(func() { l.serve(socket) })
+		}
+	}
+}
+
+func (l *Links) enterLobby(socket net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.lobby) == maxLobby {
+		l.lobby[0].Close()
+		l.lobby = l.lobby[1:]
+	}
+	l.lobby = append(l.lobby, socket)
+}
+
+func (l *Links) leaveLobby(socket net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lobby = slices.DeleteFunc(l.lobby, func(c net.Conn) bool { return c == socket })
+}
+
+func (l *Links) serve(socket net.Conn) {
+	ctx, hangUp := context.WithCancel(l.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { socket.Close() })
+
+	socket.SetDeadline(time.Now().Add(greetingTimeout))
+	conn, g, err := l.welcome(socket)
+	socket.SetDeadline(time.Time{})
+	l.leaveLobby(socket)
+	switch {
+	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
+	case err != nil:
+		l.warn("refused a connection to the Raft port", "from", socket.RemoteAddr().String(), "error", err)
+	case g.Snapshot:
+		l.opts.Snapshot(g.From, conn)
+	default:
+		l.running.Go(func() {
+			if l.pulse(ctx, conn, g) {
+				hangUp()
+			}
+		})
+		l.receive(conn, g)
+	}
+}
+
+// welcome returns the connection, within TLS if there is any, if its greeting is meant for us.
+func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
+	conn, err := l.authenticate(socket)
+	if err != nil {
+		return nil, nil, err
+	}
+	g := new(wire.Greeting)
+	if err := readOpening(conn, greetingFrame, g); err != nil {
+		return nil, nil, err
+	}
+	w, own := &wire.Welcome{Version: wire.Version}, l.opts.Describe()
+	var refused error
+	switch {
+	case g.Version != wire.Version:
+		refused = fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", g.Version, wire.Version)
+	case !identityOf(own).answersTo(g):
+		w.Stranger, refused = own, fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
+	}
+	return conn, g, errors.Join(refused, writeOne(conn, welcomeFrame, w))
+}
+
+func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {
+	if l.opts.Certs == nil {
+		return socket, nil
+	}
+	conn := tls.Server(socket, l.opts.Certs.ServerConfig())
+	if err := conn.Handshake(); err != nil {
+		return nil, err
+	}
+	state := conn.ConnectionState()
+	caller, err := certs.CallerOf(&state)
+	if err == nil && caller.Role != certs.Server {
+		err = fmt.Errorf("%v is not a server", caller)
+	}
+	return conn, err
+}
+
+// pulse tells the sender that we are here, however long Deliver takes. It returns true if we have
+// ceased to be the server that was greeted. Any other ending is left for receive to find.
+func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (changed bool) {
+	tick := time.NewTicker(pulseEvery)
+	defer tick.Stop()
+	for identityOf(l.opts.Describe()).answersTo(g) {
+		if writeOne(conn, pulseFrame, nil) != nil {
+			return false
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-tick.C:
+		}
+	}
+	return true
+}
+
+// receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
+// the sender's death.
+func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
+	frames := &decoder{from: bufio.NewReaderSize(patientReader{conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
+	if k, _, err := frames.next(); err != nil || k != pulseFrame {
+		return // Another dial overtook this one.
+	}
+	if g.Lane == uint32(wire.Control) {
+		l.mu.Lock()
+		l.controls[g.From] = conn
+		l.mu.Unlock()
+	}
+	err := l.deliver(frames)
+
+	l.mu.Lock()
+	newest := l.controls[g.From] == conn
+	if newest {
+		delete(l.controls, g.From)
+	}
+	l.mu.Unlock()
+	switch {
+	case err == nil, errors.Is(err, net.ErrClosed), errors.Is(err, os.ErrDeadlineExceeded): // A goodbye, or our own doing.
+	case errors.Is(err, errBadFrame):
+		l.warn("dropped a connection from a server", "from", conn.RemoteAddr().String(), "error", err)
+	case newest:
+		l.opts.Closed(g.From)
+	}
+}
+
+// deliver returns nil after a goodbye.
+func (l *Links) deliver(frames *decoder) error {
+	for {
+		k, message, err := frames.next()
+		if err != nil {
+			return err
+		}
+		switch k {
+		case pulseFrame:
+		case goodbyeFrame:
+			return nil
+		case envelopeFrame:
+			envelope := new(wire.Envelope)
+			if err := unmarshal(message, envelope); err != nil {
+				return err
+			}
+			l.opts.Deliver(envelope)
+		default:
+			return fmt.Errorf("%w: kind %d has no place on a lane", errBadFrame, k)
+		}
+	}
+}
+
+// A patientReader fails after a silence, but waits for a large frame for as long as it keeps coming.
+type patientReader struct {
+	conn    net.Conn
+	silence time.Duration
+}
+
+func (r patientReader) Read(p []byte) (int, error) {
+	r.conn.SetReadDeadline(time.Now().Add(r.silence))
+	return r.conn.Read(p)
+}

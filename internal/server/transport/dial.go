@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// greetingTimeout covers TCP, TLS and the greeting: three round trips of more than a second each.
+const greetingTimeout = 5 * time.Second
+
+// A connection has been greeted and welcomed.
+type connection struct {
+	net.Conn
+	// socket is what lies under any TLS. Closing that never waits for the other end.
+	socket *net.TCPConn
+	// as is who this server said that it was.
+	as identity
+}
+
+// A strangerError says who answered in place of the server that was dialled.
+type strangerError struct{ found *pb.Description }
+
+func (e strangerError) Error() string {
+	found := identityOf(e.found)
+	return fmt.Sprintf("another server is there: %s, with id %016x in cluster %q", e.found.GetServer().GetName(), found.id, found.cluster)
+}
+
+// DialSnapshot connects to the Snapshot function of the server with that id and Raft address. The
+// context covers only the dialling, and the caller closes the connection.
+func (l *Links) DialSnapshot(ctx context.Context, id uint64, address string) (net.Conn, error) {
+	c, err := l.dial(ctx, address, &wire.Greeting{To: id, Snapshot: true})
+	if err != nil {
+		return nil, fmt.Errorf("dial %s for a snapshot: %w", address, err)
+	}
+	return c.Conn, nil
+}
+
+// dial completes the greeting with who this server is, and returns once it has been welcomed.
+func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	socket, err := l.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: socket, socket: socket.(*net.TCPConn), as: identityOf(l.opts.Describe())}
+	if l.opts.Certs != nil {
+		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
+	}
+	g.Version, g.ClusterId, g.From = wire.Version, c.as.cluster, c.as.id
+
+	keep := context.AfterFunc(ctx, func() { socket.Close() })
+	err = greet(c, g)
+	if !keep() {
+		return nil, fmt.Errorf("no answer to a greeting: %w", ctx.Err())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func greet(c net.Conn, g *wire.Greeting) error {
+	if err := writeOne(c, greetingFrame, g); err != nil {
+		return err
+	}
+	var w wire.Welcome
+	switch err := readOpening(c, welcomeFrame, &w); {
+	case err != nil:
+		return err
+	case w.Version != wire.Version:
+		return fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", w.Version, wire.Version)
+	case w.Stranger != nil:
+		return strangerError{w.Stranger}
+	}
+	return nil
+}

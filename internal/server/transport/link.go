@@ -1,0 +1,175 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"time"
+
+	"tenure/internal/core/wire"
+)
+
+const (
+	// redialAfter is the rest after a dial that failed, and the least time between two dials.
+	redialAfter = 150 * time.Millisecond
+	// overtakeAfter is when a dial that has had no answer is joined by another. A timeout this short
+	// would never let a slow link connect, and a longer one would leave a healed link waiting.
+	overtakeAfter = 400 * time.Millisecond
+
+	// A receiver pulses five times in the silence that makes a sender hang up.
+	pulseEvery = 200 * time.Millisecond
+	maxSilence = time.Second
+
+	// bufferBytes is how much is gathered for one write, and asked for in one read.
+	bufferBytes = 64 << 10
+)
+
+// A link is the sending end of one lane to one server. Apart from the queue, its goroutine owns it.
+type link struct {
+	route
+	links *Links
+	queue *queue
+
+	dialledAt time.Time
+	batch     []parcel
+	frames    encoder
+}
+
+func (k *link) run() {
+	for c := k.connect(); c != nil; c = k.connect() {
+		k.queue.dropOlderThan(staleAfter)
+		if err := k.carry(c); err != nil {
+			k.reportDropped()
+			if errors.Is(err, errBadFrame) {
+				k.links.warn("dropped a connection to a server", "address", k.address, "error", err)
+			}
+		}
+	}
+}
+
+type dialled struct {
+	conn *connection
+	err  error
+}
+
+// connect dials for as long as something is waiting to be sent. It returns nil when the link is over.
+func (k *link) connect() *connection {
+	ctx, cancel := context.WithCancel(k.links.ctx)
+	defer cancel()
+	results := make(chan dialled)
+	due := k.dialledAt.Add(redialAfter)
+	for !k.links.forgetIfIdle(k) {
+		waiting := k.queue.dropOlderThan(staleAfter)
+		k.reportQueueDrops()
+		if waiting && !time.Now().Before(due) {
+			k.dialledAt, due = time.Now(), time.Now().Add(overtakeAfter)
+			k.links.running.Go(func() { k.dial(ctx, results) })
+		}
+		wait := idleAfter
+		if waiting {
+			wait = time.Until(due)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-k.queue.added:
+		case <-time.After(wait):
+		case r := <-results:
+			if r.err == nil {
+				return r.conn
+			}
+			due = k.dialledAt.Add(redialAfter)
+			k.reportFailure(r.err)
+		}
+	}
+	return nil
+}
+
+func (k *link) dial(ctx context.Context, results chan<- dialled) {
+	c, err := k.links.dial(ctx, k.address, &wire.Greeting{To: k.to, Lane: uint32(k.lane)})
+	select {
+	case results <- dialled{c, err}:
+	case <-ctx.Done():
+		if err == nil {
+			c.socket.Close()
+		}
+	}
+}
+
+// carry writes what is queued until the connection fails, or is of no more use; then it closes it.
+func (k *link) carry(c *connection) error {
+	ctx, hangUp := context.WithCancelCause(k.links.ctx)
+	defer hangUp(nil)
+	context.AfterFunc(ctx, func() { c.socket.Close() }) // Also frees a write that is stuck.
+	k.links.running.Go(func() {
+		err := awaitSilence(c)
+		c.socket.SetLinger(0) // Or the kernel would deliver what it holds whenever the cut heals.
+		hangUp(err)
+	})
+
+	buffer := bufio.NewWriterSize(c, bufferBytes)
+	tick := time.NewTicker(maxSilence)
+	defer tick.Stop()
+	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
+	for err == nil {
+		if err = k.flush(buffer); err != nil {
+			break
+		}
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-k.queue.added:
+		case <-tick.C:
+			if k.queue.idle() || identityOf(k.links.opts.Describe()) != c.as {
+				return writeOne(c, goodbyeFrame, nil)
+			}
+			err = writeOne(c, pulseFrame, nil)
+		}
+	}
+	return err
+}
+
+// awaitSilence returns when the receiver's pulses stop.
+func awaitSilence(c *connection) error {
+	pulses := decoder{from: patientReader{c, maxSilence}, limit: 1}
+	for {
+		if _, _, err := pulses.next(); err != nil {
+			return err
+		}
+	}
+}
+
+// flush writes all that is queued, in as few writes as the buffer allows.
+func (k *link) flush(buffer *bufio.Writer) error {
+	k.reportQueueDrops()
+	k.batch, k.frames.to = k.queue.take(k.batch), buffer
+	defer clear(k.batch)
+	for _, p := range k.batch {
+		if p.bytes > MaxEnvelopeBytes {
+			k.links.warn("dropped an envelope that is too large", "address", k.address, "lane", k.lane, "bytes", p.bytes)
+			k.reportDropped()
+		} else if err := k.frames.write(envelopeFrame, p.envelope); err != nil {
+			return err
+		}
+	}
+	return buffer.Flush()
+}
+
+func (k *link) reportFailure(err error) {
+	if stranger, ok := errors.AsType[strangerError](err); ok {
+		k.links.opts.Stranger(k.to, k.address, stranger.found)
+	}
+	k.links.warn("cannot reach a server", "address", k.address, "error", err)
+}
+
+func (k *link) reportQueueDrops() {
+	if k.queue.takeDropped() {
+		k.reportDropped()
+	}
+}
+
+func (k *link) reportDropped() {
+	if k.lane == wire.Entries && k.links.ctx.Err() == nil {
+		k.links.opts.Dropped(k.to)
+	}
+}

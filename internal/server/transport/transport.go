@@ -1,0 +1,160 @@
+// Package transport carries envelopes between servers, on the Raft port.
+//
+// A link is one TCP connection, for one lane, in one direction. It is dialled when there is something
+// to send, and opens with a greeting that names the cluster and the id that it is meant for, so
+// nothing reaches a server that merely has the right address. The sender need not be known: a server
+// that has fallen behind must be able to hear from members that it has never heard of.
+//
+// Nothing is acknowledged or sent again, and Raft expects no more. What the package does promise is to
+// be prompt. Sending never waits, what cannot go soon is dropped, and a connection is replaced after a
+// second of silence rather than left to TCP, whose back-off lasts as long as the cut that caused it.
+// Silence is judged by pulses that the receiver sends whether or not it is keeping up, so a link that
+// is only slow is left alone. journal/links.md has the reasons.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/wire"
+)
+
+// Options connect the links to their server. All but Certs are required.
+//
+// The functions are called from many goroutines at once, never from within Send, and not after Close
+// has returned. Each may block, which holds up one connection, but must return once Close is called.
+type Options struct {
+	// Listener is the Raft port. Close closes it.
+	Listener net.Listener
+	// Certs is nil for plain text.
+	Certs *certs.Store
+	Log   *slog.Logger
+
+	// Describe says who this server is now. It is asked a few times a second for each connection, and
+	// those that were made for or by another id or cluster are closed.
+	Describe func() *pb.Description
+	// Deliver hands over an envelope for good.
+	Deliver func(*wire.Envelope)
+	// Dropped says that something sent to id on the Entries lane may not have arrived.
+	Dropped func(id uint64)
+	// Closed says that id's Control connection ended without a goodbye, as when its process dies.
+	Closed func(id uint64)
+	// Stranger says that another server answers at the address where id was sought. It is said again
+	// a few times a second, for as long as envelopes are sent there.
+	Stranger func(id uint64, address string, found *pb.Description)
+	// Snapshot serves a connection from DialSnapshot, and sets its own deadlines. The connection is
+	// closed when it returns.
+	Snapshot func(from uint64, conn net.Conn)
+}
+
+// Links are one server's connections to and from the others.
+type Links struct {
+	opts    Options
+	dialer  net.Dialer
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	outgoing map[route]*link
+	lobby    []net.Conn           // Accepted and yet to greet us, oldest first.
+	controls map[uint64]net.Conn  // The newest Control connection from each server.
+	warnedAt map[string]time.Time // By message.
+}
+
+// A route is where a link leads.
+type route struct {
+	to      uint64
+	address string
+	lane    wire.Lane
+}
+
+// Start begins to accept connections.
+func Start(opts Options) *Links {
+	l := &Links{opts: opts, outgoing: map[route]*link{}, controls: map[uint64]net.Conn{}, warnedAt: map[string]time.Time{}}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	// Firewalls know a server by the address that it listens on.
+	if own, ok := opts.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
+		l.dialer.LocalAddr = &net.TCPAddr{IP: own.IP, Zone: own.Zone}
+	}
+	l.running.Go(l.accept)
+	return l
+}
+
+// Close ends every connection without a goodbye, and waits for the calls in progress.
+func (l *Links) Close() {
+	l.mu.Lock()
+	l.stop()
+	l.mu.Unlock()
+	l.opts.Listener.Close()
+	l.running.Wait()
+}
+
+// Send queues an envelope for the server with that id and Raft address, or drops it. It never blocks.
+// The envelope is encoded later, so neither it nor anything that it points to may change.
+func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.Envelope) {
+	p := parcel{envelope: envelope, bytes: proto.Size(envelope), queuedAt: time.Now()}
+	r := route{to, address, lane}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		return
+	}
+	k := l.outgoing[r]
+	if k == nil {
+		k = &link{route: r, links: l, queue: newQueue()}
+		l.outgoing[r] = k
+		l.running.Go(k.run)
+	}
+	k.queue.add(p)
+}
+
+// forgetIfIdle removes a link that has not been used lately. The lock keeps Send from adding to a
+// queue that nobody will read.
+func (l *Links) forgetIfIdle(k *link) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !k.queue.idle() {
+		return false
+	}
+	delete(l.outgoing, k.route)
+	return true
+}
+
+// warnEvery spaces out warnings, whose causes recur with every dial.
+const warnEvery = 10 * time.Second
+
+func (l *Links) warn(message string, args ...any) {
+	l.mu.Lock()
+	due := l.ctx.Err() == nil && time.Since(l.warnedAt[message]) >= warnEvery
+	if due {
+		l.warnedAt[message] = time.Now()
+	}
+	l.mu.Unlock()
+	if due {
+		l.opts.Log.Warn(message, args...)
+	}
+}
+
+// An identity is the part of a description that a connection is bound to.
+type identity struct {
+	cluster string // Empty at a spare.
+	id      uint64
+}
+
+func identityOf(d *pb.Description) identity {
+	return identity{d.GetConfiguration().GetClusterId(), d.GetServer().GetId()}
+}
+
+// answersTo reports whether a greeting is meant for this server. A spare answers to any cluster that
+// knows its id, which is how it comes to join one.
+func (i identity) answersTo(g *wire.Greeting) bool {
+	return g.To == i.id && (i.cluster == "" || i.cluster == g.ClusterId)
+}

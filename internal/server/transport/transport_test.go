@@ -1,0 +1,404 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/wire"
+)
+
+// patience is for things that take milliseconds on a machine with nothing else to do.
+const patience = 10 * time.Second
+
+// An end is one server's links, with a channel for each thing that they report.
+type end struct {
+	*Links
+	address   string
+	own       atomic.Pointer[pb.Description]
+	delivered chan *wire.Envelope
+	dropped   chan uint64
+	closed    chan uint64
+	strangers chan *pb.Description
+}
+
+func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end {
+	listener := listen(t)
+	e := &end{
+		address:   listener.Addr().String(),
+		delivered: make(chan *wire.Envelope),
+		dropped:   make(chan uint64, 1),
+		closed:    make(chan uint64, 1),
+		strangers: make(chan *pb.Description, 1),
+	}
+	e.become(id, cluster)
+	e.Links = Start(Options{
+		Listener: listener,
+		Certs:    store,
+		Log:      slog.New(slog.DiscardHandler),
+		Describe: e.own.Load,
+		Deliver: func(envelope *wire.Envelope) {
+			select {
+			case e.delivered <- envelope:
+			case <-t.Context().Done():
+			}
+		},
+		Dropped:  func(id uint64) { offer(e.dropped, id) },
+		Closed:   func(id uint64) { offer(e.closed, id) },
+		Stranger: func(_ uint64, _ string, found *pb.Description) { offer(e.strangers, found) },
+		Snapshot: func(_ uint64, conn net.Conn) { io.Copy(conn, conn) },
+	})
+	t.Cleanup(e.Close)
+	return e
+}
+
+func (e *end) become(id uint64, cluster string) {
+	e.own.Store(&pb.Description{Server: &pb.Server{Id: id}, Configuration: &pb.Configuration{ClusterId: cluster}})
+}
+
+// keepSending sends heartbeats that carry the time until the test ends.
+func (e *end) keepSending(t *testing.T, to uint64, address string) {
+	go func() {
+		for t.Context().Err() == nil {
+			e.Send(to, address, wire.Control, &wire.Envelope{Boot: uint64(time.Now().UnixNano())})
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func offer[T any](to chan<- T, v T) {
+	select {
+	case to <- v:
+	default:
+	}
+}
+
+func await[T any](t testing.TB, from <-chan T, what string) (v T) {
+	t.Helper()
+	select {
+	case v = <-from:
+	case <-time.After(patience):
+		t.Fatalf("gave up waiting for %s", what)
+	}
+	return v
+}
+
+func never[T any](t *testing.T, from <-chan T, within time.Duration, what string) {
+	t.Helper()
+	select {
+	case v := <-from:
+		t.Fatalf("%s: %v", what, v)
+	case <-time.After(within):
+	}
+}
+
+// issuer returns a function that issues certificates from a new authority.
+func issuer(t testing.TB) func(certs.Role) *certs.Store {
+	authority, err := certs.NewAuthority(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func(role certs.Role) *certs.Store {
+		dir := t.TempDir()
+		issued := authority.Issue(dir, certs.Request{Role: role, Name: "x"})
+		store, err := certs.Load(dir)
+		if err := errors.Join(issued, err); err != nil {
+			t.Fatal(err)
+		}
+		return store
+	}
+}
+
+func TestEnvelopesArriveInOrderFromTheFirst(t *testing.T) {
+	t.Parallel()
+	for _, store := range []*certs.Store{nil, issuer(t)(certs.Server)} {
+		a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
+		for i := range 1000 {
+			a.Send(2, b.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: [][]byte{make([]byte, i*10)}})
+		}
+		for i := range 1000 {
+			if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) || len(got.Raft[0]) != i*10 {
+				t.Fatalf("envelope %d arrived in place %d, with %d bytes", got.Config, i, len(got.Raft[0]))
+			}
+		}
+	}
+}
+
+func TestOnlyTheServerThatWasMeantHears(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		id      uint64
+		cluster string
+		hears   bool
+	}{
+		"a member":        {2, "c", true},
+		"a spare":         {2, "", true},
+		"a wiped server":  {3, "", false},
+		"another member":  {3, "c", false},
+		"another cluster": {2, "d", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := startEnd(t, 1, "c", nil), startEnd(t, c.id, c.cluster, nil)
+			a.keepSending(t, 2, b.address)
+			if c.hears {
+				await(t, b.delivered, "an envelope")
+				return
+			}
+			for range 2 {
+				if found := identityOf(await(t, a.strangers, "word of a stranger")); found != (identity{c.cluster, c.id}) {
+					t.Fatalf("found %v", found)
+				}
+			}
+			never(t, b.delivered, 10*time.Millisecond, "a stranger was given an envelope")
+		})
+	}
+}
+
+func TestAServerThatTakesANewIdBecomesAStranger(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	a.Send(2, b.address, wire.Control, &wire.Envelope{})
+	await(t, b.delivered, "an envelope")
+	b.become(3, "c")
+	a.keepSending(t, 2, b.address)
+	await(t, a.strangers, "word of a stranger")
+}
+
+func TestADeathIsReportedAndAGoodbyeIsNot(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	a.Send(2, b.address, wire.Control, &wire.Envelope{})
+	await(t, b.delivered, "an envelope")
+
+	idle := a.outgoing[route{2, b.address, wire.Control}].queue
+	idle.mu.Lock()
+	idle.usedAt = time.Now().Add(-idleAfter)
+	idle.mu.Unlock()
+	never(t, b.closed, 2*maxSilence, "an idle link's end was taken for a death")
+	a.mu.Lock()
+	left := len(a.outgoing)
+	a.mu.Unlock()
+	if left != 0 {
+		t.Fatal("the idle link was kept")
+	}
+
+	a.Send(2, b.address, wire.Control, &wire.Envelope{})
+	await(t, b.delivered, "an envelope on a new link")
+	a.Close()
+	if id := await(t, b.closed, "word of the death"); id != 1 {
+		t.Fatalf("%d was reported dead", id)
+	}
+}
+
+func TestWhatCannotBeSentIsReported(t *testing.T) {
+	t.Parallel()
+	a, gone := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	gone.Close()
+	a.Send(2, gone.address, wire.Entries, &wire.Envelope{})
+	await(t, a.dropped, "word of a drop for want of a connection")
+
+	b := startEnd(t, 3, "c", nil)
+	a.Send(3, b.address, wire.Entries, &wire.Envelope{Raft: [][]byte{make([]byte, MaxEnvelopeBytes)}})
+	a.Send(3, b.address, wire.Entries, &wire.Envelope{Config: 7})
+	await(t, a.dropped, "word of a drop for size")
+	if got := await(t, b.delivered, "the envelope behind it"); got.Config != 7 {
+		t.Fatal("an envelope over the limit was delivered")
+	}
+}
+
+func TestAReceiverThatFallsBehindKeepsItsLinkAndBoundsTheQueue(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	cable := layCable(t, b.address, 0)
+	a.Send(2, cable.address, wire.Entries, &wire.Envelope{})
+	await(t, b.delivered, "an envelope")
+
+	megabyte := [][]byte{make([]byte, 1<<20)}
+	for i := range 1000 {
+		a.Send(2, cable.address, wire.Entries, &wire.Envelope{Config: uint64(i), Raft: megabyte})
+	}
+	time.Sleep(2 * maxSilence)
+	for i := range maxQueuedBytes>>20 - 1 {
+		if got := await(t, b.delivered, "an envelope"); got.Config != uint64(i) {
+			t.Fatalf("envelope %d arrived in place %d", got.Config, i)
+		}
+	}
+	await(t, a.dropped, "word of the drops")
+	if n := cable.connections.Load(); n != 1 {
+		t.Fatalf("the link was dialled %d times", n)
+	}
+}
+
+func TestASilentLinkIsReplacedAndItsBacklogDropped(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	cable := layCable(t, b.address, 0)
+	a.keepSending(t, 2, cable.address)
+	await(t, b.delivered, "an envelope")
+
+	cable.cut.Store(true)
+	for over := time.After(3 * time.Second); cable.cut.Load(); {
+		select {
+		case <-b.delivered:
+		case <-over:
+			cable.cut.Store(false)
+		}
+	}
+	healed := time.Now()
+	sent := time.Unix(0, int64(await(t, b.delivered, "an envelope after the cut").Boot))
+	if age := healed.Sub(sent); age > 2*staleAfter {
+		t.Fatalf("an envelope from %v before the healing was delivered", age)
+	}
+}
+
+func TestASlowLinkConnectsAndStaysUp(t *testing.T) {
+	t.Parallel()
+	store := issuer(t)(certs.Server)
+	a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
+	cable := layCable(t, b.address, 300*time.Millisecond) // A greeting takes three times overtakeAfter.
+	a.keepSending(t, 2, cable.address)
+	await(t, b.delivered, "an envelope")
+	dials := cable.connections.Load()
+	for end := time.Now().Add(2 * maxSilence); time.Now().Before(end); {
+		await(t, b.delivered, "an envelope")
+	}
+	if n := cable.connections.Load() - dials; n != 0 {
+		t.Fatalf("the link was dialled %d more times", n)
+	}
+	never(t, b.closed, time.Millisecond, "a dial that was overtaken was taken for a death")
+}
+
+func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
+	t.Parallel()
+	issue := issuer(t)
+	b := startEnd(t, 2, "c", issue(certs.Server))
+	outsider := issuer(t)(certs.Server).ClientConfig()
+	outsider.VerifyConnection = nil
+	for name, c := range map[string]struct {
+		config  *tls.Config
+		version uint32
+		welcome bool
+	}{
+		"a server":            {issue(certs.Server).ClientConfig(), wire.Version, true},
+		"a later version":     {issue(certs.Server).ClientConfig(), wire.Version + 1, false},
+		"an operator":         {issue(certs.Operator).ClientConfig(), wire.Version, false},
+		"another authority's": {outsider, wire.Version, false},
+		"no certificate":      {&tls.Config{InsecureSkipVerify: true}, wire.Version, false},
+	} {
+		conn, err := tls.Dial("tcp", b.address, c.config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		greet(conn, &wire.Greeting{Version: c.version, ClusterId: "c", From: 1, To: 2})
+		_, _, err = (&decoder{from: conn, limit: 1}).next()
+		if pulsed := err == nil; pulsed != c.welcome {
+			t.Errorf("%s: the first pulse: %v", name, err)
+		}
+		conn.Close()
+	}
+}
+
+func TestSilentConnectionsCannotKeepAServerOut(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	silent := make([]net.Conn, maxLobby+1)
+	for i := range silent {
+		var err error
+		if silent[i], err = net.Dial("tcp", b.address); err != nil {
+			t.Fatal(err)
+		}
+		defer silent[i].Close()
+	}
+	silent[0].SetDeadline(time.Now().Add(greetingTimeout / 2))
+	if _, err := silent[0].Read(make([]byte, 1)); err != io.EOF {
+		t.Fatalf("the oldest was not pushed out: %v", err)
+	}
+	a.keepSending(t, 2, b.address)
+	await(t, b.delivered, "an envelope")
+}
+
+func TestASnapshotConnectionCarriesOnlyItsOwnBytes(t *testing.T) {
+	t.Parallel()
+	store := issuer(t)(certs.Server)
+	a, b := startEnd(t, 1, "c", store), startEnd(t, 2, "c", store)
+	if _, err := a.DialSnapshot(t.Context(), 3, b.address); err == nil {
+		t.Fatal("a stranger offered its snapshot")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	conn, err := a.DialSnapshot(ctx, 2, b.address)
+	cancel()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.Write([]byte("echo"))
+	if got, err := io.ReadAll(io.LimitReader(conn, 4)); string(got) != "echo" {
+		t.Fatalf("read %q, %v", got, err)
+	}
+}
+
+// FuzzDecoders tries its input as a stream, and as the message in a sound frame, which the checksum
+// would otherwise keep the fuzzer from ever reaching.
+func FuzzDecoders(f *testing.F) {
+	framed := func(k kind, m proto.Message) []byte {
+		var stream bytes.Buffer
+		writeOne(&stream, k, m)
+		return stream.Bytes()
+	}
+	seed := &wire.Envelope{From: 1, Gossip: &wire.Gossip{Removed: true}}
+	message, _ := proto.Marshal(seed)
+	f.Add(message)
+	f.Add(framed(envelopeFrame, seed))
+	l := &Links{opts: Options{Deliver: func(*wire.Envelope) {}}}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		opaque := new(wire.Welcome)
+		opaque.ProtoReflect().SetUnknown(input)
+		for k := greetingFrame; k <= goodbyeFrame; k++ {
+			sound := framed(k, opaque)
+			if got, message, err := (&decoder{from: bytes.NewReader(sound), limit: MaxEnvelopeBytes}).next(); got != k || !bytes.Equal(message, input) {
+				t.Fatalf("a frame of kind %d came back as kind %d with %x: %v", k, got, message, err)
+			}
+			for _, stream := range [][]byte{input, sound} {
+				readOpening(bytes.NewReader(stream), greetingFrame, new(wire.Greeting))
+				readOpening(bytes.NewReader(stream), welcomeFrame, new(wire.Welcome))
+				l.deliver(&decoder{from: bytes.NewReader(stream), limit: maxGreetingBytes})
+			}
+		}
+	})
+}
+
+// BenchmarkRoundTrip is the share of a quorum round that the links take.
+func BenchmarkRoundTrip(b *testing.B) {
+	for name, store := range map[string]*certs.Store{"plain": nil, "tls": issuer(b)(certs.Server)} {
+		b.Run(name, func(b *testing.B) {
+			leader, follower := startEnd(b, 1, "c", store), startEnd(b, 2, "c", store)
+			heartbeat := &wire.Envelope{ClusterId: "c", From: 1, To: 2, Raft: [][]byte{make([]byte, 40)}}
+			b.ReportAllocs()
+			for b.Loop() {
+				leader.Send(2, follower.address, wire.Control, heartbeat)
+				follower.Send(1, leader.address, wire.Control, <-follower.delivered)
+				<-leader.delivered
+			}
+		})
+	}
+}

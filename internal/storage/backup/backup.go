@@ -1,0 +1,179 @@
+// Package backup gets a cluster's metadata out of a disaster: into a file, from a running cluster or
+// from the disk of a survivor, and out of that file into the seed of a new cluster.
+//
+// A backup holds the metadata and the revision. It leaves out the servers, the nodes and the leases,
+// all of which a new cluster must learn afresh.
+//
+//	"tenure backup 1\n"
+//	frame      a wire.BackupHeader
+//	frames     records, in the order of their keys:  uvarint length, key, uvarint length, value
+//	frame      empty
+//	32 bytes   SHA-256 of all the above, which is also the backup's name
+//
+// The digest catches accidents. It is no signature: whoever can write the file can forge one.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/frame"
+)
+
+const (
+	magic = "tenure backup "
+	// frameTarget is when a frame is full. With one more record it is still far below frame.MaxPayload.
+	frameTarget = 256 << 10
+)
+
+var firstLine = fmt.Sprintf("%s%d\n", magic, wire.Version)
+
+// ErrDamaged means that a file is not a whole backup, as it was written.
+var ErrDamaged = errors.New("the backup is truncated or altered")
+
+// A Summary describes a backup that has been read or written to its end.
+type Summary struct {
+	ClusterID string    `json:"cluster_id"`
+	Revision  uint64    `json:"revision,string"`
+	TakenAt   time.Time `json:"taken_at"`
+	Keys      int       `json:"keys"`
+	Digest    string    `json:"digest"`
+}
+
+func summarize(h *wire.BackupHeader) Summary {
+	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC()}
+}
+
+// Write writes a backup of a state, which must not change meanwhile. No write to w is much over 256 KB
+// and one record.
+func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
+	head, err := state.Head(from)
+	if err != nil {
+		return Summary{}, err
+	}
+	header := &wire.BackupHeader{Revision: head.Revision, TakenAtUnix: now.Unix()}
+	if header.ClusterId, err = state.ClusterID(from); err != nil {
+		return Summary{}, err
+	}
+	summary, digest := summarize(header), sha256.New()
+	hashed := io.MultiWriter(digest, w)
+	if _, err := io.WriteString(hashed, firstLine); err != nil {
+		return Summary{}, err
+	}
+	if err := frame.WriteMessage(hashed, header); err != nil {
+		return Summary{}, err
+	}
+	if summary.Keys, err = writeRecords(hashed, from); err != nil {
+		return Summary{}, err
+	}
+	summary.Digest = hex.EncodeToString(digest.Sum(nil))
+	_, err = w.Write(digest.Sum(nil))
+	return summary, err
+}
+
+// writeRecords writes the frames of records, and the empty one after them.
+func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
+	var records []byte
+	var failed error
+	err = state.ScanMetadata(from, func(key, value []byte) bool {
+		if len(records) >= frameTarget {
+			failed, records = frame.Write(w, records), records[:0]
+		}
+		records = appendField(appendField(records, key), value)
+		keys++
+		return failed == nil
+	})
+	if err = errors.Join(err, failed); err == nil && len(records) > 0 {
+		err = frame.Write(w, records)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return keys, frame.Write(w, nil)
+}
+
+func appendField(b, field []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(field))), field...)
+}
+
+func cutField(b []byte) (field, rest []byte, ok bool) {
+	length, n := binary.Uvarint(b)
+	if n <= 0 || length > uint64(len(b)-n) {
+		return nil, nil, false
+	}
+	return b[n:][:length], b[n:][length:], true
+}
+
+// eachRecord visits the records of one frame.
+func eachRecord(records []byte, visit func(key, value []byte)) error {
+	for len(records) > 0 {
+		key, rest, _ := cutField(records)
+		value, rest, ok := cutField(rest)
+		if !ok || !state.IsMetadata(key) {
+			return fmt.Errorf("%w: it has a record that is not metadata", ErrDamaged)
+		}
+		visit(key, value)
+		records = rest
+	}
+	return nil
+}
+
+// Verify reads a backup to its end.
+func Verify(r io.Reader) (Summary, error) {
+	return read(r, func([]byte) error { return nil })
+}
+
+// read passes each frame of records to use. Only its success shows that they were the whole backup.
+func read(file io.Reader, use func(records []byte) error) (Summary, error) {
+	r, digest := bufio.NewReader(file), sha256.New()
+	line, _ := r.ReadSlice('\n')
+	if version, ok := strings.CutPrefix(string(line), magic); !ok {
+		return Summary{}, errors.New("the file is not a Tenure backup")
+	} else if string(line) != firstLine {
+		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only format %d", strings.TrimSpace(version), wire.Version)
+	}
+	digest.Write(line)
+	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)
+	if err := frame.ReadMessage(hashed, header); err != nil {
+		return Summary{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	summary := summarize(header)
+	var err error
+	if summary.Keys, err = readRecords(hashed, use); err != nil {
+		return Summary{}, err
+	}
+	// One byte more than the digest, so that anything after it is noticed.
+	if end, err := io.ReadAll(io.LimitReader(r, sha256.Size+1)); err != nil {
+		return Summary{}, err
+	} else if !bytes.Equal(end, digest.Sum(nil)) {
+		return Summary{}, fmt.Errorf("%w: its digest is wrong", ErrDamaged)
+	}
+	summary.Digest = hex.EncodeToString(digest.Sum(nil))
+	return summary, nil
+}
+
+func readRecords(r io.Reader, use func(records []byte) error) (keys int, err error) {
+	for records := []byte(nil); ; {
+		if records, err = frame.Read(r, records); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrDamaged, err)
+		} else if len(records) == 0 {
+			return keys, nil
+		}
+		if err := eachRecord(records, func(_, _ []byte) { keys++ }); err != nil {
+			return 0, err
+		}
+		if err := use(records); err != nil {
+			return 0, err
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package backup
+
+import (
+	"io"
+
+	"tenure/internal/core/state"
+	"tenure/internal/storage/datadir"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/store"
+)
+
+// Restore makes an empty directory into that of a spare which is seeded with a backup. It reads the
+// file twice, so that a bad one is refused before anything is written.
+func Restore(d disk.Disk, file io.ReadSeeker, dir string) (Summary, error) {
+	summary, err := Verify(file)
+	if err != nil {
+		return Summary{}, err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return Summary{}, err
+	}
+	err = datadir.Seed(d, dir, func(s *store.Store) (digest string, err error) {
+		summary, err = read(file, func(records []byte) error {
+			return s.Update(func(w state.Writer) error { return eachRecord(records, w.Set) })
+		})
+		if err != nil {
+			return "", err
+		}
+		return summary.Digest, s.Update(func(w state.Writer) error {
+			state.Seed(w, summary.Revision)
+			return nil
+		})
+	})
+	return summary, err
+}

@@ -1,0 +1,301 @@
+// Package datadir owns a server's directory, and decides whether what is in it may be trusted.
+//
+//	tenure-format-2    empty; its name is the format's version, and its lock is the directory's
+//	data/              everything that belongs to one server id
+//	  identity         the id, and a seal that a copy of the file does not match
+//	  log/  state/     state/ is absent until the server founds or joins a cluster
+//	  incoming/        a state that is being installed
+//	  download/        as much of a snapshot as has arrived
+//	  condemned        why the data must not be used again
+//	aside/             an earlier data/ that was condemned, kept until this server votes again
+//	seed/              a restored backup, for a cluster to be founded on
+//	scratch/           checkpoints, things half made and things half deleted; emptied at each start
+//
+// Whatever must change at once is built under scratch/ and then renamed, and whatever must vanish at
+// once is renamed into it. An id and its data are in one directory, so no crash can part them.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
+	"tenure/internal/storage/store"
+)
+
+const (
+	formatPrefix  = "tenure-format-"
+	dataDir       = "data"
+	asideDir      = "aside"
+	seedDir       = "seed"
+	scratchDir    = "scratch"
+	identityFile  = "identity"
+	logDir        = "log"
+	stateDir      = "state"
+	incomingDir   = "incoming"
+	downloadDir   = "download"
+	condemnedFile = "condemned"
+)
+
+// A Dir is a data directory that this process has locked.
+//
+// Its methods may be called from any goroutine, and those that only return something never wait for
+// the disk. Install, Found, SetAside, Discard and Close replace or close the log and the store, so
+// the caller first stops using them.
+type Dir struct {
+	disk disk.Disk
+	root string
+	lock io.Closer
+
+	mu       sync.Mutex // Held by whatever changes the directory.
+	identity atomic.Pointer[wire.Identity]
+	log      atomic.Pointer[raftlog.Log]
+	store    atomic.Pointer[store.Store]
+	seed     atomic.Pointer[string]
+
+	condemning sync.Mutex
+	verdict    atomic.Pointer[string]
+	damaged    chan struct{}
+}
+
+// Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
+// trusted Open still succeeds, and Condemned says why. An error leaves the data as it was.
+func Open(d disk.Disk, path string) (*Dir, error) {
+	dir, err := claim(d, path)
+	if err != nil {
+		return nil, err
+	}
+	err = dir.start()
+	if errors.Is(err, disk.ErrCorrupt) {
+		// Only in memory: until it is set aside, a directory that is a copy can still be vouched for.
+		dir.verdict.Store(new(err.Error()))
+		// Pebble repeats its complaints as it closes.
+		_ = dir.closeData()
+	} else if err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), dir.closeData(), dir.lock.Close())
+	}
+	return dir, nil
+}
+
+// claim checks that the directory is ours and of this version, and locks it.
+func claim(d disk.Disk, path string) (*Dir, error) {
+	if err := d.MakeDir(path); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	names, err := d.FS.List(path)
+	if err != nil {
+		return nil, fmt.Errorf("list the data directory: %w", err)
+	}
+	format := fmt.Sprint(formatPrefix, wire.Version)
+	for _, name := range names {
+		if version, ok := strings.CutPrefix(name, formatPrefix); ok && name != format {
+			return nil, fmt.Errorf("%s is in format %s, and this program knows only format %d: run the version of Tenure that wrote it", path, version, wire.Version)
+		}
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	if len(names) > 0 && !slices.Contains(names, format) {
+		return nil, fmt.Errorf("%s is not empty and is not a Tenure data directory: name one that is, or an empty one", path)
+	}
+	lock, err := d.FS.Lock(d.FS.PathJoin(path, format))
+	if pathErr := new(fs.PathError); errors.As(err, &pathErr) || errors.Is(err, syscall.ENOLCK) {
+		return nil, fmt.Errorf("lock the data directory: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is in use by another process: stop it, or name another directory (%w)", path, err)
+	}
+	if err := d.SyncDir(path); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	dir := &Dir{disk: d, root: path, lock: lock, damaged: make(chan struct{}, 1)}
+	dir.identity.Store(new(wire.Identity))
+	return dir, nil
+}
+
+func (d *Dir) path(elem ...string) string {
+	return d.disk.FS.PathJoin(append([]string{d.root}, elem...)...)
+}
+
+// scratch returns an unused path under scratch/.
+func (d *Dir) scratch() string { return d.path(scratchDir, fmt.Sprintf("%016x", rand.Uint64())) }
+
+// watched is the disk for the log and the state: damage that Pebble finds in them condemns the data.
+func (d *Dir) watched() disk.Disk {
+	watched := d.disk
+	watched.Corrupt = func(err error) { d.Condemn(err.Error()) }
+	return watched
+}
+
+func (d *Dir) start() error {
+	if err := d.emptyScratch(); err != nil {
+		return err
+	}
+	if err := d.findSeed(); err != nil {
+		return err
+	}
+	if exists, err := d.disk.Exists(d.path(dataDir)); err != nil {
+		return err
+	} else if !exists {
+		return d.becomeSpare()
+	}
+	// A process that was killed may have left a rename unsynced, and we are about to rely on it.
+	if err := d.disk.SyncDir(d.path(dataDir)); err != nil {
+		return err
+	}
+	return d.openData()
+}
+
+func (d *Dir) emptyScratch() error {
+	if err := d.disk.FS.RemoveAll(d.path(scratchDir)); err != nil {
+		return err
+	}
+	return d.disk.MakeDir(d.path(scratchDir))
+}
+
+// openData opens data/, and checks each of its parts against the others.
+func (d *Dir) openData() error {
+	file, err := d.readIdentity()
+	if err != nil {
+		return err
+	}
+	d.identity.Store(file.Identity)
+	reason := new(wrapperspb.StringValue)
+	if err := d.disk.ReadMessage(d.path(dataDir, condemnedFile), reason); err == nil {
+		return disk.Corruptf("before it last stopped: %s", reason.Value)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := d.checkSeal(file); err != nil {
+		return err
+	}
+	log, err := raftlog.Open(d.watched(), d.path(dataDir, logDir))
+	if err != nil {
+		return err
+	}
+	d.log.Store(log)
+	if log.SyncedWrites() < file.LogWrites {
+		return disk.Corruptf("the log has lost its end: it had synced %d writes, and now has %d", file.LogWrites, log.SyncedWrites())
+	}
+	if err := d.finishInstall(); err != nil {
+		return err
+	}
+	if err := d.openState(); err != nil {
+		return err
+	}
+	return d.saveIdentity(file.Identity)
+}
+
+func (d *Dir) openState() error {
+	if exists, err := d.disk.Exists(d.path(dataDir, stateDir)); err != nil {
+		return err
+	} else if !exists {
+		if _, last := d.Log().Bounds(); last.Index > 0 {
+			return disk.Corruptf("there is a log up to entry %d, and no state", last.Index)
+		}
+		return nil
+	}
+	s, err := store.Open(d.watched(), d.path(dataDir, stateDir))
+	if err != nil {
+		return err
+	}
+	d.store.Store(s)
+	head, err := s.Head()
+	if err != nil {
+		return err
+	}
+	if held, err := d.Log().Holds(head.Applied); err != nil {
+		return err
+	} else if !held {
+		return disk.Corruptf("the state is at entry %d of term %d, which the log does not hold", head.Applied.GetIndex(), head.Applied.GetTerm())
+	}
+	return d.dropSeed()
+}
+
+func (d *Dir) closeData() error {
+	err := d.closeStore()
+	if log := d.log.Swap(nil); log != nil {
+		err = errors.Join(err, log.Close())
+	}
+	return err
+}
+
+func (d *Dir) closeStore() error {
+	if s := d.store.Swap(nil); s != nil {
+		return s.Close()
+	}
+	return nil
+}
+
+// Close seals the directory, closes the log and the store, and unlocks it.
+func (d *Dir) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var err error
+	if d.Log() != nil && d.Condemned() == "" {
+		err = d.saveIdentity(d.identity.Load())
+	}
+	return errors.Join(err, d.closeData(), d.lock.Close())
+}
+
+// Identity returns a copy of what was last saved. In a condemned directory it may be empty.
+func (d *Dir) Identity() *wire.Identity { return proto.CloneOf(d.identity.Load()) }
+
+// Log is nil only in a directory that Open found condemned.
+func (d *Dir) Log() *raftlog.Log { return d.log.Load() }
+
+// Store is nil until a state has been installed.
+func (d *Dir) Store() *store.Store { return d.store.Load() }
+
+// DownloadDir is for a snapshot.Fetcher. It outlasts a restart, but not the id.
+func (d *Dir) DownloadDir() string { return d.path(dataDir, downloadDir) }
+
+// ScratchDir is for a snapshot.Source. It is emptied at each start.
+func (d *Dir) ScratchDir() string { return d.path(scratchDir) }
+
+// Checkpoint, with Verify, makes a Dir the snapshot.State of whichever state is installed.
+func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
+	s := d.Store()
+	if s == nil || d.Condemned() != "" {
+		return 0, errors.New("it has no state to give")
+	}
+	head, err := s.Head()
+	if err != nil {
+		return 0, err
+	} else if applied := head.Applied.GetIndex(); applied < minIndex {
+		return 0, fmt.Errorf("its state is at entry %d, before %d", applied, minIndex)
+	}
+	id, err := s.Checkpoint(dir)
+	return id.GetIndex(), err
+}
+
+// Verify checks a file of a checkpoint. It is a link to one of the state's, so damage condemns both.
+func (d *Dir) Verify(path string) error {
+	err := d.disk.Verify(path)
+	if errors.Is(err, disk.ErrCorrupt) {
+		d.Condemn(err.Error())
+	}
+	return err
+}
+
+// remove makes a directory vanish at once, if it is there, and then deletes its files.
+func (d *Dir) remove(path string) error {
+	if exists, err := d.disk.Exists(path); !exists {
+		return err
+	}
+	trash := d.scratch()
+	if err := d.disk.Move(path, trash); err != nil {
+		return err
+	}
+	return d.disk.FS.RemoveAll(trash)
+}

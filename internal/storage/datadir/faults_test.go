@@ -1,0 +1,194 @@
+package datadir
+
+import (
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/disk/disktest"
+)
+
+// A server's whole life is cut short at every write. What is left must be what it held before the
+// step in progress or after it, and is condemned only if the server was setting it aside.
+func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
+	const setAsideStep = 10
+	var after []summary
+	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
+		var dir *Dir
+		for _, step := range []func() error{
+			func() error { dir = open(t, d, "dir"); return nil },
+			func() error { return dir.Found(writeState(1, 1, 1)) },
+			func() error { appendEntries(t, dir, 2, 2, 1); return nil },
+			func() error { appendEntries(t, dir, 3, 3, 1); return nil },
+			func() error { return errors.Join(dir.Store().Update(writeState(2, 2, 1)), dir.Store().Flush()) },
+			func() error { _, err := dir.Log().Trim(dir.Store().Synced(), 9, 0, 0); return err },
+			func() error { return dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Retired: true}) },
+			func() error { return dir.Install(stage(t, dir, 3, 1)) },
+			func() error { return dir.Install(stage(t, dir, 20, 2)) },
+			func() error { err := dir.Close(); dir = open(t, d, "dir"); return err },
+			setAsideStep: func() error { return dir.SetAside("a test") },
+			func() error { return dir.Install(stage(t, dir, 30, 3)) },
+			func() error { return dir.DropSetAside() },
+			func() error { return dir.Discard() },
+		} {
+			must(t, step())
+			s, err := summarize(t, dir)
+			must(t, err)
+			after = append(after, s)
+			acknowledge()
+		}
+		must(t, dir.Close())
+	})
+	for _, c := range crashes {
+		dir, err := Open(c.Disk, "dir")
+		if err != nil {
+			t.Fatalf("%s: %v", c.Name, err)
+		}
+		if c.Acknowledged == setAsideStep && strings.Contains(dir.Condemned(), "a test") {
+			must(t, dir.SetAside(dir.Condemned()))
+		}
+		got, err := summarize(t, dir)
+		if err != nil {
+			t.Fatalf("%s: %v", c.Name, err)
+		}
+		lawful := after[max(0, c.Acknowledged-1):min(len(after), c.Acknowledged+1)]
+		if !slices.ContainsFunc(after, func(s summary) bool { return s.id == got.id }) {
+			got.id = lawful[len(lawful)-1].id // It drew an id of its own, as the step in progress would have.
+		}
+		if !slices.Contains(lawful, got) {
+			t.Fatalf("%s: the directory holds %+v, want one of %+v", c.Name, got, lawful)
+		}
+		if kept, _ := c.Exists("dir/aside/state"); c.Acknowledged == setAsideStep && got.applied == 0 && !kept {
+			t.Fatalf("%s: the old data was not kept", c.Name)
+		}
+		must(t, dir.Close())
+	}
+	t.Logf("%d crashes", len(crashes))
+}
+
+// worked returns the disk of a member that has restarted, flushed and cut its log, and then stopped.
+func worked(t *testing.T) (*vfs.MemFS, summary) {
+	mem := vfs.NewCrashableMem()
+	must(t, member(t, disktest.On(mem), "dir").Close())
+	dir := open(t, disktest.On(mem), "dir")
+	appendEntries(t, dir, 11, 20, 1)
+	must(t, errors.Join(dir.Store().Update(writeState(6, 12, 1)), dir.Store().Flush()))
+	_, err := dir.Log().Trim(7, 7, 0, 0)
+	must(t, err)
+	must(t, dir.Store().Update(writeState(13, 15, 1)))
+	want, err := summarize(t, dir)
+	must(t, errors.Join(err, dir.Close()))
+	return mem, want
+}
+
+func TestDamageIsHarmlessOrCondemned(t *testing.T) {
+	mem, want := worked(t)
+	outcomes := make(map[string]int)
+	for damage, d := range disktest.Rot(t, mem, "dir/data", 60) {
+		dir, err := Open(d, "dir")
+		if err != nil {
+			t.Fatalf("%s: %v", damage, err)
+		}
+		got, err := summarize(t, dir)
+		outcome := "harmless"
+		switch {
+		case errors.Is(err, disk.ErrCorrupt):
+			outcome = "condemned"
+			must(t, dir.SetAside(damage))
+		case err != nil:
+			t.Fatalf("%s: %v", damage, err)
+		case got != want:
+			// A state that is older, or a log that starts earlier, has lost nothing: Open has checked
+			// that the one meets the other, and the log's end is where it was.
+			outcome = "replayed"
+			if got.applied, got.base = want.applied, want.base; got != want {
+				t.Fatalf("%s: the directory holds %+v, and held %+v", damage, got, want)
+			}
+		}
+		file, _, _ := strings.Cut(damage, " ")
+		outcomes[path.Base(path.Dir(file))+"/"+strings.Trim(path.Base(file), "-0123456789")+" "+outcome]++
+		must(t, dir.Close())
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
+		t.Log(outcomes[outcome], outcome)
+	}
+}
+
+func TestAMissingPartIsCondemned(t *testing.T) {
+	mem, _ := worked(t)
+	for _, part := range []string{identityFile, logDir, stateDir} {
+		fs := disktest.Copy(mem)
+		must(t, fs.RemoveAll("dir/data/"+part))
+		dir := open(t, disktest.On(fs), "dir")
+		if dir.Condemned() == "" {
+			t.Errorf("a directory without its %s was trusted", part)
+		}
+		must(t, dir.Close())
+	}
+}
+
+// Each operation of a start fails in turn, as on a full disk or with a wrong permission. That may
+// stop the server, but its data must be trusted at the next start.
+func TestARefusalByTheSystemCondemnsNothing(t *testing.T) {
+	mem, want := worked(t)
+	for n, reached := int64(1), true; reached; n++ {
+		fs, ops := disktest.Copy(mem), new(atomic.Int64)
+		d := disktest.On(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if info, err := fs.Stat(op.Path); err == nil && info.IsDir() && op.Kind == errorfs.OpFileSync {
+				return nil // Pebble panics in a goroutine of its own: a crash, which is tested above.
+			}
+			if ops.Add(1) == n {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		ended := make(chan string, 1)
+		d.Fatal = func(error) { ended <- ""; select {} }
+		go func() {
+			defer func() {
+				if r := recover(); r != nil { // Pebble panics on some of these, which also ends a process.
+					ended <- ""
+				}
+			}()
+			dir, err := Open(d, "dir")
+			if err != nil {
+				ended <- ""
+				return
+			}
+			verdict := dir.Condemned()
+			_ = dir.Close()
+			ended <- verdict
+		}()
+		if verdict := <-ended; verdict != "" {
+			t.Fatalf("operation %d failed, and the verdict is: %s", n, verdict)
+		}
+		reached = ops.Load() >= n
+		dir := open(t, disktest.On(disktest.Copy(fs)), "dir")
+		if got, err := summarize(t, dir); got != want {
+			t.Fatalf("after operation %d failed the directory holds %+v (%v)", n, got, err)
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestNoDamagedFileOfTheStateIsPassedOn(t *testing.T) {
+	mem, _ := worked(t)
+	for _, file := range disktest.Files(t, mem, "dir/data/state") {
+		must(t, disktest.On(mem).Verify(file))
+	}
+	for damage, d := range disktest.Rot(t, mem, "dir/data/state", 200) {
+		if file, _, _ := strings.Cut(damage, " "); disk.Immutable(file) && d.Verify(file) == nil {
+			t.Errorf("%s, and passed", damage)
+		}
+	}
+}

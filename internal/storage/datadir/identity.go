@@ -1,0 +1,151 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/frame"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
+)
+
+// A seal is what the file system knows of a file and no copy can keep. The identity file holds its
+// own, and is replaced by a new file twice a second. A copy made elsewhere is another file; a copy
+// written back over the original lands in a later file than the one that it describes. A reboot, a
+// change of owner and a rename leave both numbers alone.
+type seal struct {
+	inode  uint64
+	bornNs int64 // Zero if the file system does not say.
+}
+
+// matches gives the benefit of the doubt where there is no birth time. Such file systems may also
+// number their inodes afresh at each mount, and would condemn a whole cluster after a power cut.
+func (written seal) matches(now seal) bool {
+	switch {
+	case written.bornNs == 0:
+		return true
+	case now.bornNs == 0:
+		return written.inode == now.inode
+	}
+	return written == now
+}
+
+func (d *Dir) checkSeal(file *wire.IdentityFile) error {
+	f, err := d.disk.FS.Open(d.path(dataDir, identityFile))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	now, err := sealOf(f)
+	if err != nil {
+		return err
+	}
+	if !(seal{file.Inode, file.BornNs}).matches(now) {
+		return disk.Corruptf("the directory is a copy, and may have forgotten what it promised")
+	}
+	return nil
+}
+
+// SaveIdentity durably replaces the identity. A running server calls it about twice a second, even
+// with no change, because it also renews the seal: an older copy can then be told from the original.
+func (d *Dir) SaveIdentity(identity *wire.Identity) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch id := d.identity.Load().Id; {
+	case d.Log() == nil:
+		return errors.New("save the identity: the directory is condemned or closed")
+	case identity.Id != id:
+		return fmt.Errorf("save the identity of %x: the directory is that of %x", identity.Id, id)
+	}
+	return d.saveIdentity(proto.CloneOf(identity))
+}
+
+func (d *Dir) saveIdentity(identity *wire.Identity) error {
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites()}
+	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
+		return fmt.Errorf("save the identity: %w", err)
+	}
+	d.identity.Store(identity)
+	return nil
+}
+
+func (d *Dir) writeIdentity(dir string, file *wire.IdentityFile) error {
+	return d.disk.Replace(d.disk.FS.PathJoin(dir, identityFile), func(f vfs.File) error {
+		s, err := sealOf(f)
+		if err != nil {
+			return err
+		}
+		file.Inode, file.BornNs = s.inode, s.bornNs
+		return frame.WriteMessage(f, file)
+	})
+}
+
+func (d *Dir) readIdentity() (*wire.IdentityFile, error) {
+	file := new(wire.IdentityFile)
+	if err := d.disk.ReadMessage(d.path(dataDir, identityFile), file); err != nil {
+		return nil, err
+	}
+	if file.Identity.GetId() == 0 {
+		return nil, disk.Corruptf("the identity has no id")
+	}
+	return file, nil
+}
+
+// becomeSpare makes a new data/, with a new id and an empty log.
+func (d *Dir) becomeSpare() error {
+	fresh := d.scratch()
+	if err := d.disk.MakeDir(fresh); err != nil {
+		return err
+	}
+	if err := raftlog.Create(d.disk, d.disk.FS.PathJoin(fresh, logDir)); err != nil {
+		return err
+	}
+	file := &wire.IdentityFile{Identity: &wire.Identity{Id: 1 + rand.Uint64N(math.MaxInt64)}}
+	if err := d.writeIdentity(fresh, file); err != nil {
+		return err
+	}
+	if file.BornNs == 0 {
+		d.disk.Log.Warn("this file system records no birth times, so a copy of the data directory cannot be told from the original")
+	}
+	if err := d.disk.Move(fresh, d.path(dataDir)); err != nil {
+		return err
+	}
+	return d.openData()
+}
+
+// Vouch is an operator's word that a directory was moved while its server was stopped, and that the
+// original will never run again. It seals the directory where it now is, so it is good for that one
+// move. It excuses nothing else: damage is still found, and other servers still testify.
+func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
+	dir, err := claimExisting(d, path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.lock.Close()
+	file, err := dir.readIdentity()
+	if err != nil {
+		return nil, err
+	}
+	if aside, err := d.Exists(dir.path(asideDir)); err != nil {
+		return nil, err
+	} else if aside && dir.checkSeal(file) == nil {
+		return nil, fmt.Errorf("it is too late to vouch for %s: a server has started on it and given up the old id. Start it again, and it will rejoin under its new one", path)
+	}
+	return file.Identity, dir.writeIdentity(dir.path(dataDir), file)
+}
+
+// claimExisting is claim, for commands that must not make a data directory out of a mistyped path.
+func claimExisting(d disk.Disk, path string) (*Dir, error) {
+	if names, err := d.FS.List(path); err != nil {
+		return nil, err
+	} else if len(names) == 0 {
+		return nil, fmt.Errorf("%s is empty", path)
+	}
+	return claim(d, path)
+}

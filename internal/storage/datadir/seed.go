@@ -1,0 +1,76 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/store"
+)
+
+const digestFile = "digest"
+
+// Backup is the digest of the backup that this spare was restored from, or is empty.
+func (d *Dir) Backup() string {
+	if digest := d.seed.Load(); digest != nil {
+		return *digest
+	}
+	return ""
+}
+
+func (d *Dir) findSeed() error {
+	if exists, err := d.disk.Exists(d.path(seedDir)); !exists {
+		return err
+	}
+	digest := new(wrapperspb.StringValue)
+	if err := d.disk.ReadMessage(d.path(seedDir, digestFile), digest); err != nil {
+		// Not a verdict: to carry on as a plain spare would invite founding an empty cluster.
+		return fmt.Errorf("the restored backup cannot be read, so restore it again into an empty directory: %v", err)
+	}
+	d.seed.Store(&digest.Value)
+	return nil
+}
+
+func (d *Dir) dropSeed() error {
+	d.seed.Store(nil)
+	return d.remove(d.path(seedDir))
+}
+
+// Seed makes an empty directory into that of a spare which holds a restored backup. The function
+// fills a store, and returns the backup's digest. If it fails, or the machine does, there is no seed.
+func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err error)) error {
+	dir, err := claim(d, path)
+	if err != nil {
+		return err
+	}
+	defer dir.lock.Close()
+	for _, name := range []string{dataDir, asideDir, seedDir} {
+		if exists, err := d.Exists(dir.path(name)); err != nil {
+			return err
+		} else if exists {
+			return fmt.Errorf("%s has been used before: restore into an empty directory", path)
+		}
+	}
+	if err := dir.emptyScratch(); err != nil {
+		return err
+	}
+	staged := dir.scratch()
+	if err := dir.growSeed(staged, fill); err != nil {
+		return errors.Join(err, d.FS.RemoveAll(staged))
+	}
+	return d.Move(staged, dir.path(seedDir))
+}
+
+func (d *Dir) growSeed(dir string, fill func(*store.Store) (string, error)) error {
+	s, err := store.Create(d.disk, d.disk.FS.PathJoin(dir, stateDir))
+	if err != nil {
+		return err
+	}
+	digest, err := fill(s)
+	if err := errors.Join(err, s.Close()); err != nil {
+		return err
+	}
+	return d.disk.WriteMessage(d.disk.FS.PathJoin(dir, digestFile), wrapperspb.String(digest))
+}

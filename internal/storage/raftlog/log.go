@@ -1,0 +1,274 @@
+// Package raftlog keeps a server's Raft log and HardState on disk, in a Pebble database of its own.
+//
+// Keys only rise (see record.go), so the tables that Pebble flushes do not overlap and are never
+// compacted: Trim drops whole tables from the front. Every byte is written twice, once to Pebble's
+// write-ahead log and once to a table, and nothing is kept in memory for each entry.
+//
+// One goroutine calls Append and Reset. Any may call the rest. Errors that are disk.ErrCorrupt
+// condemn the directory; a failed write or sync ends the process, through disk.Disk.
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+)
+
+const (
+	// memTableSize holds a second of ordinary traffic, and two of the largest entries.
+	memTableSize = 8 << 20
+	// maxMemTables lets a flush lag by half a second of the heaviest traffic before Append waits.
+	maxMemTables = 4
+)
+
+// A Log is the entries after a base. The base is the last entry that was cut, and is (0, 0) at first.
+type Log struct {
+	db *pebble.DB
+
+	// cutting is held while the base moves, and shared by whatever needs it to stay.
+	cutting sync.RWMutex
+
+	mu     sync.Mutex // Guards the rest, and is never held while the disk works.
+	base   position
+	tail   tail // As written.
+	synced tail // As it would be after a loss of power, or later.
+}
+
+// A tail is the end of the log after some write.
+type tail struct {
+	last  position
+	hard  hardState
+	write uint64
+}
+
+func options() *pebble.Options {
+	o := &pebble.Options{
+		CacheSize:                   1 << 20, // Entries are read once, in order.
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxMemTables,
+		DisableAutomaticCompactions: true,
+		DisableTableStats:           true,
+		L0StopWritesThreshold:       math.MaxInt32,
+		MaxManifestFileSize:         1 << 20,
+		FlushSplitBytes:             math.MaxInt32,
+	}
+	o.TargetFileSizes[0] = 2 * memTableSize
+	o.Levels[0].BlockSize = 32 << 10
+	return o
+}
+
+// Create makes an empty log in a new directory.
+func Create(d disk.Disk, dir string) error {
+	o := options()
+	o.ErrorIfExists = true
+	db, err := d.OpenPebble(dir, o)
+	if err != nil {
+		return fmt.Errorf("create the log: %w", err)
+	}
+	l := &Log{db: db}
+	return errors.Join(l.Reset(&wire.EntryID{}), db.Close())
+}
+
+// Open opens the log that Create made.
+func Open(d disk.Disk, dir string) (*Log, error) { return open(d, dir, options()) }
+
+// OpenReadOnly opens a log for Load and Read, and changes nothing in it.
+func OpenReadOnly(d disk.Disk, dir string) (*Log, error) {
+	o := options()
+	o.ReadOnly = true
+	return open(d, dir, o)
+}
+
+func open(d disk.Disk, dir string, o *pebble.Options) (*Log, error) {
+	o.ErrorIfNotExists = true
+	db, err := d.OpenPebble(dir, o)
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	l := &Log{db: db}
+	if err := l.findEnds(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the log: %w", err), db.Close())
+	}
+	// Pebble flushes what it recovers, so even what a killed process left unsynced is durable now.
+	l.synced = l.tail
+	return l, nil
+}
+
+// Close syncs the log and closes it. No other call may be running.
+func (l *Log) Close() error { return l.db.Close() }
+
+// Append stores the HardState, unless it is nil, and the entries, which replace any at or after the
+// first one's index. A crash keeps all of that or none, and keeps it only if it keeps every earlier
+// call's. With sync it returns once this call and all earlier ones are durable.
+func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
+	t := l.written()
+	if hard != nil {
+		t.hard = hardState{hard.GetTerm(), hard.GetVote(), hard.GetCommit()}
+	}
+	b := l.db.NewBatchWithSize(batchSize(entries))
+	defer b.Close()
+	if len(entries) > 0 && entries[0].GetIndex() <= t.last.index {
+		from := entries[0].GetIndex()
+		if err := b.DeleteRange(entryKey(from), entryKey(t.last.index+1), nil); err != nil {
+			return err
+		}
+		var err error
+		if t.last, err = l.position(from - 1); err != nil {
+			return fmt.Errorf("replace the log from entry %d: %w", from, err)
+		}
+	}
+	for _, e := range entries {
+		if e.GetIndex() != t.last.index+1 {
+			panic(fmt.Sprintf("entry %d appended after %d", e.GetIndex(), t.last.index))
+		}
+		t.last = t.last.next(e)
+		if err := putEntry(b, t.last, e); err != nil {
+			return err
+		}
+	}
+	return l.commit(b, t, sync)
+}
+
+// batchSize is room for the entries and a tail, so that a batch is not copied as it grows.
+func batchSize(entries []*raftpb.Entry) int {
+	const recordOverhead = 64
+	size := 2 * recordOverhead
+	for _, e := range entries {
+		size += recordOverhead + len(e.Data)
+	}
+	return size
+}
+
+func putEntry(b *pebble.Batch, at position, e *raftpb.Entry) error {
+	op := b.SetDeferred(keySize, entryHeaderSize+len(e.Data))
+	copy(op.Key, entryKey(at.index))
+	encodeEntry(op.Value, at, e)
+	return op.Finish()
+}
+
+// commit finishes a batch with its tail, and writes it.
+func (l *Log) commit(b *pebble.Batch, t tail, sync bool) error {
+	t.write++
+	if err := b.Set(key(t.last.index, t.write), t.hard.encode(), nil); err != nil {
+		return err
+	}
+	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+		return fmt.Errorf("write the log up to entry %d: %w", t.last.index, err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tail = t
+	if sync {
+		l.synced = t
+	}
+	return nil
+}
+
+// Reset durably empties the log, and makes a snapshot's last entry its base and its commit index.
+// The term and vote stay, unless the snapshot proves that a later term has begun.
+func (l *Log) Reset(to *wire.EntryID) error {
+	l.cutting.Lock()
+	defer l.cutting.Unlock()
+	t := l.written()
+	b := l.db.NewBatch()
+	defer b.Close()
+	if err := b.DeleteRange(entryKey(0), entryKey(t.last.index+1), nil); err != nil {
+		return err
+	}
+	t.last = position{index: to.Index, term: to.Term}
+	if t.hard.term < to.Term {
+		t.hard = hardState{term: to.Term}
+	}
+	t.hard.commit = to.Index
+	if err := putEntry(b, t.last, &raftpb.Entry{}); err != nil {
+		return err
+	}
+	if err := l.commit(b, t, true); err != nil {
+		return err
+	}
+	return l.cut(t.last)
+}
+
+// Trim cuts entries from the front of the log, and returns its base. It cuts nothing after synced,
+// which is what the state would not need again after a crash, and leaves at least keepBytes. Within
+// those bounds it keeps the entries after needed, or else the newest limitBytes if they are more than
+// that. It does not trouble the disk for less than an eighth of keepBytes.
+func (l *Log) Trim(synced, needed uint64, keepBytes, limitBytes int64) (*wire.EntryID, error) {
+	l.cutting.Lock()
+	defer l.cutting.Unlock()
+	l.mu.Lock()
+	base, t := l.base, l.synced
+	l.mu.Unlock()
+
+	firstKept, err := l.search(base.index+1, min(synced, t.last.index)+1, func(p position) bool {
+		after, with := t.last.end-p.end, t.last.end-p.start
+		return after < keepBytes || p.index > needed && with <= limitBytes
+	})
+	if err != nil {
+		return nil, fmt.Errorf("trim the log: %w", err)
+	}
+	next, err := l.position(firstKept - 1)
+	if err != nil {
+		return nil, fmt.Errorf("trim the log: %w", err)
+	}
+	if next.end-base.end <= keepBytes/8 {
+		return base.id(), nil
+	}
+	return next.id(), l.cut(next)
+}
+
+func (p position) id() *wire.EntryID { return &wire.EntryID{Index: p.index, Term: p.term} }
+
+// cut drops every record before the new base, in one change to Pebble's manifest.
+func (l *Log) cut(base position) error {
+	if base.index > 0 {
+		span := pebble.KeyRange{Start: entryKey(0), End: entryKey(base.index)}
+		if err := l.db.Excise(context.Background(), span); err != nil {
+			return fmt.Errorf("cut the log at entry %d: %w", base.index, err)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.base = base
+	return nil
+}
+
+func (l *Log) written() tail {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tail
+}
+
+func (l *Log) ends() (base, last position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.base, l.tail.last
+}
+
+// Bounds returns the base and the last entry. They are the same if the log is empty.
+func (l *Log) Bounds() (base, last *wire.EntryID) {
+	b, e := l.ends()
+	return b.id(), e.id()
+}
+
+// Size is the number of bytes in the entries after the base.
+func (l *Log) Size() int64 {
+	base, last := l.ends()
+	return last.end - base.end
+}
+
+// SyncedWrites counts the durable writes in the log's life. It never falls, even across a conflict,
+// a Reset or a crash, so a record of it kept elsewhere exposes a log that has lost its end.
+func (l *Log) SyncedWrites() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.synced.write
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tenure/internal/storage/disk"
+)
+
+// A reader is a state.Reader of the store, of a view or of an update in the making.
+type reader struct {
+	store *Store
+	from  pebble.Reader
+}
+
+func (r reader) Get(key []byte) (value []byte, found bool, err error) {
+	err = r.store.use(func() error {
+		v, closer, err := r.from.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return disk.Judge(err)
+		}
+		value, found = bytes.Clone(v), true
+		return closer.Close()
+	})
+	return value, found, err
+}
+
+func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if to != nil && bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	return r.store.use(func() error {
+		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		if err != nil {
+			return err
+		}
+		for it.First(); it.Valid(); it.Next() {
+			if r.store.closing.Load() {
+				return errors.Join(ErrClosed, it.Close())
+			}
+			value, err := it.ValueAndErr()
+			if err != nil || !visit(it.Key(), value) {
+				break // Close returns the error.
+			}
+		}
+		return disk.Judge(it.Close())
+	})
+}
+
+// A View is a state.Reader of the store as it was at one moment. Any goroutine may use it. It is
+// cheap to make, but keeps overwritten values on disk until it is closed.
+type View struct {
+	reader
+	snapshot *pebble.Snapshot
+	inUse    sync.RWMutex // Shared by its reads, because Pebble panics at one of a closed snapshot.
+}
+
+// View returns a view of the latest update.
+func (s *Store) View() *View {
+	v := &View{reader: reader{store: s}}
+	// If the store is closed, the view's own reads will say so.
+	_ = s.use(func() error {
+		v.snapshot = s.db.NewSnapshot()
+		v.from = v.snapshot
+		s.views.Store(v, nil)
+		return nil
+	})
+	return v
+}
+
+func (v *View) Get(key []byte) (value []byte, found bool, err error) {
+	err = v.use(func() error {
+		value, found, err = v.reader.Get(key)
+		return err
+	})
+	return value, found, err
+}
+
+func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.use(func() error { return v.reader.Scan(from, to, visit) })
+}
+
+// use runs f unless the view is closing. Like Store.use it never waits, so calls may nest.
+func (v *View) use(f func() error) error {
+	if !v.inUse.TryRLock() {
+		return ErrClosed
+	}
+	defer v.inUse.RUnlock()
+	if _, open := v.store.views.Load(v); !open {
+		return ErrClosed
+	}
+	return f()
+}
+
+// Close ends the view, once its reads have returned. Later ones fail.
+func (v *View) Close() {
+	v.inUse.Lock()
+	defer v.inUse.Unlock()
+	// This fails only if the store is closed, and then the view is too.
+	_ = v.store.use(v.release)
+}
+
+func (v *View) release() error {
+	if _, open := v.store.views.LoadAndDelete(v); !open {
+		return nil
+	}
+	return v.snapshot.Close()
+}
+
+// A writer is the state.Writer of one update. It keeps its first error for the end.
+type writer struct {
+	store *Store
+	batch *pebble.Batch
+	err   error
+}
+
+func (w *writer) Set(key, value []byte) { w.note(w.batch.Set(key, value, nil)) }
+func (w *writer) Delete(key []byte)     { w.note(w.batch.Delete(key, nil)) }
+
+func (w *writer) note(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *writer) Get(key []byte) ([]byte, bool, error) { return w.reader().Get(key) }
+
+func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return w.reader().Scan(from, to, visit)
+}
+
+// reader indexes the batch when it is first read. Most never are, and are spared the cost.
+func (w *writer) reader() reader {
+	if !w.batch.Indexed() {
+		indexed := w.store.db.NewIndexedBatch()
+		w.note(indexed.Apply(w.batch, nil))
+		w.note(w.batch.Close())
+		w.batch = indexed
+	}
+	return reader{w.store, w.batch}
+}

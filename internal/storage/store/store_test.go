@@ -1,0 +1,184 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/disk/disktest"
+)
+
+var must = disktest.Must
+
+const keys = 10
+
+// advance gives every key a value that names the index, as applying that entry would.
+func advance(t *testing.T, s *Store, index uint64) {
+	t.Helper()
+	must(t, s.Update(func(w state.Writer) error {
+		for k := range keys {
+			w.Set(fmt.Append(nil, "k", k), valueAt(index))
+		}
+		head, err := proto.Marshal(&wire.Head{Applied: &wire.EntryID{Index: index, Term: 1}})
+		w.Set(state.HeadKey, head)
+		return err
+	}))
+}
+
+func valueAt(index uint64) []byte { return bytes.Repeat([]byte{byte(index)}, 500) }
+
+// indexOf returns the index that a state is at, and fails unless every key agrees with the Head.
+func indexOf(t *testing.T, r state.Reader) uint64 {
+	t.Helper()
+	encoded, found, err := r.Get(state.HeadKey)
+	must(t, err)
+	head, err := decodeHead(encoded)
+	must(t, err)
+	index, seen := head.GetApplied().GetIndex(), 0
+	must(t, r.Scan([]byte("k"), []byte("l"), func(key, value []byte) bool {
+		if seen++; !bytes.Equal(value, valueAt(index)) {
+			t.Fatalf("at entry %d, %s is from entry %d", index, key, value[0])
+		}
+		return true
+	}))
+	if found != (seen == keys) {
+		t.Fatalf("at entry %d there are %d keys", index, seen)
+	}
+	return index
+}
+
+func create(t *testing.T) *Store {
+	s, err := Create(disktest.On(vfs.NewMem()), "state")
+	must(t, err)
+	return s
+}
+
+func TestAnUpdateReadsItsOwnWritesAndIsAllOrNothing(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	advance(t, s, 1)
+	abandon := errors.New("abandon")
+	err := s.Update(func(w state.Writer) error {
+		w.Set([]byte("k0a"), []byte("new"))
+		if value, _, _ := w.Get([]byte("k0a")); string(value) != "new" {
+			t.Errorf("the update read %q for what it had set", value)
+		}
+		w.Delete([]byte("k1"))
+		var seen []string
+		must(t, w.Scan([]byte("k0"), []byte("k3"), func(key, _ []byte) bool {
+			seen = append(seen, string(key))
+			return true
+		}))
+		if !slices.Equal(seen, []string{"k0", "k0a", "k2"}) {
+			t.Errorf("the update scanned %q", seen)
+		}
+		return abandon
+	})
+	if !errors.Is(err, abandon) || indexOf(t, s) != 1 {
+		t.Errorf("an abandoned update gave %v", err)
+	}
+}
+
+func TestAViewStaysStillAndOutlivesTheStoreHarmlessly(t *testing.T) {
+	s := create(t)
+	advance(t, s, 1)
+	before := s.View()
+	advance(t, s, 2)
+	must(t, s.Flush())
+	if got := indexOf(t, before); got != 1 {
+		t.Errorf("the view moved to entry %d", got)
+	}
+	must(t, s.Close())
+	for _, v := range []*View{before, s.View()} {
+		if _, _, err := v.Get(state.HeadKey); !errors.Is(err, ErrClosed) {
+			t.Errorf("a view of a closed store gave %v", err)
+		}
+		v.Close()
+	}
+}
+
+// A watcher that is slow to take its opening list has its view closed under it.
+func TestAClosedViewRefusesReads(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	v := s.View()
+	v.Close()
+	_, _, got := v.Get(state.HeadKey)
+	scanned := v.Scan(nil, nil, func(_, _ []byte) bool { return true })
+	if !errors.Is(got, ErrClosed) || !errors.Is(scanned, ErrClosed) {
+		t.Errorf("a closed view gave %v and %v", got, scanned)
+	}
+}
+
+func TestAQuietStoreIsFlushedInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := create(t)
+		defer s.Close()
+		advance(t, s, 7)
+		before := s.Synced()
+		time.Sleep(flushInterval + time.Second)
+		if before != 0 || s.Synced() != 7 {
+			t.Errorf("synced went from %d to %d, want from 0 to 7", before, s.Synced())
+		}
+	})
+}
+
+func TestACheckpointHasEveryUpdateAndNoLaterOne(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	advance(t, s, 3)
+	id, err := s.Checkpoint("checkpoint")
+	must(t, err)
+	advance(t, s, 4)
+	c, err := Open(s.disk, "checkpoint")
+	must(t, err)
+	defer c.Close()
+	if got := indexOf(t, c); got != 3 || id.Index != 3 {
+		t.Errorf("the checkpoint is at entry %d, and said %d", got, id.Index)
+	}
+}
+
+func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
+	var synced []uint64
+	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
+		o := options()
+		o.MemTableSize, o.MaxManifestFileSize = 32<<10, 1
+		s, err := open(d, "state", o)
+		must(t, err)
+		for index := range uint64(40) {
+			synced = append(synced, s.Synced())
+			acknowledge()
+			if advance(t, s, index+1); index%9 == 8 {
+				must(t, s.Flush())
+			}
+		}
+		must(t, s.Close())
+	})
+	if synced[39] < 36 {
+		t.Fatalf("only entry %d was ever synced", synced[39])
+	}
+	for _, c := range crashes {
+		if c.Acknowledged == 0 {
+			continue // The store did not exist yet.
+		}
+		s, err := Open(c.Disk, "state")
+		if err != nil {
+			t.Fatalf("%s: %v", c.Name, err)
+		}
+		if got, want := indexOf(t, s), synced[c.Acknowledged-1]; got < want {
+			t.Fatalf("%s: the state is at entry %d, and had synced %d", c.Name, got, want)
+		}
+		must(t, s.Close())
+	}
+	t.Logf("%d crashes", len(crashes))
+}

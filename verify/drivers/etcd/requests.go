@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"tenure/verify/history"
+	"tenure/verify/lab/system"
+)
+
+// A shard is held by whoever created its holder key, which has the node's number for a value and
+// vanishes with the etcd lease that it is attached to. The token is the revision that created it.
+func holderKey(shard int32) []byte    { return fmt.Appendf(nil, "h/%d", shard) }
+func metaKey(shard, key int32) []byte { return fmt.Appendf(nil, "m/%d/%d", shard, key) }
+
+// createdAt is the fence. Revision zero stands for a key that does not exist.
+func createdAt(key []byte, revision uint64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: int64(revision)}}
+}
+
+func get(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+}
+
+func put(key, value []byte, lease int64) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value, Lease: lease}}}
+}
+
+func remove(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}}
+}
+
+func nested(txn *pb.TxnRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
+}
+
+func fenced(l system.Lease, then ...*pb.RequestOp) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: []*pb.Compare{createdAt(holderKey(l.Shard), l.Token)}, Success: then}
+}
+
+func leaseOf(op *history.Op) system.Lease { return system.Lease{Shard: op.Shard, Token: op.Token} }
+
+func valueOf(got *pb.RangeResponse) history.Value {
+	if len(got.Kvs) == 0 {
+		return history.Absent
+	}
+	return history.Identify(got.Kvs[0].Value)
+}
+
+func (l *link) txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return pb.NewKVClient(l.conn).Txn(ctx, txn)
+}
+
+// until returns a context that ends when a request due at the given time is to be given up.
+func (n *node) until(due history.Time) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(n.life, due+n.plan.LeaseTTL-n.host.Now())
+}
+
+func (n *node) Do(op *history.Op) {
+	ctx, cancel := n.until(op.Due)
+	defer cancel()
+	again := false
+	attempt := func(ctx context.Context, l *link) error {
+		defer func() { again = true }()
+		op.Attempt = n.host.Now()
+		return n.send(ctx, l, op, again)
+	}
+	if op.Flags&history.Shed != 0 {
+		_ = n.once(ctx, attempt) // The outcome stays unknown.
+	} else {
+		n.persist(ctx, attempt)
+	}
+	op.Ended = n.host.Now()
+}
+
+// send makes one attempt at op, and fills in its answer.
+func (n *node) send(ctx context.Context, l *link, op *history.Op, again bool) error {
+	var answer *pb.TxnResponse
+	var err error
+	switch key := holderKey(op.Shard); {
+	case op.Kind == history.Read, op.Kind == history.Lookup:
+		return l.read(ctx, op)
+	case op.Kind == history.Renew:
+		answer, err = l.txn(ctx, fenced(leaseOf(op)))
+	case op.Kind == history.Release:
+		answer, err = l.txn(ctx, fenced(leaseOf(op), remove(key)))
+	case again:
+		answer, err = l.rewrite(ctx, op, n.write(op))
+	default:
+		answer, err = l.txn(ctx, fenced(leaseOf(op), n.write(op)))
+	}
+	if err != nil {
+		return err
+	}
+	if op.Outcome = history.OK; !answer.Succeeded {
+		op.Outcome = history.Stale
+		if again {
+			op.Flags |= history.Doubt
+		}
+	}
+	return nil
+}
+
+func (l *link) read(ctx context.Context, op *history.Op) error {
+	key := metaKey(op.Shard, op.Key)
+	if op.Kind == history.Lookup {
+		key = holderKey(op.Shard)
+	}
+	got, err := pb.NewKVClient(l.conn).Range(ctx, &pb.RangeRequest{Key: key})
+	switch {
+	case err != nil:
+		return err
+	case op.Kind == history.Read:
+		op.Value = valueOf(got)
+	case len(got.Kvs) > 0:
+		holder, _ := strconv.Atoi(string(got.Kvs[0].Value))
+		op.Holder, op.Token = int32(holder), uint64(got.Kvs[0].CreateRevision)
+	}
+	op.Outcome = history.OK
+	return nil
+}
+
+func (n *node) write(op *history.Op) *pb.RequestOp {
+	return put(metaKey(op.Shard, op.Key), op.Value.Bytes(n.plan.Size(op.Shard, op.Key)), 0)
+}
+
+// rewrite repeats a write whose first copy may have taken effect. etcd has no request ids, and a write
+// that landed twice could undo a later one. So if the key has this value, or one that the node sent
+// after it, the write is as good as done; and otherwise it is made only if the key has not moved.
+func (l *link) rewrite(ctx context.Context, op *history.Op, write *pb.RequestOp) (*pb.TxnResponse, error) {
+	key := metaKey(op.Shard, op.Key)
+	for {
+		answer, err := l.txn(ctx, fenced(leaseOf(op), get(key)))
+		if err != nil || !answer.Succeeded {
+			return answer, err
+		}
+		got := answer.Responses[0].GetResponseRange()
+		if valueOf(got).NotBefore(op.Value) {
+			return answer, nil
+		}
+		unmoved := &pb.Compare_ModRevision{}
+		for _, kv := range got.Kvs {
+			unmoved.ModRevision = kv.ModRevision
+		}
+		txn := fenced(leaseOf(op), write)
+		txn.Compare = append(txn.Compare, &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: unmoved})
+		if answer, err = l.txn(ctx, txn); err != nil || answer.Succeeded {
+			return answer, err
+		}
+	}
+}
+
+// preloadBytes keeps a transaction well under etcd's limit of 1.5 MiB.
+const preloadBytes = 256 << 10
+
+func (n *node) Preload(ctx context.Context, lease system.Lease, first, count int32) error {
+	for key, end := first, first+count; key < end; {
+		txn := fenced(lease)
+		for bytes := 0; key < end && bytes < preloadBytes && len(txn.Success) < maxBatch; key++ {
+			value := history.Preloaded(lease.Shard, key).Bytes(n.plan.Size(lease.Shard, key))
+			txn.Success, bytes = append(txn.Success, put(metaKey(lease.Shard, key), value, 0)), bytes+len(value)
+		}
+		var answer *pb.TxnResponse
+		if !n.persist(ctx, func(ctx context.Context, l *link) (err error) { answer, err = l.txn(ctx, txn); return err }) {
+			return ctx.Err()
+		}
+		if !answer.Succeeded {
+			return errors.New("the lease was lost")
+		}
+	}
+	return nil
+}

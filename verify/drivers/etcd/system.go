@@ -1,0 +1,93 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"tenure/client"
+	"tenure/verify/lab/process"
+	"tenure/verify/lab/system"
+)
+
+// The two ways of keeping shards in etcd. The first is the default, being the one that can carry a
+// large fleet.
+const (
+	leasePerNode  = "node"
+	leasePerShard = "shard"
+)
+
+// A cluster is etcd as one process of a run sees it.
+type cluster struct {
+	settings system.Settings
+	lookout  func() *lookout // Started by the first node.
+	grants   chan struct{}   // Has an element for each shard being sought, up to maxGrants.
+	names    sync.Map        // Of members, by id. A learner cannot be asked for them.
+
+	mu      sync.Mutex
+	changes []*change // A change's number is its place here, from 1.
+}
+
+func open(settings system.Settings) (system.System, error) {
+	switch {
+	case settings.Style != "" && settings.Style != leasePerNode && settings.Style != leasePerShard:
+		return nil, fmt.Errorf("etcd has no style %q: choose %s or %s", settings.Style, leasePerNode, leasePerShard)
+	case settings.Authority != "":
+		return nil, errors.New("etcd is run in plain text only")
+	case settings.Program != "":
+		return nil, errors.New("etcd is built into its driver: change its version in verify/drivers/etcd/go.mod")
+	}
+	var source client.Source
+	var err error
+	if settings.Discovery != "" {
+		source, err = client.ParseSource(settings.Discovery)
+	}
+	return &cluster{
+		settings: settings, grants: make(chan struct{}, maxGrants),
+		lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source) }),
+	}, err
+}
+
+func (c *cluster) Command(s system.Server) (*exec.Cmd, error) {
+	return process.Self("serve", "--name", s.Name, "--data-dir", s.DataDir, "--listen", s.Address.String(), "--peer-listen", s.PeerListen.String()), nil
+}
+
+var becameLeader = regexp.MustCompile(`became leader at term (\d+)`)
+
+func (c *cluster) Hear(line []byte) (sign system.Sign) {
+	if m := becameLeader.FindSubmatch(line); m != nil {
+		sign.Elected, _ = strconv.ParseUint(string(m[1]), 10, 64)
+	}
+	sign.Fetching = bytes.Contains(line, []byte("receiving database snapshot"))
+	return sign
+}
+
+func peerURL(s system.Server) string { return new(urlOf(s.Peer)).String() }
+
+func (c *cluster) Found(ctx context.Context, servers []system.Server) error {
+	var members []string
+	for _, s := range servers {
+		members = append(members, s.Name+"="+peerURL(s))
+	}
+	for _, s := range servers {
+		if err := tell(ctx, s, members, embed.ClusterStateFlagNew); err != nil {
+			return fmt.Errorf("found the cluster at %s: %w", s.Name, err)
+		}
+	}
+	return nil
+}
+
+// tell gives a spare the list of members, and so starts etcd in it.
+func tell(ctx context.Context, s system.Server, members []string, state string) error {
+	return askSpare(ctx, http.MethodPost, s.Address, url.Values{"members": {strings.Join(members, ",")}, "state": {state}})
+}

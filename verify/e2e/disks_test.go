@@ -1,0 +1,91 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/internal/core/wire"
+)
+
+// The leader's disk forgets in each of the ways that a disk can, and it is started as it always is.
+func TestAServerWhoseDiskForgotVotesAgainWithNoOperator(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(dir, earlier string) error{
+		"wiped": func(dir, _ string) error { return os.RemoveAll(dir) },
+		"restored from a copy": func(dir, earlier string) error {
+			return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(earlier)))
+		},
+		"corrupt": func(dir, _ string) error {
+			return filepath.WalkDir(filepath.Join(dir, "data", "log"), func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() {
+					return err
+				}
+				return os.WriteFile(path, bytes.Repeat([]byte("rot"), 1000), 0o600)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).founded()
+			c.settles(c.servers...)
+			m, earlier := c.servers[0], filepath.Join(c.dir, "earlier")
+			old := m.describe().Server.Id
+			m.kill()
+			check(t, os.CopyFS(earlier, os.DirFS(m.dir)))
+			m.start()
+			_, lease := c.holder("n", 10*time.Second)
+			verify := c.keepWriting(lease)
+			c.tenure("cluster", "transfer", m.name).succeeds()
+			stillHeld(t, lease)
+
+			m.kill()
+			check(t, forget(m.dir, earlier))
+			m.start()
+			c.settles(c.servers...)
+			verify()
+			if m.describe().Server.Id == old {
+				t.Fatal("it votes under its old id")
+			}
+			c.tenure("cluster", "history").succeeds(`done .* s1 s2 s3 -> s1 s2 s3 \(a repair\)`)
+		})
+	}
+}
+
+// One follower is away, so no write can commit without the one whose disk then fills.
+func TestAFullDiskStopsItsServerAndAcknowledgesNothing(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	node, lease := c.holder("n", time.Minute)
+	leader, others := c.roles()
+	away, full := others[0], others[1]
+	away.kill()
+	stillHeld(t, lease)
+
+	check(t, unix.Prlimit(full.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+	curl{t: t}.post(leader, "meta/put", object{"shard": "n", "token": lease.Token(), "node": "n", "incarnation": node.Incarnation(), "key": "k"}).hinted()
+	full.fails("file too large")
+
+	// With room again it carries on from its own data.
+	full.start()
+	away.start()
+	c.settles(c.servers...)
+	stillHeld(t, lease)
+	equal(t, c.status().Config, uint64(1))
+}
+
+func TestADirectoryOfAnUnknownFormatIsRefused(t *testing.T) {
+	m := newCluster(t).spares(1)[0]
+	m.kill()
+	format := func(version int) string { return filepath.Join(m.dir, fmt.Sprint("tenure-format-", version)) }
+	check(t, os.Rename(format(wire.Version), format(wire.Version+1)))
+	launch(t, nil, m.cmd.Args[1:]...).fails("format")
+}

@@ -1,0 +1,138 @@
+package judge
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"tenure/verify/history"
+)
+
+// clock prints a time as the timeline counts it.
+func (r *run) clock(t history.Time) string {
+	return fmt.Sprintf("%.3f s", (t - r.period.from).Seconds())
+}
+
+func (r *run) eventName(i int) string {
+	event := r.setup.Timeline[i]
+	if event.ID != "" {
+		return fmt.Sprintf("%s (%s)", event.ID, event.Do)
+	}
+	return fmt.Sprintf("event %d (%s)", i+1, event.Do)
+}
+
+// checkTimeline requires every event to fire, and every change to end as expected, in the timed period.
+func (r *run) checkTimeline() (found []Violation) {
+	for i, event := range r.setup.Timeline {
+		fired, ends := r.steps(i, history.Fired), r.steps(i, history.Done, history.Declined, history.Cancelled)
+		switch {
+		case len(fired) == 0 || fired[0].At > r.period.to:
+			found = append(found, violation(Timeline, nil, "%s did not fire in the timed period", r.eventName(i)))
+		case event.Expect == "":
+		case len(ends) == 0 || ends[0].At > r.period.to:
+			found = append(found, violation(Timeline, nil, "%s did not end in the timed period", r.eventName(i)))
+		case ends[0].Stage != event.Expect:
+			found = append(found, violation(Reconfigure, nil, "%s was %s, but should have been %s", r.eventName(i), ends[0].Stage, event.Expect))
+		}
+	}
+	return found
+}
+
+// checkComplete keeps a run from passing for lack of evidence.
+func (r *run) checkComplete() (found []Violation) {
+	lacks := func(format string, args ...any) { found = append(found, violation(Incomplete, nil, format, args...)) }
+	for _, text := range r.CutShort {
+		lacks("the record is cut short: %s", text)
+	}
+	for _, remark := range r.Remarks {
+		if remark.Fatal {
+			lacks("%s", remark.Text)
+		}
+	}
+	if len(r.Setups) == 0 {
+		lacks("the record does not say what workload was run")
+	}
+	if slices.ContainsFunc(r.Setups, func(s history.Setup) bool { return !reflect.DeepEqual(s, r.setup) }) {
+		lacks("the journals are of different workloads")
+	}
+	if _, ended := r.mark(history.Ended); !ended || r.period.length() < r.setup.Duration-r.slack {
+		lacks("the record is cut short: it covers %.1f s of %v", r.period.length().Seconds(), r.setup.Duration)
+	}
+	if n := r.absentNodes(); n > 0 {
+		lacks("the record lacks the start, the replicas or the heartbeats of %d nodes", n)
+	}
+	if leases, keys := r.unread(); leases+keys > 0 {
+		lacks("%d leases and %d written keys have no final read", leases, keys)
+	}
+	return found
+}
+
+func (r *run) absentNodes() (n int) {
+	placed, beat := map[int32]bool{}, map[int32]bool{}
+	for _, replicas := range r.Replicas {
+		placed[replicas.Node] = true
+	}
+	for i := range r.Ops {
+		if r.Ops[i].Kind == history.Heartbeat {
+			beat[r.Ops[i].Node] = true
+		}
+	}
+	for id := range int32(r.setup.Nodes) {
+		if r.nodes[id] == nil || !placed[id] || !beat[id] {
+			n++
+		}
+	}
+	return n
+}
+
+// unread counts the leases, and the keys that may have been written, whose final read is missing.
+func (r *run) unread() (leases, keys int) {
+	written, read := map[int32]bool{}, map[int32]bool{}
+	for shard, ops := range r.shards {
+		clear(written)
+		clear(read)
+		lookedUp := false
+		for _, op := range ops {
+			switch final := op.Flags&history.Final != 0 && op.Outcome == history.OK; {
+			case op.Kind == history.Write && (op.Outcome == history.OK || op.InDoubt()):
+				written[op.Key] = true
+			case op.Kind == history.Read && final:
+				read[op.Key] = true
+			case op.Kind == history.Lookup && final:
+				lookedUp = true
+			}
+		}
+		if !lookedUp {
+			leases++
+		}
+		for key := range written {
+			if !read[key] && r.KeepsMetadata(int32(shard)) {
+				keys++
+			}
+		}
+	}
+	return leases, keys
+}
+
+// remarks says what the reader should know before believing the verdict.
+func (r *run) remarks() (remarks []string) {
+	for _, remark := range r.Remarks {
+		if !remark.Fatal {
+			remarks = append(remarks, remark.Text)
+		}
+	}
+	for i := range r.setup.Timeline {
+		if len(r.steps(i, history.Missed)) > 0 {
+			remarks = append(remarks, fmt.Sprintf("The phase at which %s was aimed had passed, so it fired at once.", r.eventName(i)))
+		}
+	}
+	if r.slack > 0 {
+		remarks = append(remarks, fmt.Sprintf("The journals come from several machines, whose clocks are stated to agree within %v. "+
+			"An overlap or a reordering shorter than that cannot be seen, and unled times may be off by as much.", r.slack))
+	}
+	for _, t := range r.Thinnings {
+		remarks = append(remarks, t.String())
+	}
+	slices.Sort(remarks)
+	return slices.Compact(remarks)
+}

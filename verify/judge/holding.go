@@ -1,0 +1,84 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"tenure/verify/history"
+)
+
+// A holding is an unbroken time for which one node holds a shard under one token. A lease that
+// lapses and is then renewed makes two.
+type holding struct {
+	span
+	claim
+	// first is the answer that began it, and last the one whose ttl reaches furthest.
+	first, last *history.Op
+	// lapsed is set if it ended for want of a renewal, not by a release or a kill.
+	lapsed bool
+	// refused is the first request that was told meanwhile that the token was dead.
+	refused *history.Op
+}
+
+// A claim is a node's use of a token.
+type claim struct {
+	node  int32
+	token uint64
+}
+
+// holdings works out who held a shard when, in order of beginning. A node holds from receiving a
+// grant or renewal until it sends a release, is killed, or a ttl has passed since it sent the attempt
+// that was answered. Being told that its token is stale does not end that: it may have acted already.
+func (r *run) holdings(ops []*history.Op) []holding {
+	var acks, refusals []*history.Op
+	released := map[claim]history.Time{}
+	for _, op := range ops {
+		switch c := (claim{op.Node, op.Token}); {
+		case op.Kind == history.Release:
+			released[c] = min(op.Sent, cmp.Or(released[c], history.Never))
+		case op.Outcome == history.OK && (op.Kind == history.Acquire || op.Kind == history.Renew):
+			acks = append(acks, op)
+		case op.Outcome == history.Stale:
+			refusals = append(refusals, op)
+		}
+	}
+	slices.SortFunc(acks, func(a, b *history.Op) int { return cmp.Compare(a.Ended, b.Ended) })
+
+	var all []holding
+	latest := map[claim]int{}
+	for _, op := range acks {
+		c := claim{op.Node, op.Token}
+		lapse := op.Attempted() + r.setup.TTL
+		end := min(lapse, cmp.Or(released[c], history.Never), r.node(op.Node).killedAfter(op.Sent))
+		switch i, ok := latest[c]; {
+		case end <= op.Ended:
+		case !ok || all[i].to < op.Ended:
+			latest[c] = len(all)
+			all = append(all, holding{span: span{op.Ended, end}, claim: c, first: op, last: op, lapsed: end == lapse})
+		case end > all[i].to:
+			all[i].to, all[i].last, all[i].lapsed = end, op, end == lapse
+		}
+	}
+	for _, op := range refusals {
+		if i, ok := latest[claim{op.Node, op.Token}]; ok && all[i].has(op.Ended) && all[i].refused == nil {
+			all[i].refused = op
+		}
+	}
+	return all
+}
+
+// checkHolders looks for two nodes that hold a shard at once.
+func (r *run) checkHolders(holdings []holding) []Violation {
+	var open []holding
+	for _, h := range holdings {
+		open = slices.DeleteFunc(open, func(o holding) bool { return o.to <= h.from+r.slack })
+		for _, o := range open {
+			if o.node != h.node {
+				return []Violation{violation(TwoHolders, []*history.Op{o.first, o.last, h.first},
+					"nodes %d and %d both held shard %d for %v", o.node, h.node, h.first.Shard, min(o.to, h.to)-h.from)}
+			}
+		}
+		open = append(open, h)
+	}
+	return nil
+}

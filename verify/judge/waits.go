@@ -1,0 +1,206 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"tenure/verify/history"
+)
+
+const (
+	// steadyLimit is the longest that a renewal may wait under steady_s.
+	steadyLimit = 250 * time.Millisecond
+	// A run is void if more than one request in voidShare left more than history.Late after it was due.
+	voidShare = 1000
+	// afterEvent is how long after an event a slow request is laid at its door, unless another fires.
+	afterEvent = 10 * time.Second
+)
+
+// Waits summarizes the waits of timed requests. An infinite one is history.Never.
+type Waits struct {
+	Count               int64
+	P50, P99, P999, Max time.Duration
+}
+
+// A histogram collects waits, in microseconds, and rounds quantiles up.
+type histogram struct {
+	finite *hdrhistogram.Histogram
+	max    time.Duration
+}
+
+// longestFinite is beyond any ttl. Infinite waits are stored as this.
+const longestFinite = time.Hour
+
+func newHistogram(digits int) *histogram {
+	return &histogram{finite: hdrhistogram.New(1, longestFinite.Microseconds(), digits)}
+}
+
+func (h *histogram) add(wait time.Duration) {
+	h.max = max(h.max, wait)
+	// The value is in range, which is all that could go wrong.
+	_ = h.finite.RecordValue(min(max(wait, 0), longestFinite).Microseconds())
+}
+
+func (h *histogram) summary() Waits {
+	quantile := func(percent float64) time.Duration {
+		wait := time.Duration(h.finite.ValueAtQuantile(percent)) * time.Microsecond
+		if wait >= longestFinite {
+			return history.Never
+		}
+		return min(wait, h.max)
+	}
+	return Waits{Count: h.finite.TotalCount(), P50: quantile(50), P99: quantile(99), P999: quantile(99.9), Max: h.max}
+}
+
+// wait is how long a request took from when it was due, and when it stopped being outstanding.
+func (r *run) wait(op *history.Op) (wait time.Duration, end history.Time) {
+	if giveUp := op.Due + r.setup.TTL; op.Outcome == history.Unknown || op.Ended > giveUp {
+		return history.Never, giveUp
+	}
+	return op.Ended - op.Due, op.Ended
+}
+
+// timed reports whether a request of the timed period, outstanding until end, counts towards the limits.
+func (r *run) timed(op *history.Op, end history.Time) bool {
+	return op.Kind != history.Acquire && op.Flags&history.Shed == 0 &&
+		r.node(op.Node).healthy.covers(op.Due, end) && !r.excused.touches(op.Due, end)
+}
+
+// A tally gathers the figures that come from single requests.
+type tally struct {
+	*run
+	f       *Figures
+	waits   [history.Kinds]*histogram
+	delays  *histogram
+	seconds []struct{ renew, write *histogram }
+	// unsteady is the slowest renewal under each event's steady_s.
+	unsteady []*history.Op
+	slowest  time.Duration
+}
+
+// measureWaits fills in the waits, the load and the tool's delay, and checks steady_s.
+func (r *run) measureWaits(f *Figures) (found []Violation) {
+	f.Events = r.events()
+	f.Seconds = make([]Second, (r.period.length()+time.Second/2)/time.Second)
+	t := &tally{run: r, f: f, delays: newHistogram(2), unsteady: make([]*history.Op, len(f.Events))}
+	for kind := range t.waits {
+		t.waits[kind] = newHistogram(3)
+	}
+	t.seconds = make([]struct{ renew, write *histogram }, len(f.Seconds))
+	for i := range t.seconds {
+		t.seconds[i].renew, t.seconds[i].write = newHistogram(2), newHistogram(2)
+	}
+
+	for i := range r.Ops {
+		if op := &r.Ops[i]; r.period.has(op.Due) && op.Flags&history.Final == 0 && op.Kind != history.Probe {
+			t.addOp(op)
+		}
+	}
+	for _, fold := range r.Folds {
+		t.addFold(fold)
+	}
+	for _, skip := range r.Skips {
+		f.Load[skip.Kind].Skipped += int64(skip.Count)
+	}
+
+	for kind, h := range t.waits {
+		f.Load[kind].Waits = h.summary()
+		f.WaitMax = max(f.WaitMax, h.max)
+	}
+	for i, s := range t.seconds {
+		f.Seconds[i].Renew, f.Seconds[i].Write = s.renew.summary(), s.write.summary()
+	}
+	f.Tool.Delay = t.delays.summary()
+	for i, op := range t.unsteady {
+		if op != nil {
+			found = append(found, violation(Steady, []*history.Op{op}, "a renewal waited more than %v after %s", steadyLimit, r.eventName(i)))
+		}
+	}
+	return found
+}
+
+func (t *tally) addOp(op *history.Op) {
+	wait, end := t.wait(op)
+	load := &t.f.Load[op.Kind]
+	load.Offered++
+	if op.Outcome == history.OK {
+		t.serve(op.Kind, op.Ended)
+	} else if op.Outcome == history.Stale {
+		load.Stale++
+	}
+	// A node that was paused is late through no fault of the tool's.
+	if t.node(op.Node).up.covers(op.Due, op.Sent) {
+		t.f.Tool.Issued++
+		t.delays.add(op.Sent - op.Due)
+		if op.Sent-op.Due > history.Late {
+			t.f.Tool.Late++
+		}
+	}
+	if !t.timed(op, end) {
+		return
+	}
+	t.addWait(op.Kind, op.Due, wait)
+	if wait > t.slowest {
+		t.slowest, t.f.Slowest = wait, op
+	}
+	if op.Kind != history.Renew || wait <= steadyLimit {
+		return
+	}
+	for i, e := range t.f.Events {
+		if e.Fired != history.Never && (span{e.Fired, e.Fired + e.Steady}).has(op.Due) && t.unsteady[i] == nil {
+			t.unsteady[i] = op
+		}
+	}
+}
+
+// addFold spreads the requests of a fold evenly over its time.
+func (t *tally) addFold(fold history.Fold) {
+	var done int64
+	for i, n := range fold.Counts {
+		for range n {
+			// Consecutive requests have like waits. Steps of the golden ratio scatter them.
+			done++
+			due := fold.From + time.Duration(float64(fold.To-fold.From)*float64(uint32(done*2654435769))/(1<<32))
+			if !t.period.has(due) {
+				continue
+			}
+			t.f.Load[fold.Kind].Offered++
+			t.f.Tool.Issued++
+			t.serve(fold.Kind, due)
+			if !t.excused.has(due) {
+				t.addWait(fold.Kind, due, fold.Wait(i))
+			}
+		}
+	}
+}
+
+func (t *tally) second(at history.Time) (int, bool) {
+	i := int((at - t.period.from) / time.Second)
+	return i, i < len(t.seconds)
+}
+
+func (t *tally) serve(kind history.Kind, at history.Time) {
+	t.f.Load[kind].Served++
+	if i, ok := t.second(at); ok {
+		t.f.Seconds[i].Served[kind]++
+	}
+}
+
+func (t *tally) addWait(kind history.Kind, due history.Time, wait time.Duration) {
+	t.waits[kind].add(wait)
+	switch i, ok := t.second(due); {
+	case ok && kind == history.Renew:
+		t.seconds[i].renew.add(wait)
+	case ok && kind == history.Write:
+		t.seconds[i].write.add(wait)
+	}
+	for i := range t.f.Events {
+		if e := &t.f.Events[i]; e.aftermath.has(due) {
+			e.WaitMax = max(e.WaitMax, wait)
+			if kind == history.Renew {
+				e.RenewMax = max(e.RenewMax, wait)
+			}
+		}
+	}
+}

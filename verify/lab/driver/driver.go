@@ -1,0 +1,167 @@
+// Package driver is the lab's driver for Tenure itself. Its servers are the tenure program, and its
+// nodes are the client package, which it only observes.
+package driver
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/certs"
+	"tenure/internal/cli/operator"
+	"tenure/verify/history"
+	"tenure/verify/lab/process"
+	"tenure/verify/lab/system"
+)
+
+// Tenure is the driver.
+var Tenure = system.Driver{Name: "tenure", Open: open, Serve: serve}
+
+const foundPatience = 10 * time.Second
+
+type tenure struct {
+	system.Settings
+	// riding puts renewals on the heartbeats, as the client does by default, whatever renew_align says.
+	riding      bool
+	discovery   client.Source
+	authority   *certs.Authority // Nil for plain text.
+	operatorTLS func() (*tls.Config, error)
+}
+
+func open(s system.Settings) (_ system.System, err error) {
+	t := &tenure{Settings: s, riding: s.Style == "riding"}
+	if s.Style != "" && !t.riding {
+		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
+	}
+	if s.Discovery != "" {
+		if t.discovery, err = client.ParseSource(s.Discovery); err != nil {
+			return nil, err
+		}
+	}
+	if s.Authority != "" {
+		if t.authority, err = certs.OpenAuthority(s.Authority); err != nil {
+			return nil, err
+		}
+	}
+	t.operatorTLS = sync.OnceValues(func() (*tls.Config, error) { return t.clientTLS(certs.Operator, "lab") })
+	return t, nil
+}
+
+// certificate returns the directory of a certificate. It is issued once, and outlives its owner's
+// processes.
+func (t *tenure) certificate(role certs.Role, name string) (dir string, err error) {
+	dir = filepath.Join(t.Dir, "certs", string(role), name)
+	if _, err = certs.Load(dir); errors.Is(err, fs.ErrNotExist) {
+		err = t.authority.Issue(dir, certs.Request{Role: role, Name: name})
+	}
+	return dir, err
+}
+
+func (t *tenure) clientTLS(role certs.Role, name string) (*tls.Config, error) {
+	if t.authority == nil {
+		return nil, nil
+	}
+	dir, err := t.certificate(role, name)
+	if err != nil {
+		return nil, err
+	}
+	return client.LoadTLS(dir)
+}
+
+func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
+	args := []string{"serve", "--name", s.Name, "--data-dir", s.DataDir, "--listen", s.Address.String(), "--log-format", "json"}
+	if s.PeerListen != s.Peer {
+		args = append(args, "--raft-listen", s.PeerListen.String(), "--raft-advertise", s.Peer.String())
+	}
+	if t.authority != nil {
+		dir, err := t.certificate(certs.Server, s.Name)
+		if err != nil {
+			return nil, err
+		}
+		args = append(args, "--certs", dir)
+	}
+	if t.Program != "" {
+		return exec.Command(t.Program, args...), nil
+	}
+	cmd := process.Self(args...)
+	cmd.Env = append(os.Environ(), lingerVariable+"="+t.Linger.String())
+	return cmd, nil
+}
+
+func (t *tenure) Hear(line []byte) (sign system.Sign) {
+	var logged struct {
+		Msg, Step string
+		Change    system.Change
+		Term      uint64
+	}
+	if !bytes.HasPrefix(line, []byte("{")) || json.Unmarshal(line, &logged) != nil {
+		return sign
+	}
+	switch {
+	case logged.Msg == "took office":
+		sign.Elected = logged.Term
+	case logged.Msg == "fetching a snapshot":
+		sign.Fetching = true
+	case logged.Msg == "proposed a step" && logged.Step == "ENTER":
+		sign.Entered = logged.Change
+	case logged.Msg == "proposed a step" && logged.Step == "LEAVE":
+		sign.Left = logged.Change
+	}
+	return sign
+}
+
+func (t *tenure) Found(ctx context.Context, voters []system.Server) error {
+	security, err := t.operatorTLS()
+	if err != nil {
+		return err
+	}
+	o, err := operator.Dial(client.Cluster{Servers: addresses(voters), TLS: security}, foundPatience)
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	_, err = o.Init(ctx)
+	return err
+}
+
+func addresses(servers []system.Server) (all []string) {
+	for _, s := range servers {
+		all = append(all, s.Address.String())
+	}
+	return all
+}
+
+// The names of the lab's numbers.
+const shardPrefix, nodePrefix, keyPrefix = "shard-", "node-", "key-"
+
+func name(prefix string, n int32) string { return prefix + strconv.Itoa(int(n)) }
+
+// number undoes name. A name that the lab never gave gets a number that nothing has.
+func number(prefix, name string) int32 {
+	n, err := strconv.ParseInt(strings.TrimPrefix(name, prefix), 10, 32)
+	if err != nil {
+		return math.MaxInt32
+	}
+	return int32(n)
+}
+
+// identify names the value of a key that a read found. Nobody writes an empty one.
+func identify(value []byte) history.Value {
+	if len(value) == 0 {
+		return history.Garbled
+	}
+	return history.Identify(value)
+}

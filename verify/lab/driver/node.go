@@ -1,0 +1,254 @@
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/certs"
+	"tenure/internal/cli/operator"
+	"tenure/verify/history"
+	"tenure/verify/lab/system"
+)
+
+// A node is a client.Node, and the observer that records what it does.
+type node struct {
+	host   system.Host
+	riding bool
+	// epoch is the run's time at which the client's clock read zero.
+	epoch history.Time
+
+	giveUp context.CancelFunc
+	joined chan struct{} // Closed once client or err is set.
+	client *client.Node
+	err    error
+
+	mu     sync.Mutex
+	grants map[uint64]*grant // By token. A renewal can end after its lease, so they are kept.
+}
+
+// A grant is a lease that the node has, or had.
+type grant struct {
+	shard int32
+	// handle gets the lease from OnLease, which may come later than the host's wish to release it.
+	handle     chan *client.Lease
+	releaseDue history.Time
+}
+
+func (t *tenure) Connect(host system.Host) (system.Node, error) {
+	n := &node{host: host, riding: t.riding, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
+	cfg, err := t.configure(n)
+	if err != nil {
+		return nil, err
+	}
+	ctx, giveUp := context.WithCancel(context.Background())
+	n.giveUp = giveUp
+	go func() {
+		defer close(n.joined)
+		n.client, n.err = client.Join(ctx, cfg)
+	}()
+	return n, nil
+}
+
+// epoch lines the two clocks up. Of several tries, the least interrupted is kept.
+func epoch(host system.Host) (at history.Time) {
+	for best, try := history.Never, 0; try < 20; try++ {
+		before, reading, after := host.Now(), client.Now(), host.Now()
+		if after-before < best {
+			best, at = after-before, before+(after-before)/2-time.Duration(reading)
+		}
+	}
+	return at
+}
+
+func (n *node) at(t client.Instant) history.Time { return n.epoch + time.Duration(t) }
+
+func (t *tenure) configure(n *node) (cfg client.Config, err error) {
+	w, self := t.Workload, n.host.Number()
+	cfg = client.Config{
+		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: dialFrom(n.host.Address())},
+		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, OnLease: n.onLease, Position: n.position,
+		Tuning: client.Tuning{
+			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
+			Observer: n,
+		},
+	}
+	if !t.riding {
+		cfg.Tuning.RenewPhase = func(shard string) time.Duration {
+			phase := n.host.Plan().RenewPhase(self, number(shardPrefix, shard)) - n.epoch
+			return (phase%w.RenewInterval + w.RenewInterval) % w.RenewInterval
+		}
+	}
+	lists := filepath.Join(t.Dir, "lists")
+	if self == system.Reader {
+		cfg.Cluster.Servers = append(knownServers(lists), t.Voters...)
+		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
+	}
+	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)
+	cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
+	return cfg, errors.Join(err, os.MkdirAll(lists, 0o755))
+}
+
+// knownServers returns those of the newest configuration that any node has saved in dir. A reader
+// comes when the first voters may all be gone, and there may be no outside source.
+func knownServers(dir string) []string {
+	newest := new(pb.Configuration)
+	paths, _ := filepath.Glob(filepath.Join(dir, nodePrefix+"*"))
+	for _, path := range paths {
+		saved := new(pb.Configuration)
+		if text, err := os.ReadFile(path); err == nil && protojson.Unmarshal(text, saved) == nil && saved.Number > newest.Number {
+			newest = saved
+		}
+	}
+	return operator.Addresses(newest.Servers)
+}
+
+func dialFrom(own netip.Addr) func(context.Context, string) (net.Conn, error) {
+	if !own.IsValid() {
+		return nil
+	}
+	dialer := &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+}
+
+var errUnwanted = errors.New("the node does not want the shard")
+
+func (n *node) position(_ context.Context, shard string) (uint64, error) {
+	if !n.host.Wants(number(shardPrefix, shard)) {
+		return 0, errUnwanted
+	}
+	return 0, nil
+}
+
+func (n *node) onLease(l *client.Lease) {
+	select {
+	case n.grant(l.Token()).handle <- l:
+	default: // It has resumed after a lapse. The first handle can still release it.
+	}
+}
+
+func (n *node) grant(token uint64) *grant {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.grants[token]
+}
+
+func (n *node) Join(ctx context.Context) error {
+	select {
+	case <-n.joined:
+		return n.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) Stand(ctx context.Context, shards []int32) error {
+	candidacies := make([]client.Candidacy, len(shards))
+	for i, shard := range shards {
+		candidacies[i].Shard = name(shardPrefix, shard)
+	}
+	return n.client.Stand(ctx, candidacies...)
+}
+
+func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
+	g := n.grant(l.Token)
+	select {
+	case handle := <-g.handle:
+		n.mu.Lock()
+		g.releaseDue = due
+		n.mu.Unlock()
+		_ = handle.Release(ctx) // The observer records how it went.
+	case <-ctx.Done():
+	}
+}
+
+// submit sends calls that the observer is not to record, and waits for them.
+func (n *node) submit(ops ...*client.Op) {
+	open := new(sync.WaitGroup)
+	open.Add(len(ops))
+	for _, op := range ops {
+		op.Tag = open
+	}
+	n.client.Submit(ops...)
+	open.Wait()
+}
+
+func (n *node) Do(op *history.Op) {
+	if !n.ready() {
+		return
+	}
+	sent := &client.Op{Call: n.call(op), Shed: op.Flags&history.Shed != 0}
+	n.submit(sent)
+	n.conclude(op, sent)
+}
+
+// ready waits for the node to have joined, for as long as a request may wait.
+func (n *node) ready() bool {
+	select {
+	case <-n.joined:
+		return n.err == nil
+	default:
+		ctx, cancel := context.WithTimeout(context.Background(), n.host.Plan().LeaseTTL)
+		defer cancel()
+		return n.Join(ctx) == nil
+	}
+}
+
+func (n *node) call(op *history.Op) *pb.Call {
+	shard, self, incarnation := name(shardPrefix, op.Shard), n.client.Name(), n.client.Incarnation()
+	switch op.Kind {
+	case history.Write:
+		return &pb.Call{Request: &pb.Call_Put{Put: &pb.PutRequest{
+			Shard: shard, Token: op.Token, Node: self, Incarnation: incarnation,
+			Key: name(keyPrefix, op.Key), Value: op.Value.Bytes(n.host.Plan().Size(op.Shard, op.Key)),
+		}}}
+	case history.Read:
+		return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: getRequest(op)}}
+	case history.Lookup:
+		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}}
+	case history.Renew:
+		return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: self, Incarnation: incarnation, Tokens: []uint64{op.Token}}}}
+	case history.Release:
+		return &pb.Call{Request: &pb.Call_Release{Release: &pb.ReleaseRequest{Shard: shard, Token: op.Token, Node: self, Incarnation: incarnation}}}
+	}
+	panic("the lab does not send a " + op.Kind.String())
+}
+
+func (n *node) Preload(_ context.Context, l system.Lease, first, count int32) error {
+	ops := make([]*client.Op, count)
+	for i := range count {
+		write := history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token, Key: first + i, Value: history.Preloaded(l.Shard, first+i)}
+		ops[i] = &client.Op{Call: n.call(&write)}
+	}
+	n.submit(ops...)
+	for _, op := range ops {
+		if op.Err != nil {
+			return op.Err
+		}
+	}
+	return nil
+}
+
+func (n *node) Close(ctx context.Context) {
+	n.giveUp()
+	switch <-n.joined; {
+	case n.err != nil:
+	case ctx.Err() != nil:
+		n.client.Drop()
+	default:
+		_ = n.client.Close(ctx) // What it could not release runs out, and the record shows that.
+	}
+}

@@ -1,0 +1,137 @@
+package driver
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/core/holder"
+	"tenure/verify/history"
+	"tenure/verify/lab/system"
+)
+
+// Started records an acquire or a release before it leaves, since it may take effect though the node
+// is killed the next moment. An accept is recorded as an acquire of each of its shards.
+func (n *node) Started(sent *client.Op) {
+	if sent.Tag != nil {
+		return
+	}
+	op := n.begin(sent)
+	var begun []history.Pending
+	for shard := range holder.Won(sent.Call, nil) {
+		op.Kind, op.Shard = history.Acquire, number(shardPrefix, shard)
+		begun = append(begun, n.host.Journal().Begin(op))
+	}
+	if release := sent.Call.GetRelease(); release != nil {
+		op.Kind, op.Shard, op.Token = history.Release, number(shardPrefix, release.Shard), release.Token
+		n.mu.Lock()
+		if g := n.grants[op.Token]; g != nil {
+			op.Due, g.releaseDue = cmp.Or(g.releaseDue, op.Due), 0
+		}
+		n.mu.Unlock()
+		begun = append(begun, n.host.Journal().Begin(op))
+	}
+	if begun != nil {
+		sent.Tag = begun
+	}
+}
+
+func (n *node) begin(sent *client.Op) history.Op {
+	return history.Op{Node: n.host.Number(), Due: n.at(sent.Due), Sent: n.at(sent.Started)}
+}
+
+// Finished records the client's own calls, and wakes whoever submitted any other.
+func (n *node) Finished(sent *client.Op) {
+	switch tag := sent.Tag.(type) {
+	case *sync.WaitGroup:
+		tag.Done()
+	case []history.Pending:
+		tokens := sent.Answer.GetAccept().GetTokens()
+		for i, pending := range tag {
+			op := pending.Op()
+			if i < len(tokens) {
+				op.Token = tokens[i]
+			}
+			n.conclude(&op, sent)
+			pending.End(op)
+		}
+	default:
+		if beat := sent.Call.GetHeartbeat(); beat != nil && n.host.Number() != system.Reader {
+			n.recordBeat(sent, beat.Tokens)
+		}
+	}
+}
+
+func (n *node) recordBeat(sent *client.Op, tokens []uint64) {
+	record := func(kind history.Kind, l system.Lease) {
+		op := n.begin(sent)
+		op.Kind, op.Shard, op.Token = kind, l.Shard, l.Token
+		n.conclude(&op, sent)
+		n.host.Journal().Add(op)
+	}
+	if len(tokens) == 0 || n.riding {
+		record(history.Heartbeat, system.Lease{})
+	}
+	for _, token := range tokens {
+		record(history.Renew, system.Lease{Shard: n.grant(token).shard, Token: token})
+	}
+}
+
+// Lease tells the host what it holds.
+func (n *node) Lease(e client.LeaseEvent) {
+	l := system.Lease{Shard: number(shardPrefix, e.Shard), Token: e.Token}
+	switch e.Change {
+	case client.Granted:
+		n.mu.Lock()
+		n.grants[e.Token] = &grant{shard: l.Shard, handle: make(chan *client.Lease, 1)}
+		n.mu.Unlock()
+		fallthrough
+	case client.Renewed, client.Resumed:
+		n.host.Holds(l, n.at(e.Deadline))
+	case client.Lost:
+		n.host.Lost(l)
+	case client.Yield:
+		n.host.Yield(l)
+	}
+}
+
+// conclude fills in op from the call that carried it.
+func (n *node) conclude(op *history.Op, sent *client.Op) {
+	op.Ended, op.Outcome = n.at(sent.Ended), outcome(op, sent)
+	switch answer := sent.Answer; {
+	case op.Outcome == history.Unknown:
+	case op.Outcome != history.OK:
+		if sent.Unaccounted {
+			op.Flags |= history.Doubt
+		}
+	case op.Kind == history.Acquire:
+		op.Attempt, op.Token = n.at(sent.Sent), cmp.Or(op.Token, answer.GetAcquire().GetToken())
+	case op.Kind == history.Renew:
+		op.Attempt = n.at(sent.Sent)
+	case op.Kind == history.Read && answer.GetRefusal() == nil:
+		op.Value = identify(answer.GetGetMeta().GetValue())
+	case op.Kind == history.Lookup && answer.GetLease().GetHolder() != "":
+		op.Holder, op.Token = number(nodePrefix, answer.GetLease().GetHolder()), answer.GetLease().GetToken()
+	}
+}
+
+func outcome(op *history.Op, sent *client.Op) history.Outcome {
+	refusal := sent.Answer.GetRefusal()
+	switch reason := refusal.GetReason(); {
+	case sent.Answer == nil && sent.Shed && !sent.Unaccounted:
+		return history.Refused
+	case sent.Answer == nil:
+		return history.Unknown
+	case reason == pb.Reason_STALE_TOKEN, op.Kind == history.Renew && slices.Contains(sent.Answer.GetHeartbeat().GetStale(), op.Token):
+		return history.Stale
+	case sent.Answer.GetAccept() != nil && op.Token == 0:
+		return history.Refused
+	case reason == pb.Reason_HELD:
+		return history.Held
+	case refusal == nil, reason == pb.Reason_NOT_FOUND && op.Kind == history.Read:
+		return history.OK
+	}
+	return history.Refused
+}

@@ -1,0 +1,149 @@
+package fleet
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"tenure/verify/history"
+	"tenure/verify/lab/network"
+	"tenure/verify/lab/workload"
+)
+
+// stopPatience is far longer than a worker takes to act on an order, even one that is still starting.
+const stopPatience = 30 * time.Second
+
+// Start starts those of the nodes that have been killed.
+func (f *Fleet) Start(nodes []workload.Range) error {
+	var dying []*worker
+	err := f.each(nodes, func(b *block) error {
+		if !b.killed {
+			return nil
+		}
+		if b.worker != nil {
+			dying = append(dying, b.worker)
+		}
+		return b.restorePower()
+	})
+	for _, w := range dying {
+		<-w.over
+	}
+	return errors.Join(err, f.each(nodes, func(b *block) error {
+		if !b.killed {
+			return nil
+		}
+		return f.start(b)
+	}))
+}
+
+func (b *block) restorePower() error {
+	powerOn := b.powerOn
+	if b.powerOn = nil; powerOn == nil {
+		return nil
+	}
+	return powerOn()
+}
+
+// Kill kills the nodes in one of the workload's ways. Once wait returns, they can no longer act.
+func (f *Fleet) Kill(nodes []workload.Range, how string) (wait func(), err error) {
+	var dying []*worker
+	err = f.each(nodes, func(b *block) error {
+		if b.worker != nil {
+			dying = append(dying, b.worker)
+		}
+		return f.kill(b, how)
+	})
+	return func() {
+		for _, w := range dying {
+			<-w.silent
+		}
+	}, err
+}
+
+func (f *Fleet) kill(b *block, how string) (err error) {
+	w, wasAlive := b.worker, !b.killed
+	if wasAlive {
+		b.killed = true
+		f.note(b, history.Stopping)
+	}
+	switch {
+	case w == nil || b.powerOn != nil:
+	case how == workload.Term:
+		w.Terminate()
+	case how == workload.Power && f.firewall != nil:
+		b.powerOn, err = f.firewall.Drop([]network.Span{network.Nodes(b.First, b.Last)}, []network.Span{network.Everywhere}, false)
+		w.Signal(syscall.SIGKILL)
+	case how == workload.Power && wasAlive && b.pauses == 0:
+		// Its sockets must outlive it, or the kernel would answer for them with resets.
+		w.tell(orders{Halt: powerOff})
+		w.AwaitStopped(stopPatience)
+		f.fellSilent(b, w)
+		b.powerOn = func() error { w.Signal(syscall.SIGKILL); return nil }
+	default:
+		w.Signal(syscall.SIGKILL)
+	}
+	return err
+}
+
+// fellSilent notes, once, that a killed worker can no longer act.
+func (f *Fleet) fellSilent(b *block, w *worker) {
+	select {
+	case <-w.silent:
+	default:
+		f.note(b, history.Killed)
+		if b.pauses > 0 {
+			f.note(b, history.Resumed)
+		}
+		close(w.silent)
+	}
+}
+
+// Pause stops those of the nodes that run, until resume is called.
+func (f *Fleet) Pause(nodes []workload.Range) (resume func()) {
+	paused := map[*block]int{} // To the life that was paused.
+	var stopping []*worker
+	_ = f.each(nodes, func(b *block) error {
+		if b.killed {
+			return nil
+		}
+		paused[b] = b.lives
+		if b.pauses++; b.pauses == 1 && b.local {
+			f.note(b, history.Paused)
+			b.worker.tell(orders{Halt: pause})
+			stopping = append(stopping, b.worker)
+		}
+		return nil
+	})
+	for _, w := range stopping {
+		w.AwaitStopped(stopPatience) // A SIGCONT that came before the stop would be lost.
+	}
+	return func() {
+		_ = f.each(nodes, func(b *block) error {
+			if life, ok := paused[b]; ok && life == b.lives {
+				f.resume(b)
+			}
+			return nil
+		})
+	}
+}
+
+func (f *Fleet) resume(b *block) {
+	if b.pauses--; b.pauses > 0 || !b.local || b.powerOn != nil || !b.worker.Running() {
+		return
+	}
+	b.worker.Signal(syscall.SIGCONT)
+	f.note(b, history.Resumed)
+}
+
+// Cut counts the nodes as not up, until mend is called. Dropping their packets is up to the caller.
+func (f *Fleet) Cut(nodes []workload.Range) (mend func()) {
+	count := func(by int, now history.Condition) {
+		_ = f.each(nodes, func(b *block) error {
+			b.cuts += by
+			f.note(b, now)
+			return nil
+		})
+	}
+	count(+1, history.Cut)
+	return func() { count(-1, history.Mended) }
+}

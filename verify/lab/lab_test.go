@@ -1,0 +1,210 @@
+package lab_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tenure/verify/history"
+	"tenure/verify/judge"
+	"tenure/verify/lab"
+	"tenure/verify/lab/clock"
+	"tenure/verify/lab/driver"
+	"tenure/verify/lab/network"
+	"tenure/verify/lab/process"
+	"tenure/verify/lab/system"
+)
+
+// The test program is also tenure-lab, in every process that has this variable.
+const asLab = "TEST_AS_LAB"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asLab) != "" {
+		os.Exit(lab.Main(os.Args[1:], driver.Tenure))
+	}
+	os.Setenv(asLab, "1")
+	os.Exit(m.Run())
+}
+
+// brief writes a workload of a few seconds, with the shortest leases that there are.
+func brief(t *testing.T, seconds int, events ...string) string {
+	path := filepath.Join(t.TempDir(), "brief.yaml")
+	text := fmt.Sprintf(`{name: brief, seed: 1, duration_s: %d, servers: 3, server_cores: 1,
+  nodes: 12, groups: {rack: [4, 7]}, shards: 60, replicas: 3,
+  lease_ttl_s: 2, renew_interval_s: 0.5, heartbeat_interval_s: 0.25, state_mb: 0.1, value_bytes: [[100, 1]],
+  writes_per_s: 100, reads_per_s: 50, handovers_per_s: 5, stale_per_s: 5, key_skew: 0.99,
+  pass: {renew_p999_ms: 500, wait_max_ms: 500, lost_leases: 0, unled_max_s: 5, rejoin_max_s: 5, catchup_max_s: 5, memory_max_mb: 1000},
+  timeline: [%s]}`, seconds, strings.Join(events, ", "))
+	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// run runs the lab, and returns its exit code and what it said.
+func run(t *testing.T, args ...string) (int, string) {
+	cmd := process.Self(args...)
+	output, err := cmd.CombinedOutput()
+	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
+		t.Error(err)
+	}
+	t.Logf("%s", output)
+	return cmd.ProcessState.ExitCode(), string(output)
+}
+
+// judged returns the record in out and its verdict. It requires that nothing is wrong but the time
+// that things took, which on a busy machine says little.
+func judged(t *testing.T, out string) (*history.Record, *judge.Result) {
+	record, err := history.Load(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := judge.Run(record)
+	for _, v := range result.Violations {
+		if v.Check != judge.Limit && v.Check != judge.Probes {
+			t.Error(v)
+		}
+	}
+	return record, result
+}
+
+func requireSome(t *testing.T, record *history.Record, outcome history.Outcome, kinds ...history.Kind) {
+	t.Helper()
+	for _, kind := range kinds {
+		if !slices.ContainsFunc(record.Ops, func(op history.Op) bool { return op.Kind == kind && op.Outcome == outcome }) {
+			t.Errorf("no %v was %v", kind, outcome)
+		}
+	}
+}
+
+func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
+	out := t.TempDir()
+	run(t, "run", "../../workloads/small.yaml", "--out", out)
+	record, _ := judged(t, out)
+	requireSome(t, record, history.OK, history.Heartbeat, history.Acquire, history.Renew, history.Release, history.Write, history.Read, history.Lookup, history.Probe)
+	requireSome(t, record, history.Stale, history.Write, history.Renew, history.Release)
+	if left, _ := filepath.Glob(filepath.Join(out, "data*")); len(left) > 0 {
+		t.Errorf("%v was left behind", left)
+	}
+}
+
+func TestServersFrozenForLongerThanALeaseFail(t *testing.T) {
+	out := t.TempDir()
+	// A lease that is handed over during the freeze is released and not lost, so there are no handovers.
+	workload := brief(t, 6, "{at_s: 0, do: set_load, handovers_per_s: 0}", "{at_s: 1, do: pause, target: [servers], for_s: 3}")
+	code, _ := run(t, "run", workload, "--out", out, "--tls")
+	_, result := judged(t, out)
+	// A machine so busy that the run is void has not passed it either.
+	if result.LostLeases < 60 || result.Verdict == judge.Pass || code == 0 {
+		t.Errorf("got %s and exit code %d, with %d of 60 leases lost", result.Verdict, code, result.LostLeases)
+	}
+}
+
+// Three machines, which never hear of each other, make one record. The rack lies across two of them.
+func TestFleetInParts(t *testing.T) {
+	servers := found(t)
+	workload, out := brief(t, 8,
+		"{id: nap, at_s: 0.2, do: pause, target: [rack], for_s: 4}",
+		"{id: dark, after: nap.done, delay_s: 1, do: kill, target: [rack], how: power}",
+		"{after: dark, delay_s: 1, do: start, target: [dark]}",
+	), t.TempDir()
+	at, ended := fmt.Sprint(time.Now().Unix()+6), make(chan int)
+	for i := range 3 {
+		go func() {
+			code, _ := run(t, "fleet", workload, "--part", fmt.Sprint(i, "/3"), "--servers", servers, "--start-at", at, "--out", filepath.Join(out, fmt.Sprint(i)))
+			ended <- code
+		}()
+	}
+	if codes := []int{<-ended, <-ended, <-ended}; slices.Max(codes) != 0 {
+		t.Fatalf("the parts ended with %v", codes)
+	}
+	record, _ := judged(t, out)
+	requireSome(t, record, history.OK, history.Write, history.Probe)
+
+	resumed := slices.IndexFunc(record.NodeChanges, func(c history.NodeChange) bool { return c.Now == history.Resumed })
+	if !slices.ContainsFunc(record.Ops, func(op history.Op) bool {
+		return op.Kind == history.Write && op.Outcome == history.Stale && slices.Contains(record.NodeChanges[resumed].Nodes, op.Node) &&
+			(op.Due-record.NodeChanges[resumed].At).Abs() < time.Second
+	}) {
+		t.Error("no node that resumed was fenced off")
+	}
+	if code, said := run(t, "check", filepath.Join(out, "0"), filepath.Join(out, "1")); code == 0 || !strings.Contains(said, "incomplete-record") {
+		t.Error("a record that lacks a part was not reported as such")
+	}
+}
+
+// found starts a cluster as a user would, and returns its addresses.
+func found(t *testing.T) string {
+	addresses, err1 := network.Servers(3)
+	tenure, err2 := driver.Tenure.Open(system.Settings{})
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	var servers []system.Server
+	var list []string
+	for i, a := range addresses {
+		s := system.Server{Name: fmt.Sprint("s", i+1), Address: a, DataDir: t.TempDir()}
+		cmd, err := tenure.Command(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p, err := process.Start(cmd, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { p.Signal(syscall.SIGKILL); p.Wait() })
+		servers, list = append(servers, s), append(list, a.String())
+	}
+	if err := tenure.Found(t.Context(), servers); err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(list, ",")
+}
+
+func TestNothingOutlivesAKilledLab(t *testing.T) {
+	mark := "TEST_MARK=" + t.TempDir()
+	cmd := process.Self("run", brief(t, 60, "{at_s: 0, do: pause, target: [rack, s1]}", "{at_s: 0, do: set_load}"), "--out", t.TempDir())
+	cmd.Env = append(os.Environ(), mark)
+	output, err := cmd.StdoutPipe()
+	if err = errors.Join(err, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "set_load"); {
+	}
+	marked := func() (n int) {
+		paths, _ := filepath.Glob("/proc/[0-9]*/environ")
+		for _, path := range paths {
+			if env, _ := os.ReadFile(path); bytes.Contains(env, []byte(mark)) {
+				n++
+			}
+		}
+		return n
+	}
+	if n := marked(); n < 1+3+3 {
+		t.Errorf("the lab, its servers and its workers are only %d processes", n)
+	}
+	_ = errors.Join(cmd.Process.Kill(), cmd.Wait())
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if !clock.Every(ctx, 10*time.Millisecond, func() bool { return marked() > 0 }) {
+		t.Errorf("%d processes are left", marked())
+	}
+}
+
+func TestBadWorkloadIsRefusedBeforeAnythingStarts(t *testing.T) {
+	out := filepath.Join(t.TempDir(), "out")
+	code, said := run(t, "run", brief(t, 5, "{at_s: 1, do: kill, target: [s9]}"), "--out", out)
+	if _, err := os.Stat(out); code != 2 || !strings.Contains(said, `line 6: "s9" is not a server`) || err == nil {
+		t.Errorf("exit code %d; the output directory: %v", code, err)
+	}
+}

@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tenure/verify/lab/workload"
+)
+
+func mainJob(t *testing.T) *workload.Workload {
+	w, err := workload.Read("../../../workloads/main-job.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func near(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if math.Abs(got-want) > want/20 {
+		t.Errorf("%s: got %g, want %g", what, got, want)
+	}
+}
+
+func TestRatesAndSkewAreOffered(t *testing.T) {
+	const seconds = 30
+	w := mainJob(t)
+	p := New(w)
+	a, twin := p.Arrivals(LoadUnder(w, nil)), New(w).Arrivals(LoadUnder(w, nil))
+	busiest, _ := a.Busiest()
+	var kinds [Stale + 1]float64
+	var onBusiest float64
+	for a.Next.Due < seconds*time.Second {
+		r := a.Take()
+		if other := twin.Take(); other != r {
+			t.Fatalf("two processes drew %+v and %+v", r, other)
+		}
+		if kinds[r.Kind]++; r.Kind == Write && r.Shard == busiest {
+			onBusiest++
+		}
+	}
+	if twin.SkipTo(seconds * time.Second); twin.Next != a.Next {
+		t.Errorf("a process that started late drew %+v, not %+v", twin.Next, a.Next)
+	}
+	near(t, "writes a second", kinds[Write]/seconds, 20_000)
+	near(t, "reads of keys a second", kinds[Read]/seconds, 1000)
+	near(t, "the busiest shard's share", onBusiest/kinds[Write], 0.077) // 1 / the sum of n^-0.99.
+
+	var bytes int
+	for shard := range int32(w.Shards) {
+		for key := range int32(p.Keys) {
+			bytes += p.Size(shard, key)
+		}
+	}
+	near(t, "bytes of state", float64(bytes), 2e9)
+}
+
+func TestNoLoadIsNeverDue(t *testing.T) {
+	w := mainJob(t)
+	w.Load, w.StalePerS = workload.Load{}, 0
+	if next := New(w).Arrivals(LoadUnder(w, nil)).Next; next.Due != math.MaxInt64 {
+		t.Errorf("got %+v", next)
+	}
+}
+
+func TestReplicasAreDistinctUnderAnySkew(t *testing.T) {
+	w := mainJob(t)
+	w.Nodes, w.Replicas, w.Shards, w.PlacementSkew = 5, 5, 100, 50
+	p := New(w)
+	for shard := range int32(w.Shards) {
+		if nodes := slices.Sorted(slices.Values(p.NodesOf(shard))); !slices.Equal(nodes, []int32{0, 1, 2, 3, 4}) {
+			t.Fatalf("shard %d is on %v", shard, nodes)
+		}
+	}
+}

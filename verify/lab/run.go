@@ -1,0 +1,221 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tenure/internal/certs"
+	"tenure/verify/history"
+	"tenure/verify/lab/clock"
+	"tenure/verify/lab/cluster"
+	"tenure/verify/lab/conductor"
+	"tenure/verify/lab/discovery"
+	"tenure/verify/lab/disk"
+	"tenure/verify/lab/fleet"
+	"tenure/verify/lab/network"
+	"tenure/verify/lab/process"
+	"tenure/verify/lab/system"
+	"tenure/verify/lab/watch"
+	"tenure/verify/lab/workload"
+)
+
+// linger is the longest that the schema lets the lab hold a phase.
+const linger = 200 * time.Millisecond
+
+type runCommand struct {
+	trialFlags
+	Program   string `aliases:"tenure" placeholder:"PATH" help:"The server's program, also given as --tenure (default: the one built into the lab)."`
+	TLS       bool   `help:"Use mutual TLS everywhere."`
+	Discovery string `enum:"file,dns" default:"file" help:"The nodes' outside source of addresses: file, or dns, which runs dnsmasq."`
+	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
+	Packets   int    `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip and tc."`
+}
+
+func (r *runCommand) Run(ctx context.Context, p *program) error {
+	w, err := r.read(p)
+	if err != nil {
+		return err
+	}
+	if err := r.checkMachine(w); err != nil {
+		return err
+	}
+	if (dropsPackets(w) || w.Does(workload.StallDisk) || r.Packets > 0) && !network.Isolated() {
+		return isolate(ctx, p.args)
+	}
+	firewall, err := raiseNetwork(w)
+	if err != nil {
+		return err
+	}
+	t, err := newTrial(r.trialFlags, w, clock.New(time.Second), fleet.Config{Origin: history.Origin{Name: "lab"}, Parts: 1, OwnAddresses: true})
+	if err != nil {
+		return err
+	}
+	defer t.remove()
+	addresses, source, err := r.settle(ctx, t)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := t.open(p.driver, w.ServerNames()[:w.Servers]); err != nil {
+		return err
+	}
+	record, err := t.pack(ctx, r.conduct(ctx, t, cluster.Config{Addresses: addresses, Firewall: firewall}, source))
+	if err != nil {
+		return err
+	}
+	t.Say("judging")
+	return (&checkCommand{Records: []string{record}, Out: t.out}).Run(ctx)
+}
+
+func dropsPackets(w *workload.Workload) bool {
+	return w.Any(func(e *workload.Event) bool { return e.Do == workload.Cut || e.How == workload.Power })
+}
+
+func aimsAtPhase(w *workload.Workload) bool {
+	return w.Any(func(e *workload.Event) bool { return e.Stage == workload.Catchup || e.Stage == workload.Joint })
+}
+
+// checkMachine refuses a run whose faults could not be made, before anything starts.
+func (r *runCommand) checkMachine(w *workload.Workload) error {
+	if err := disk.CanStall(); err != nil && w.Does(workload.StallDisk) {
+		return fmt.Errorf("this machine cannot make a stall_disk: %w", err)
+	}
+	// The leader has a connection from every node, besides its files. Go raises its own limit to Max.
+	var files syscall.Rlimit
+	if need := uint64(w.Nodes) + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Max < need {
+		return fmt.Errorf("%d nodes need at least %d open files in a server, and the limit is %d; see ulimit -Hn", w.Nodes, need, files.Max)
+	}
+	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
+		return fmt.Errorf("this machine cannot serve DNS: %w", err)
+	}
+	return nil
+}
+
+// isolate runs the same command in namespaces of its own.
+func isolate(ctx context.Context, args []string) error {
+	cmd := process.Self(args...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	network.Isolate(cmd)
+	inner, err := process.Start(cmd, nil)
+	if err != nil {
+		return fmt.Errorf("this workload's faults need a private network, and so root or user namespaces: %w", err)
+	}
+	defer context.AfterFunc(ctx, func() { inner.Signal(syscall.SIGTERM) })()
+	if state := inner.Wait(); !state.Exited() {
+		return fmt.Errorf("the run ended with %v", state)
+	}
+	return exitCode(inner.Wait().ExitCode())
+}
+
+func raiseNetwork(w *workload.Workload) (*network.Firewall, error) {
+	if !network.Isolated() {
+		return nil, nil
+	}
+	if err := network.RaiseLoopback(); err != nil || !dropsPackets(w) {
+		return nil, err
+	}
+	firewall, err := network.NewFirewall()
+	if err != nil {
+		return nil, fmt.Errorf("a cut or a loss of power needs nftables in the kernel: %w", err)
+	}
+	return firewall, nil
+}
+
+// settle completes the settings: addresses, certificates and the outside source.
+func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.AddrPort, source *discovery.Source, err error) {
+	w, s := t.Plan.Workload, &t.Settings
+	if addresses, err = network.Servers(len(w.ServerNames())); err != nil {
+		return nil, nil, err
+	}
+	if r.Packets > 0 {
+		t.Remark("Each server's link passed %d packets a second each way.", r.Packets)
+		if err := network.Narrow(addresses, r.Packets); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, a := range addresses[:w.Servers] {
+		s.Voters = append(s.Voters, a.String())
+	}
+	if s.Program = r.Program; aimsAtPhase(w) {
+		s.Linger = linger
+	}
+	if r.TLS {
+		s.Authority = filepath.Join(t.scratch, "authority")
+		if _, err := certs.NewAuthority(s.Authority); err != nil {
+			return nil, nil, err
+		}
+	}
+	if r.Discovery == "dns" {
+		source, err = discovery.DNS(ctx, t.scratch, addresses[:w.Servers])
+	} else {
+		source, err = discovery.File(t.scratch, addresses[:w.Servers])
+	}
+	if err == nil {
+		s.Discovery = source.Name
+	}
+	return addresses, source, err
+}
+
+// conduct is the run itself. It leaves no process and no data directory behind.
+func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, source *discovery.Source) (err error) {
+	seating := seat(t)
+	t.Cores, cfg.Seats, cfg.Logs = seating.Fleet, seating.Seats, t.Logs
+	root := cmp.Or(r.Data, t.out)
+	if err := os.MkdirAll(root, 0o755); err != nil {
+		return err
+	}
+	if cfg.Disks, err = os.MkdirTemp(root, "data-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(cfg.Disks)
+	watcher := watch.New(t.Rig)
+	servers, err := cluster.New(t.Rig, cfg, watcher)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, servers.Close()) }()
+	nodes := fleet.New(t.Rig, t.Config, cfg.Firewall)
+	defer nodes.Close()
+	c := conductor.New(t.Rig, conductor.Config{
+		Fleet: nodes, Watcher: watcher, Cluster: servers, Firewall: cfg.Firewall,
+		Publish: func(voters []system.Server) error { return source.Publish(system.Addresses(voters)) },
+	})
+
+	if err := servers.Found(ctx); err != nil {
+		return err
+	}
+	if err := nodes.Prepare(ctx); err != nil {
+		return err
+	}
+	t.play(ctx, c, t.Now()+conductor.Notice)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	c.Revive()
+	defer watcher.Settle()
+	return nodes.Finish(ctx)
+}
+
+// seat divides the cores, and says where that falls short of the workload.
+func seat(t *trial) process.Seating {
+	w, cores := t.Plan.Workload, process.Cores()
+	perServer, servers := int(math.Ceil(w.ServerCores)), len(w.ServerNames())
+	seating := process.Seat(cores, w.Servers, servers, perServer)
+	if float64(perServer) != w.ServerCores {
+		t.Remark("server_cores was rounded up to %d: servers are capped by whole cores.", perServer)
+	}
+	if len(seating.Fleet) == len(cores) {
+		t.Remark("With only %d cores, the servers shared theirs with each other and with the fleet.", len(cores))
+	} else if len(seating.Seats) < servers {
+		t.Remark("The %d servers shared %d sets of %d cores; the fleet had %d others.", servers, len(seating.Seats), perServer, len(seating.Fleet))
+	}
+	return seating
+}

@@ -1,0 +1,199 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tenure/verify/history"
+	"tenure/verify/judge"
+	"tenure/verify/lab/clock"
+	"tenure/verify/lab/conductor"
+	"tenure/verify/lab/fleet"
+	"tenure/verify/lab/plan"
+	"tenure/verify/lab/process"
+	"tenure/verify/lab/system"
+	"tenure/verify/lab/workload"
+)
+
+const progressEvery = 5 * time.Second
+
+// trialFlags are those that `run` and `fleet` share.
+type trialFlags struct {
+	Workload string  `arg:"" type:"path" help:"A YAML file; see workloads/SCHEMA.md."`
+	Seed     *uint64 `help:"In place of the workload's."`
+	System   string  `default:"${system}" help:"The system under test. Any other than ${system} needs the program tenure-lab-SYSTEM."`
+	Style    string  `help:"How the system's nodes keep their leases; see docs/evidence/lab.md."`
+	Out      string  `type:"path" placeholder:"DIR" help:"For the report, the record and the logs (default: a new directory in lab-runs/)."`
+	Sample   int     `placeholder:"N" help:"Thin the record: keep the reads and writes of one shard in N, and histograms of short waits."`
+}
+
+// read reads the workload, unless it hands the whole command over to another system's program.
+func (f *trialFlags) read(p *program) (*workload.Workload, error) {
+	if f.System != p.driver.Name {
+		return nil, handOver(f.System, p.args)
+	}
+	w, err := workload.Read(f.Workload)
+	if err == nil && f.Seed != nil {
+		w.Seed = *f.Seed
+	}
+	return w, err
+}
+
+// handOver runs a system's program in place of this one. In a checkout it builds the program first, so
+// that both systems of a comparison are run by the same lab.
+func handOver(system string, args []string) error {
+	self, _ := os.Executable()
+	program, source := "tenure-lab-"+system, filepath.Join(filepath.Dir(self), "..", "verify", "drivers", system)
+	if _, err := os.Stat(source); err == nil {
+		build := exec.Command("go", "build", "-C", source, "-trimpath", "-o", filepath.Join(filepath.Dir(self), program))
+		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+		if err := build.Run(); err != nil {
+			fmt.Fprintf(os.Stderr, "tenure-lab: looking for an earlier %s, since it cannot be built: %v\n", program, err)
+		}
+	}
+	for _, candidate := range []string{filepath.Join(filepath.Dir(self), program), filepath.Join("bin", program), program} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return syscall.Exec(path, append([]string{path}, args...), os.Environ())
+		}
+	}
+	return fmt.Errorf("there is no %s beside this program, in bin/ or in PATH; `make drivers` builds it", program)
+}
+
+// A trial is one machine's part in one run: its directories, its journal and its fleet.
+//
+//	OUT/record     the packed journals        SCRATCH/journals   while they are written
+//	OUT/logs       one for each process       SCRATCH/...        certificates, nodes' lists of servers
+type trial struct {
+	*system.Rig
+	fleet.Config
+	flags        trialFlags
+	out, scratch string
+	began        atomic.Int64 // When the timed period does, once that is known.
+}
+
+func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Config) (*trial, error) {
+	t := &trial{flags: f, Config: cfg}
+	t.Rig = &system.Rig{Plan: plan.New(w), Clock: c, Say: t.say}
+	out, err := filepath.Abs(cmp.Or(f.Out, filepath.Join("lab-runs", filepath.Base(w.Name)+time.Now().Format("-20060102-150405"))))
+	t.out, t.Logs = out, filepath.Join(out, "logs")
+	for _, earlier := range []string{"record", "logs", "report.json", "report.html"} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(out, earlier)))
+	}
+	if err = errors.Join(err, os.MkdirAll(t.Logs, 0o755)); err != nil {
+		return nil, err
+	}
+	if t.scratch, err = makeScratch(scratchRoot(w, cfg.Parts, out)); err != nil {
+		return nil, err
+	}
+	t.Journals = filepath.Join(t.scratch, "journals")
+	t.Settings = system.Settings{Workload: w, Dir: t.scratch, Style: f.Style}
+	if t.Journal, err = history.Create(t.Journals, t.Origin); err != nil {
+		return nil, errors.Join(err, t.remove())
+	}
+	return t, nil
+}
+
+// scratchRoot prefers memory. Journals on the disk under test would slow it, and be slowed by it.
+func scratchRoot(w *workload.Workload, parts int, fallback string) string {
+	const memory, bytesPerRequest, spare = "/dev/shm", 400, 256 << 20 // Five times a request's size, for set_load and final reads.
+	perSecond := float64(w.Shards)/w.RenewInterval.Seconds() + float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS
+	var fs unix.Statfs_t
+	if unix.Access(memory, unix.W_OK) != nil || unix.Statfs(memory, &fs) != nil ||
+		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*w.Duration.Seconds()*bytesPerRequest/float64(parts)+spare {
+		return fallback
+	}
+	return memory
+}
+
+// makeScratch also removes what labs that were killed have left in root, since that may be memory.
+func makeScratch(root string) (string, error) {
+	const prefix = "tenure-lab-of-%d-"
+	entries, _ := os.ReadDir(root)
+	for _, e := range entries {
+		var pid int
+		if _, err := fmt.Sscanf(e.Name(), prefix, &pid); err == nil && syscall.Kill(pid, 0) == syscall.ESRCH {
+			_ = os.RemoveAll(filepath.Join(root, e.Name())) // It may be another user's.
+		}
+	}
+	return os.MkdirTemp(root, fmt.Sprintf(prefix, os.Getpid()))
+}
+
+func (t *trial) remove() error { return os.RemoveAll(t.scratch) }
+
+// say prints a line, with the time as the timeline counts it.
+func (t *trial) say(format string, args ...any) {
+	at := ""
+	if began := history.Time(t.began.Load()); began != 0 {
+		at = fmt.Sprintf("%.2f s", (t.Now() - began).Seconds())
+	}
+	fmt.Printf("%9s  %s\n", at, fmt.Sprintf(format, args...))
+}
+
+// open opens the system once its settings are complete, and notes what is being run.
+func (t *trial) open(driver system.Driver, voters []string) (err error) {
+	w := t.Plan.Workload
+	setup := history.Setup{
+		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
+		TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration, Voters: voters,
+		Limits: history.Limits{
+			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
+			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
+			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
+			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants,
+		},
+	}
+	if t.flags.Style != "" {
+		setup.System += " (" + t.flags.Style + ")"
+	}
+	for _, e := range w.Timeline {
+		setup.Timeline = append(setup.Timeline, history.Event{ID: e.ID, Do: string(e.Do), Excuse: e.Excuse, Steady: e.Steady, Expect: history.Stage(e.Expect)})
+	}
+	t.Note(setup)
+	t.Say("%s on %s, seed %d; output in %s", w.Name, setup.System, w.Seed, t.out)
+	t.System, err = driver.Open(t.Settings)
+	return err
+}
+
+// play runs the timed period, and says now and then how it is going.
+func (t *trial) play(ctx context.Context, c *conductor.Conductor, began history.Time) {
+	t.began.Store(int64(began))
+	playing, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		t.Sleep(playing, began+progressEvery)
+		clock.Every(playing, progressEvery, func() bool { t.Say("%s", c.Fleet.Summary()); return true })
+	}()
+	go clock.Every(playing, t.MeasureEvery(), func() bool {
+		if u, err := process.OwnUsage(); err == nil {
+			t.Note(history.Usage{At: t.Now(), Process: t.Origin.Name, Tool: true, CPU: u.CPU, Memory: u.Memory})
+		}
+		return true
+	})
+	c.Play(ctx, began)
+}
+
+// pack closes the journal, and moves the record to the output. A run that broke off says why in it.
+func (t *trial) pack(ctx context.Context, broke error) (record string, err error) {
+	if ctx.Err() != nil {
+		return "", errInterrupted
+	}
+	if broke != nil {
+		t.Spoil("%v", broke)
+	}
+	var thin *history.Thinning
+	if t.flags.Sample > 0 {
+		thin = &history.Thinning{Seed: t.Plan.Seed, OneIn: t.flags.Sample, TTL: t.Plan.LeaseTTL}
+	}
+	record = filepath.Join(t.out, "record")
+	return record, errors.Join(t.Journal.Close(), history.Pack(t.Journals, record, thin), t.remove())
+}

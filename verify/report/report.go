@@ -1,0 +1,228 @@
+// Package report presents a verdict three ways: as text that ends in one line for scripts, as
+// report.json, and as report.html, a page that needs no network and no script.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"tenure/verify/history"
+	"tenure/verify/judge"
+)
+
+// Endless stands for an infinite time in report.json and the last line. JSON has no infinity, and a
+// script that compares it with a limit must find it over.
+const Endless = 1e12
+
+// shownPerCheck bounds the violations shown of each check. One bug can break every shard.
+const shownPerCheck = 5
+
+// ExitCode is 0 for a pass, 1 for a failure and 2 for a void run.
+func ExitCode(r *judge.Result) int {
+	return map[judge.Verdict]int{judge.Pass: 0, judge.Fail: 1, judge.Void: 2}[r.Verdict]
+}
+
+// A figure is a named number, in the unit that its name gives.
+type figure struct {
+	name  string
+	value float64
+}
+
+func ms(d time.Duration) float64      { return judge.In(time.Millisecond, d) }
+func seconds(d time.Duration) float64 { return judge.In(time.Second, d) }
+
+// finite rounds a number for a machine to read.
+func finite(v float64) float64 { return math.Round(min(v, Endless)*1000) / 1000 }
+
+func perSecond(r *judge.Result, count int64) float64 {
+	if r.Ended == r.Began {
+		return 0
+	}
+	return float64(count) / (r.Ended - r.Began).Seconds()
+}
+
+func serverCores(r *judge.Result) (cores float64) {
+	for _, s := range r.Servers {
+		cores += s.Cores
+	}
+	return cores
+}
+
+// headline returns the figures that scripts rely on.
+func headline(r *judge.Result) (figures []figure) {
+	for _, b := range r.Bounds(r.Setup.Limits) {
+		figures = append(figures, figure{b.Name, b.Value})
+	}
+	renew, write := r.Load[history.Renew], r.Load[history.Write]
+	figures = append(figures,
+		figure{"renew_p50_ms", ms(renew.Waits.P50)},
+		figure{"renew_p99_ms", ms(renew.Waits.P99)},
+		figure{"renew_max_ms", ms(renew.Waits.Max)},
+		figure{"write_p99_ms", ms(write.Waits.P99)},
+		figure{"renewals_per_s", perSecond(r, renew.Served)},
+		figure{"writes_per_s", perSecond(r, write.Served)},
+		figure{"server_cpu_cores", serverCores(r)},
+	)
+	if r.Setup.Limits.LeaderChanges == nil { // Otherwise it is among the bounds.
+		figures = append(figures, figure{"leader_changes", float64(r.LeaderChanges)})
+	}
+	return figures
+}
+
+// A finding is a violation in words, with times counted from the start of the timed period.
+type finding struct {
+	Check   judge.Check `json:"check"`
+	Summary string      `json:"summary"`
+	Proof   []string    `json:"proof,omitempty"`
+}
+
+func findings(r *judge.Result) []finding {
+	all, shown, count := []finding{}, map[judge.Check]int{}, map[judge.Check]int{}
+	for _, v := range r.Violations {
+		count[v.Check]++
+	}
+	for _, v := range r.Violations {
+		f := finding{Check: v.Check, Summary: v.Summary}
+		switch shown[v.Check]++; {
+		case v.Check == judge.Limit || shown[v.Check] <= shownPerCheck:
+			for _, op := range v.Proof {
+				f.Proof = append(f.Proof, op.Describe(r.Began))
+			}
+		case shown[v.Check] == shownPerCheck+1:
+			f.Summary = fmt.Sprintf("and %d more", count[v.Check]-shownPerCheck)
+		default:
+			continue
+		}
+		all = append(all, f)
+	}
+	return all
+}
+
+func remarks(r *judge.Result) []string {
+	all := append([]string{}, r.Remarks...)
+	if r.Setup.Hollow {
+		all = append(all, "The server only echoed, so nothing was judged. The waits are the floor under any coordinator's.")
+	}
+	if r.Tool.FellBehind() {
+		all = append(all, fmt.Sprintf("The tool fell behind, so the waits are void: it sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
+	}
+	return all
+}
+
+// Print writes the remarks, the violations, and last a line of name=value.
+func Print(w io.Writer, r *judge.Result) {
+	var b strings.Builder
+	for _, remark := range remarks(r) {
+		fmt.Fprintln(&b, remark)
+	}
+	for _, f := range findings(r) {
+		fmt.Fprintf(&b, "%s: %s\n", f.Check, f.Summary)
+		for _, line := range f.Proof {
+			fmt.Fprintln(&b, "   ", line)
+		}
+	}
+	fmt.Fprintf(&b, "verdict=%s", r.Verdict)
+	for _, f := range headline(r) {
+		fmt.Fprintf(&b, " %s=%s", f.name, strconv.FormatFloat(finite(f.value), 'f', -1, 64))
+	}
+	fmt.Fprintln(w, b.String())
+}
+
+// Write puts report.json and report.html in dir.
+func Write(dir string, r *judge.Result) error {
+	data, err := json.MarshalIndent(document(r), "", "  ")
+	if err != nil {
+		return err
+	}
+	html, err := render(r)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "report.html"), html, 0o644)
+}
+
+type object = map[string]any
+
+func document(r *judge.Result) object {
+	doc := object{
+		"verdict": r.Verdict, "violations": findings(r), "remarks": remarks(r),
+		"workload": r.Setup.Name, "system": r.Setup.System, "seed": r.Setup.Seed, "limits": r.Setup.Limits,
+		"duration_s": finite(seconds(r.Ended - r.Began)), "requests_judged": r.Requests,
+		"first_grant_s": finite(seconds(r.FirstGrants)),
+		"tool": object{
+			"cpu_cores": finite(r.Tool.Cores), "issued": r.Tool.Issued, "late": r.Tool.Late,
+			"delay_p999_ms": finite(ms(r.Tool.Delay.P999)), "delay_max_ms": finite(ms(r.Tool.Delay.Max)),
+		},
+	}
+	for _, f := range headline(r) {
+		doc[f.name] = finite(f.value)
+	}
+	load, servers, events := object{}, object{}, []object{}
+	for kind := history.Heartbeat; kind < history.Probe; kind++ {
+		load[kind.String()] = loadDocument(r, r.Load[kind])
+	}
+	for _, s := range r.Servers {
+		servers[s.Name] = object{"cpu_cores": finite(s.Cores), "memory_max_mb": finite(float64(s.MemoryMax) / 1e6)}
+	}
+	for _, e := range r.Events {
+		events = append(events, eventDocument(r, e))
+	}
+	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
+	return doc
+}
+
+func secondsDocument(r *judge.Result) []object {
+	all := []object{}
+	for _, s := range r.Seconds {
+		all = append(all, object{
+			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)),
+			"renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
+		})
+	}
+	return all
+}
+
+func loadDocument(r *judge.Result, l judge.Load) object {
+	return object{
+		"offered_per_s": finite(perSecond(r, l.Offered)), "served_per_s": finite(perSecond(r, l.Served)),
+		"stale": l.Stale, "skipped": l.Skipped, "timed": l.Waits.Count,
+		"p50_ms": finite(ms(l.Waits.P50)), "p99_ms": finite(ms(l.Waits.P99)),
+		"p999_ms": finite(ms(l.Waits.P999)), "max_ms": finite(ms(l.Waits.Max)),
+	}
+}
+
+func eventDocument(r *judge.Result, e judge.Event) object {
+	doc := object{"id": e.ID, "do": e.Do, "what": eventText(e)}
+	if e.Fired != history.Never {
+		doc["fired_s"], doc["catchup_s"] = finite(seconds(e.Fired-r.Began)), finite(seconds(e.Catchup))
+		doc["wait_max_ms"], doc["renew_max_ms"] = finite(ms(e.WaitMax)), finite(ms(e.RenewMax))
+	}
+	if e.Ended != history.Never {
+		doc["ended_s"] = finite(seconds(e.Ended - r.Began))
+	}
+	return doc
+}
+
+func eventText(e judge.Event) string {
+	words := append([]string{e.Do}, e.Target...)
+	for _, name := range e.Add {
+		words = append(words, "+"+name)
+	}
+	for _, name := range e.Remove {
+		words = append(words, "-"+name)
+	}
+	return strings.Join(words, " ")
+}

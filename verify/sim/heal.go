@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+	"tenure/verify/sim/world"
+)
+
+const (
+	serves   = "service within 2 s of a majority"
+	finishes = "a reshape finishes"
+	repairs  = "a lost disk is replaced"
+	rejoins  = "nodes are served again"
+	led      = "a shard with a candidate gets a holder"
+	steady   = "removed servers disturb nobody"
+
+	// A newcomer downloads and settles in under 3 s, and must start again if it loses its data or the
+	// leader changes. A repair may follow.
+	reshapeTime = 10 * time.Second
+	// A node may be in the longest of its back-offs, 4 s, from the one server that it can use.
+	rejoinTime = 4*time.Second + world.Promptly
+	// A dead holder's lease runs out, and then a dead candidate may be waited for.
+	vacancyTime = ttl + 3*time.Second
+)
+
+// requireProgress heals a bare majority of each set of voters, and the newcomers, and leaves the other
+// servers as the turmoil left them or switches them off. Some runs then heal the rest too.
+func (r *run) requireProgress() {
+	r.Run(r.truceUntil - min(r.truceUntil, r.Now()))
+	r.Logf("", "the turmoil is over, in the phase %q", r.Phase())
+	r.calm()
+	if r.Chance(0.1) {
+		r.switchOffRest() // Which is all of them, so far.
+	}
+	r.healNeeded()
+	if r.Chance(0.5) {
+		r.switchOffRest()
+	}
+	if r.strictlyStuck() {
+		return
+	}
+	healedAt := r.Now()
+	r.requireService()
+	r.requireEnd()
+	if r.Chance(0.3) {
+		r.healAll()
+		r.require(repairs, 2*reshapeTime, r.whole)
+		r.requireNodes()
+		r.requireHolders()
+		r.requireSteadiness(healedAt)
+	}
+}
+
+func (r *run) require(promise string, limit time.Duration, done func() bool) {
+	if !r.RunUntil(limit, done) && !r.strictlyStuck() {
+		r.Violate(promise, "not within %v, in the phase %q of configuration %d, with %v healed", limit, r.Phase(), r.Config().Number, r.healed)
+	}
+}
+
+// calm makes each link sound or dead. A leader could keep its office on slow or lossy links, even for
+// seconds after its death, and no promise says how fast the cluster must then be.
+func (r *run) calm() {
+	r.LoseLate()
+	r.Loss, r.Straggling, r.Download.Max, r.LimitEntries = 0, 0, min(r.Download.Max, 100*ms), 1000
+	all := r.machines()
+	for _, from := range all {
+		for _, to := range all {
+			link := from.To(to)
+			*link = world.Link{Cut: link.Cut || (link.Loss > 0 || link.Delay.Max > 0) && r.Chance(0.5)}
+		}
+	}
+}
+
+// healNeeded heals as few more servers as the committed configuration and change need.
+func (r *run) healNeeded() {
+	for _, set := range r.sets() {
+		candidates := shuffled(r, r.intact(set))
+		sick := slices.DeleteFunc(slices.Clone(candidates), func(s *world.Server) bool { return slices.Contains(r.healed, s) })
+		lacking := len(set)/2 + 1 - (len(candidates) - len(sick))
+		for _, s := range sick[:max(0, min(lacking, len(sick)))] {
+			r.heal(s)
+		}
+	}
+	for _, listed := range r.Config().Servers {
+		if listed.Role == pb.Learner {
+			r.heal(r.Server(listed.Name))
+		}
+	}
+}
+
+func (r *run) switchOffRest() {
+	for _, s := range r.Servers {
+		if s.Up() && !slices.Contains(r.healed, s) {
+			s.PowerOff()
+		}
+	}
+}
+
+func (r *run) heal(s *world.Server) {
+	if slices.Contains(r.healed, s) {
+		return
+	}
+	r.Logf(s.Name, "is healed")
+	for _, other := range r.healed {
+		r.connect(s, other)
+	}
+	r.healed = append(r.healed, s)
+	s.Free()
+	s.Resume()
+	if s.Stopping() {
+		s.Kill()
+	}
+	s.Start()
+}
+
+func (r *run) connect(a, b *world.Server) {
+	r.Mend(&a.Machine, &b.Machine)
+	r.Mend(&b.Machine, &a.Machine)
+}
+
+// strictlyStuck reports whether strict restarts may rightly be keeping the cluster down. If so many voters
+// have lost their data that the rest cannot vouch for each other, they are meant to.
+func (r *run) strictlyStuck() bool {
+	return r.Replica.Strict && slices.ContainsFunc(r.sets(), func(set []*pb.Server) bool {
+		vouching := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) })
+		return len(vouching)-1 <= (len(set)-1)/2
+	})
+}
+
+// requireService asks every healed server for a write, again and again, as a node with a session to each would.
+func (r *run) requireService() {
+	served := false
+	var ask func()
+	ask = func() {
+		for _, s := range r.healed {
+			write := &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "prober", RequestId: 1}}}
+			s.Relay(write, func(a *pb.Answer) { served = served || a.GetRegister() != nil })
+		}
+		r.After(100*ms, func() {
+			if !served {
+				ask()
+			}
+		})
+	}
+	began := r.Now()
+	ask()
+	r.require(serves, world.Promptly, func() bool { return served })
+	r.tally.Slowest = r.Now() - began
+	r.Logf("", "the cluster serves again")
+}
+
+// requireEnd also heals whoever leads, because a leader cannot promote a newcomer that it does not hear.
+func (r *run) requireEnd() {
+	r.repeat(200*ms, func() {
+		if leader := r.Leader(); leader != nil {
+			r.heal(leader)
+		}
+		r.healNeeded()
+	})
+	r.require(finishes, reshapeTime, func() bool { return r.Change() == nil })
+}
+
+func (r *run) healAll() {
+	for _, listed := range r.involved() {
+		r.heal(r.Server(listed.Name))
+	}
+	for _, n := range r.fleet {
+		n.Resume()
+		for _, s := range r.Servers {
+			r.Mend(&n.Machine, &s.Machine)
+			r.Mend(&s.Machine, &n.Machine)
+		}
+	}
+}
+
+// whole reports whether every voter is there under its id, and no change is in flight.
+func (r *run) whole() bool {
+	return r.Change() == nil && !slices.ContainsFunc(r.Config().Servers, func(s *pb.Server) bool { return !r.Server(s.Name).Intact(s.Id) })
+}
+
+// requireNodes has each node read until it is answered.
+func (r *run) requireNodes() {
+	waiting := slices.Clone(r.fleet)
+	reads := map[*world.Node]*holder.Op{}
+	r.repeat(20*ms, func() {
+		waiting = slices.DeleteFunc(waiting, func(n *world.Node) bool { return !n.Up() || reads[n] != nil && reads[n].Answer != nil })
+		for _, n := range waiting {
+			if reads[n] == nil || reads[n].Done() {
+				reads[n] = &holder.Op{Call: r.read()}
+				n.Do(func(h *holder.Node, now mono.Instant) { h.Submit(now, reads[n]) })
+			}
+		}
+	})
+	r.require(rejoins, rejoinTime, func() bool { return len(waiting) == 0 })
+}
+
+// requireHolders waits for each shard that a running node could lead to be acted on by some node.
+func (r *run) requireHolders() {
+	held := map[string]bool{}
+	var unled []string
+	look := func() {
+		unled = nil
+		for _, n := range r.Nodes {
+			for _, t := range n.Acting() {
+				held[t.Shard] = true
+			}
+		}
+		for i, n := range r.fleet {
+			for _, c := range r.stands[i] {
+				if n.Up() && !c.Unfit && !held[c.Shard] {
+					unled = append(unled, c.Shard)
+					r.ask(drain(n, true), func(*pb.Answer) {})
+				}
+			}
+		}
+	}
+	look()
+	r.repeat(100*ms, look)
+	r.require(led, vacancyTime, func() bool { return len(unled) == 0 })
+}
+
+// requireSteadiness brings back the servers that were removed, some of which have not heard. First it
+// lets whatever the operator asked for before the healing run its course.
+func (r *run) requireSteadiness(healedAt world.Time) {
+	if len(r.healed) == len(r.Servers) {
+		return
+	}
+	r.require(finishes, reshapeTime, func() bool { return r.Now() > healedAt+world.Promptly && r.Leader() != nil && r.whole() })
+	leader := r.Leader()
+	if leader == nil {
+		return
+	}
+	for _, s := range r.Servers {
+		r.heal(s)
+	}
+	if r.RunUntil(time.Second, func() bool { return !leader.InOffice() }) {
+		r.Violate(steady, "%s has lost office", leader)
+	}
+}

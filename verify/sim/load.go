@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+	"tenure/verify/history"
+	"tenure/verify/sim/world"
+)
+
+type load struct {
+	seeds   []string          // The addresses that nodes are configured with.
+	fleet   []*world.Node     // The newest process of each node.
+	stands  [][]*pb.Candidacy // And what it stands for.
+	claims  []claim           // Leases that nodes have had, most of them dead by now.
+	written map[string]*holder.Op
+	values  history.Value
+}
+
+type claim struct {
+	node *world.Node
+	world.Tenure
+}
+
+func (r *run) startLoad(founders []string) {
+	r.seeds, r.fleet, r.written = founders, make([]*world.Node, r.nodes), map[string]*holder.Op{}
+	r.stands = make([][]*pb.Candidacy, r.nodes)
+	for i := range r.fleet {
+		r.startNode(i)
+	}
+	r.repeat(r.workEvery, r.work)
+	r.repeat(2*r.workEvery, r.probe)
+}
+
+func (r *run) startNode(i int) {
+	cfg := holder.Config{
+		Name: fmt.Sprint("n", i+1), Servers: r.seeds, TTL: ttl,
+		Positions: r.Chance(0.5), Margin: pick(r, 0, 0, 0, 200*ms),
+	}
+	if last := r.fleet[i]; last != nil && r.Chance(0.5) {
+		cfg.Known = last.Known()
+	}
+	n := r.StartNode(cfg, r.drift())
+	r.fleet[i], r.stands[i] = n, r.candidacies()
+	var stand func()
+	stand = func() {
+		if n.Incarnation() != 0 {
+			n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.stands[i], nil) })
+		} else if n.Up() {
+			r.After(100*ms, stand)
+		}
+	}
+	stand()
+}
+
+func (r *run) candidacies() (candidacies []*pb.Candidacy) {
+	for shard := range r.shards {
+		if r.Chance(0.6) {
+			candidacies = append(candidacies, &pb.Candidacy{Shard: shardName(shard), Priority: r.Rand.Int32N(2), Unfit: r.Chance(0.1)})
+		}
+	}
+	return candidacies
+}
+
+func shardName(i int) string { return fmt.Sprint("shard", i+1) }
+
+func (r *run) shard() string { return shardName(r.Rand.IntN(r.shards)) }
+func (r *run) key() string   { return pick(r, "a", "b") }
+
+// work has one node do one thing.
+func (r *run) work() {
+	n := pick(r, r.fleet...)
+	if n.Incarnation() == 0 || n.Paused() {
+		return
+	}
+	n.Do(func(h *holder.Node, now mono.Instant) {
+		switch acting, dice := n.Acting(), r.Rand.IntN(100); {
+		case dice < 50 && len(acting) > 0:
+			c := claim{n, pick(r, acting...)}
+			r.claims = append(r.claims, c)
+			if dice < 35 {
+				h.Submit(now, r.conditional(r.write(c)))
+			} else {
+				n.WriteOnce(r.victim(r.Leader()), r.write(c).Call, dice < 40)
+			}
+		case dice < 55 && len(acting) > 0:
+			h.Release(now, pick(r, acting...).Token)
+		case dice < 65:
+			h.Acquire(now, r.shard())
+		case dice < 90:
+			h.Submit(now, &holder.Op{Call: r.read()})
+		case dice < 93:
+			h.Submit(now, &holder.Op{Call: &pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: r.shard(), Node: n.Name}}}})
+		case dice < 96:
+			h.Submit(now, &holder.Op{Call: drain(n, r.over || r.Chance(0.7))})
+		case len(r.claims) > 0:
+			if c := pick(r, r.claims...); c.node == n {
+				h.Submit(now, r.write(c))
+			}
+		}
+	})
+}
+
+func drain(n *world.Node, undo bool) *pb.Call {
+	return &pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name, Undo: undo}}}
+}
+
+// write makes a put of a value that no other has.
+func (r *run) write(c claim) *holder.Op {
+	r.values++
+	put := &pb.PutRequest{
+		Shard: c.Shard, Token: c.Token, Node: c.node.Name, Incarnation: c.node.Incarnation(),
+		Key: r.key(), Value: r.values.Bytes(history.MinValueBytes),
+	}
+	return &holder.Op{Call: &pb.Call{Request: &pb.Call_Put{Put: put}}}
+}
+
+// conditional makes some puts depend on the key's being as an earlier one left it.
+func (r *run) conditional(op *holder.Op) *holder.Op {
+	put := op.Call.GetPut()
+	if last := r.written[put.Shard+put.Key]; last != nil && r.Chance(0.3) {
+		put.IfRevision = new(last.Answer.GetWrite().GetRevision())
+	}
+	r.written[put.Shard+put.Key] = op
+	return op
+}
+
+func (r *run) read() *pb.Call {
+	if r.Chance(0.3) {
+		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.shard()}}}
+	}
+	return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: r.shard(), Key: r.key()}}}
+}
+
+// probe reads from every server that thinks it leads, and from one other, with no revision to warn it.
+func (r *run) probe() {
+	other := pick(r, r.Servers...)
+	for _, s := range r.Servers {
+		if s == other || s.InOffice() {
+			s.Probe(r.read())
+		}
+	}
+}
+
+// restartNode starts a node's next process after a while, unless another has been started by then.
+func (r *run) restartNode(i int, after time.Duration) {
+	last := r.fleet[i]
+	r.After(after, func() {
+		if r.fleet[i] == last {
+			r.startNode(i)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+// Package sim searches for a schedule that breaks a promise. Each seed makes one run of a simulated
+// world (package world, which also has the checks), and the same seed always makes the same run:
+//
+//  1. Draw the knobs (knobs.go). Each run leaves out most kinds of fault and overdoes the rest, since a
+//     little of everything would keep the cluster too broken to get anywhere interesting.
+//  2. For some seconds, nodes work (load.go), an operator reshapes (operator.go), and faults strike
+//     (faults.go): some at random, and some the instant that a reshape enters a phase or an
+//     election is won.
+//  3. Heal only what the promises need, and require progress (heal.go).
+//  4. Judge every answer that a caller got.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/sim/world"
+)
+
+// Every lease has the shortest ttl, so that many can run out in one run.
+const ttl = pb.MinTTL
+
+type run struct {
+	*world.World
+	knobs
+	tally Tally
+
+	load
+	operator
+	trouble
+}
+
+// Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
+func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
+	tally, err := play(seed, false, trace, verbose)
+	if err == nil && seed%5 == 0 { // So few nodes never strain a leader, so some seeds are played again, spread.
+		_, err = play(seed, true, trace, verbose)
+	}
+	return tally, err
+}
+
+func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error) {
+	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
+	r.Trace, r.Verbose = trace, verbose
+	r.drawKnobs()
+	r.Replica.Spread = spread
+	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
+	r.Logf("", "%+v", r.Physics)
+	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)
+
+	var founders []string
+	for range r.size() {
+		founders = append(founders, r.newServer().Name)
+	}
+	r.Found(founders...)
+	r.OnPhase = r.entered
+	r.startLoad(founders)
+	r.startOperator()
+	r.startTrouble()
+	r.RunUntil(r.turmoil, func() bool { return r.over })
+
+	r.over = true
+	r.requireProgress()
+	if r.Err() == nil {
+		r.tally.Answers = r.Judge(ttl)
+	}
+	r.count()
+	return r.tally, r.Err()
+}
+
+func (r *run) newServer() *world.Server {
+	s := r.Server(fmt.Sprint("s", len(r.Servers)+1))
+	s.SetDrift(r.drift())
+	return s
+}
+
+// entered hears that a reshape has entered a phase at the given server, or that it has won an election.
+func (r *run) entered(phase world.Phase, at *world.Server) {
+	r.After(0, func() {
+		if phase == world.Settled {
+			r.switchOffOld()
+		}
+		if len(r.healed) > 0 {
+			r.healNeeded()
+		} else if !r.over {
+			r.aim(phase, at)
+		}
+	})
+}
+
+// repeat does something again and again, at random gaps with the given mean.
+func (r *run) repeat(mean time.Duration, do func()) {
+	r.After(time.Duration(r.Rand.ExpFloat64()*float64(mean)), func() {
+		do()
+		r.repeat(mean, do)
+	})
+}
+
+func (r *run) between(least, most time.Duration) time.Duration {
+	return r.Draw(world.Range{Min: least, Max: most})
+}
+
+func pick[T any](r *run, from ...T) T { return from[r.Rand.IntN(len(from))] }
+
+func shuffled[T any](r *run, items []T) []T {
+	result := make([]T, len(items))
+	for i, j := range r.Rand.Perm(len(items)) {
+		result[i] = items[j]
+	}
+	return result
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/sim/world"
+)
+
+// A Tally says what some runs have covered.
+type Tally struct {
+	Runs      int
+	Simulated time.Duration
+	Answers   int
+	Grants    int
+	Rollbacks int
+	// Changes that have ended. Those done include the repairs and the full swaps.
+	Done, Repairs, Swaps, Cancelled int
+	// Shapes counts those done by their number of voters, before and after.
+	Shapes [pb.MaxVoters + 1][pb.MaxVoters + 1]int
+	// Met counts how often each fault struck in each phase.
+	Met map[string][world.Phases]int
+	// Slowest is the longest that a cluster took to serve after a majority was healed.
+	Slowest time.Duration
+}
+
+func (t *Tally) met(fault string, phase world.Phase) { t.addMet(fault, phase, 1) }
+
+func (t *Tally) addMet(fault string, phase world.Phase, times int) {
+	if t.Met == nil {
+		t.Met = map[string][world.Phases]int{}
+	}
+	row := t.Met[fault]
+	row[phase] += times
+	t.Met[fault] = row
+}
+
+func (r *run) count() {
+	t := &r.tally
+	t.Simulated, t.Grants = r.Now(), r.Grants()
+	for _, c := range r.Changes() {
+		if c.Phase == pb.Change_CANCELLED {
+			t.Cancelled++
+		}
+		if c.Phase != pb.Change_DONE {
+			continue
+		}
+		t.Done++
+		t.Shapes[len(c.From)][len(c.To)]++
+		if c.Repair {
+			t.Repairs++
+		}
+		if !slices.ContainsFunc(c.From, func(s *pb.Server) bool { return slices.Contains(world.Names(c.To), s.Name) }) {
+			t.Swaps++
+		}
+	}
+}
+
+func (t *Tally) add(o Tally) {
+	t.Runs, t.Simulated, t.Answers, t.Grants = t.Runs+o.Runs, t.Simulated+o.Simulated, t.Answers+o.Answers, t.Grants+o.Grants
+	t.Done, t.Repairs, t.Swaps, t.Cancelled = t.Done+o.Done, t.Repairs+o.Repairs, t.Swaps+o.Swaps, t.Cancelled+o.Cancelled
+	t.Rollbacks, t.Slowest = t.Rollbacks+o.Rollbacks, max(t.Slowest, o.Slowest)
+	for from := range o.Shapes {
+		for to, n := range o.Shapes[from] {
+			t.Shapes[from][to] += n
+		}
+	}
+	for fault, row := range o.Met {
+		for phase, n := range row {
+			t.addMet(fault, world.Phase(phase), n)
+		}
+	}
+}
+
+// Print writes the tally as tables.
+func (t *Tally) Print(out io.Writer) {
+	table, holes := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight), 0
+	fmt.Fprint(table, "fault \\ phase\t")
+	for phase := range world.Phases {
+		fmt.Fprint(table, phase, "\t")
+	}
+	for _, f := range faults {
+		fmt.Fprint(table, "\n", f.name, "\t")
+		for _, n := range t.Met[f.name] {
+			if fmt.Fprint(table, n, "\t"); n == 0 {
+				holes++
+			}
+		}
+	}
+	fmt.Fprint(table, "\n\nvoters from \\ to\t")
+	for to := pb.MinVoters; to <= pb.MaxVoters; to++ {
+		fmt.Fprint(table, to, "\t")
+	}
+	for from := pb.MinVoters; from <= pb.MaxVoters; from++ {
+		fmt.Fprint(table, "\n", from, "\t")
+		for _, n := range t.Shapes[from][pb.MinVoters:] {
+			fmt.Fprint(table, n, "\t")
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+	table.Flush()
+	fmt.Fprintf(out, "%d seeds, %v simulated; %d pairs of fault and phase never met\n", t.Runs, t.Simulated.Round(time.Second), holes)
+	fmt.Fprintf(out, "%d reshapes done (%d full swaps, %d repairs) and %d cancelled; %d disks rolled back\n", t.Done, t.Swaps, t.Repairs, t.Cancelled, t.Rollbacks)
+	fmt.Fprintf(out, "%d leases granted, %d answers judged; service at most %v after healing\n", t.Grants, t.Answers, t.Slowest.Round(time.Millisecond))
+}

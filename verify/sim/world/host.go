@@ -1,0 +1,264 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+)
+
+const (
+	choresEvery = 50 * time.Millisecond
+	// Few enough that a follower which is served from disk needs several fetches.
+	fetchEntries = 16
+)
+
+// A host runs one replica, and holds all that dies with it.
+type host struct {
+	*Server
+	replica *replica.Replica
+	store   *store // What reads see, which is ahead of the disk.
+	storer  *state.Storer
+
+	// Writes that the replica has asked for, and that have not landed.
+	appends  []replica.Append
+	updates  []*state.Update
+	identity *wire.Identity
+	// Whether each kind is under way.
+	appending, updating, saving bool
+
+	download *download
+	calls    []*openCall
+	view     *pb.View
+
+	stirred             bool
+	tickedAt            Time
+	lostTime            time.Duration // To pauses.
+	choresAt, flushedAt Time
+	stopBy              Time // Zero unless it is stopping.
+}
+
+func (s *Server) boot(disk replica.Disk) {
+	opts := s.w.Replica
+	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
+	h := &host{Server: s, storer: state.NewStorer(), tickedAt: s.w.now, flushedAt: s.w.now}
+	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
+	if s.disk.state != nil {
+		h.store = s.disk.state.clone()
+	}
+	var tick func()
+	tick = func() {
+		if h.host == h && h.paused {
+			h.awake(tick)
+		} else if h.host == h {
+			h.w.After(h.until(h.Clock().Add(replica.TickEvery)), tick)
+			h.tick()
+		}
+	}
+	s.w.After(s.w.Draw(Range{0, replica.TickEvery}), tick)
+}
+
+// after gives the replica an event, if it is still there by then.
+func (h *host) after(d time.Duration, event func()) { h.w.After(d, func() { h.post(event) }) }
+
+func (h *host) post(event func()) {
+	h.awake(func() {
+		if h.host == h {
+			event()
+			h.stir()
+		}
+	})
+}
+
+// stir flushes the replica, after letting other events join this one.
+func (h *host) stir() {
+	switch {
+	case h.host != h || h.stirred:
+	case h.w.Batching.Max == 0:
+		h.flush()
+	default:
+		h.stirred = true
+		h.w.After(h.w.Draw(h.w.Batching), h.flush)
+	}
+}
+
+func (h *host) flush() {
+	if h.host == h && h.paused {
+		h.awake(h.flush)
+	} else if h.host == h {
+		h.stirred = false
+		h.carryOut(h.replica.Flush(h.Clock()))
+	}
+}
+
+func (h *host) tick() {
+	if gap := h.w.now - h.tickedAt; gap > 2*replica.TickEvery || h.Timeless {
+		h.lostTime += gap
+	}
+	h.tickedAt = h.w.now
+	if !h.Timeless {
+		h.replica.Tick(h.Clock())
+	}
+	if h.w.now >= h.choresAt {
+		h.choresAt = h.w.now + choresEvery
+		h.checkCalls()
+		h.publish()
+		h.trim()
+	}
+	if h.stopBy != 0 && (h.replica.Idle() || h.w.now >= h.stopBy) {
+		h.close()
+		h.logf("has stopped")
+		h.exit()
+		return
+	}
+	h.stir()
+}
+
+func (h *host) carryOut(fx replica.Effects) {
+	if h.w.Trace != nil {
+		for _, n := range fx.Notes {
+			h.logf("%s %v", n.Message, n.Args)
+		}
+	}
+	h.w.observe(h, &fx)
+	for _, send := range fx.Sends {
+		h.w.send(&Message{h.Server, h.w.serverAt(send.Address), send.Lane, send.Envelope})
+	}
+	for _, reply := range fx.Replies {
+		h.reply(reply)
+	}
+	h.appends, h.updates = append(h.appends, fx.Appends...), append(h.updates, fx.Updates...)
+	if fx.Identity != nil {
+		h.identity = fx.Identity
+	}
+	h.write()
+	for _, q := range fx.Queries {
+		h.read(State, func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
+	}
+	for _, from := range fx.Fetches {
+		h.read(Log, func() { h.fetch(from) })
+	}
+	if fx.Snapshot != nil {
+		h.order(fx.Snapshot)
+	}
+	if fx.End != nil {
+		h.end(fx.End)
+	}
+}
+
+// onDisk does some work when the disk gets to it. A pause does not hold it up, but a crash cancels it.
+func (h *host) onDisk(part Part, takes Range, work func()) {
+	var attempt func()
+	attempt = func() {
+		if h.host == h && h.stalled&part != 0 {
+			h.blocked = append(h.blocked, attempt)
+		} else if h.host == h {
+			work()
+		}
+	}
+	h.w.After(h.w.Draw(takes), attempt)
+}
+
+func (h *host) read(part Part, event func()) { h.onDisk(part, h.w.Store, func() { h.post(event) }) }
+
+// write starts whichever writes are waiting. The log, the state and the identity are not ordered with
+// respect to each other.
+func (h *host) write() {
+	if n := len(h.appends); n > 0 && !h.appending {
+		h.appending = true
+		h.onDisk(Log, h.w.Sync, func() {
+			h.land(n)
+			h.post(func() { h.appending = false; h.replica.Appended(h.Clock(), n) })
+		})
+	}
+	if n := len(h.updates); n > 0 && !h.updating {
+		h.updating = true
+		h.read(State, func() {
+			for h.updating = false; n > 0; n-- {
+				h.replica.Stored(h.Clock(), h.storeNext())
+			}
+		})
+	}
+	if h.identity != nil && !h.saving {
+		h.saving = true
+		h.onDisk(Log, h.w.Save, h.saveIdentity)
+	}
+}
+
+// land puts the oldest n appends on the disk.
+func (h *host) land(n int) {
+	for _, a := range h.appends[:n] {
+		h.disk.append(a)
+	}
+	h.appends = h.appends[n:]
+}
+
+func (h *host) storeNext() []*pb.Answer {
+	u := h.updates[0]
+	answers := must(h.storer.Store(h.store, u))
+	h.updates, h.store.applied = h.updates[1:], u.Head.Applied
+	h.w.stored(h.Server, h.store)
+	return answers
+}
+
+func (h *host) saveIdentity() {
+	if h.identity != nil {
+		h.disk.Identity = h.identity
+	}
+	h.identity, h.saving = nil, false
+}
+
+func (h *host) fetch(from uint64) {
+	entries := h.disk.Entries[:0]
+	if h.disk.Entry(from) != nil {
+		entries = h.disk.Entries[from-h.disk.Base.Index-1:]
+	}
+	h.replica.Fetched(from, slices.Clone(entries[:min(len(entries), fetchEntries)]))
+}
+
+// trim flushes the state if that is due, and cuts from the log what it may.
+func (h *host) trim() {
+	if h.store == nil || h.stalled != 0 || h.w.now-h.flushedAt < h.w.FlushEvery {
+		return
+	}
+	h.disk.state, h.flushedAt = h.store.clone(), h.w.now
+	allBut := func(n uint64) uint64 { return h.disk.Last() - min(n, h.disk.Last()) }
+	through := min(h.store.applied.Index, allBut(h.w.KeepEntries), max(h.Status().Needed, allBut(h.w.LimitEntries)))
+	if through > h.disk.Base.Index {
+		h.disk.trim(through)
+		h.replica.Trimmed(h.disk.Base)
+	}
+}
+
+// close ends the replica in good order, and finishes its writes unless the disk has stalled.
+func (h *host) close() {
+	h.carryOut(h.replica.Close(h.Clock()))
+	if len(h.calls) > 0 {
+		h.w.Violate(answered, "%s closed its replica with %v unanswered", h, h.calls[0].call)
+	}
+	if h.stalled != 0 {
+		return
+	}
+	h.land(len(h.appends))
+	for len(h.updates) > 0 {
+		h.storeNext()
+	}
+	h.saveIdentity()
+}
+
+// end puts a spare in the place of a replica that must not use its id again.
+func (h *host) end(end *replica.End) {
+	h.logf("gives up the id %x: %s", h.ID(), end.Reason)
+	h.w.ended(h.Server, end)
+	stopping := h.stopBy != 0
+	h.halt()
+	if h.format(); !stopping {
+		h.boot(h.disk.load())
+	}
+}
+
+func (h *host) String() string { return fmt.Sprintf("%s (%x)", h.Name, h.ID()) }

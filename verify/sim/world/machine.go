@@ -1,0 +1,80 @@
+package world
+
+import (
+	"time"
+
+	"tenure/internal/core/mono"
+)
+
+// MaxDrift is how far a clock's rate may be from true, in parts per million. It is stated here and
+// not taken from package mono, because it is the promise that mono has to keep.
+const MaxDrift = 10_000
+
+// A Machine runs one server or one node.
+type Machine struct {
+	Name string
+
+	w      *World
+	index  int
+	drift  int64
+	origin mono.Instant
+	links  []Link // By the receiver's index.
+
+	paused bool
+	inbox  []func() // What has happened to it while paused.
+}
+
+func (w *World) newMachine(name string) Machine {
+	w.machines++
+	return Machine{Name: name, w: w, index: w.machines - 1, origin: mono.Instant(w.Draw(Range{time.Second, time.Hour}))}
+}
+
+func (m *Machine) String() string { return m.Name }
+
+func (m *Machine) logf(format string, args ...any) { m.w.Logf(m.Name, format, args...) }
+
+// Clock reads the machine's own clock, which runs through a pause.
+func (m *Machine) Clock() mono.Instant {
+	return m.origin.Add(m.w.now + m.w.now*time.Duration(m.drift)/1e6)
+}
+
+// SetDrift makes the clock run fast or slow from now on, by so many parts per million.
+func (m *Machine) SetDrift(ppm int64) {
+	reading := m.Clock()
+	m.drift = ppm
+	m.origin += reading - m.Clock()
+}
+
+// until returns the true time that must pass before the clock reads t.
+func (m *Machine) until(t mono.Instant) time.Duration {
+	return (t.Sub(m.Clock())*1e6 + time.Duration(1e6+m.drift-1)) / time.Duration(1e6+m.drift)
+}
+
+func (m *Machine) Paused() bool { return m.paused }
+
+// Pause freezes the process. What arrives meanwhile waits for it.
+func (m *Machine) Pause() {
+	m.logf("is paused")
+	m.paused = true
+}
+
+func (m *Machine) Resume() {
+	if !m.paused {
+		return
+	}
+	m.logf("resumes")
+	inbox := m.inbox
+	m.paused, m.inbox = false, nil
+	for _, do := range inbox {
+		m.awake(do)
+	}
+}
+
+// awake does something as soon as the process is not paused.
+func (m *Machine) awake(do func()) {
+	if m.paused {
+		m.inbox = append(m.inbox, do)
+	} else {
+		do()
+	}
+}

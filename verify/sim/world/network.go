@@ -1,0 +1,181 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/wire"
+)
+
+// The transport dials this often, and learns each time if a stranger answers.
+const redialEvery = 150 * time.Millisecond
+
+// A Link is one direction between two machines. The zero Link is healthy.
+type Link struct {
+	Cut   bool
+	Loss  float64
+	Delay Range // On top of the latency.
+
+	dialAt Time
+}
+
+// To returns the link from m to another machine.
+func (m *Machine) To(other *Machine) *Link {
+	if len(m.links) <= other.index {
+		m.links = append(m.links, make([]Link, m.w.machines-len(m.links))...)
+	}
+	return &m.links[other.index]
+}
+
+// reaches reports whether a connection could be made.
+func (m *Machine) reaches(other *Machine) bool { return !m.To(other).Cut && !other.To(m).Cut }
+
+// Cut loses all that one machine sends to another, and what is already on its way.
+func (w *World) Cut(from, to *Machine) { from.To(to).Cut = true }
+
+// Mend makes a link healthy.
+func (w *World) Mend(from, to *Machine) { *from.To(to) = Link{} }
+
+// A Message is an envelope on its way. Intercept may put another in its place, but not change it.
+type Message struct {
+	From, To *Server
+	Lane     wire.Lane
+	Envelope *wire.Envelope
+}
+
+// A Fate is what Intercept decides.
+type Fate int
+
+const (
+	Pass Fate = iota // To the network, which may yet lose it.
+	Drop
+	Hold // Until Release.
+)
+
+// Release sends on, in order, the held messages that match. It returns how many did.
+func (w *World) Release(match func(*Message) bool) (released int) {
+	w.held = slices.DeleteFunc(w.held, func(m *Message) bool {
+		if !match(m) {
+			return false
+		}
+		w.carry(m)
+		released++
+		return true
+	})
+	return released
+}
+
+func (w *World) send(m *Message) {
+	fate := Pass
+	if w.Intercept != nil {
+		fate = w.Intercept(m)
+	}
+	switch link := m.From.To(&m.To.Machine); {
+	case fate == Drop:
+	case fate == Hold:
+		w.held = append(w.held, m)
+	case link.Cut || w.Chance(w.Loss+link.Loss):
+		w.lose(m)
+	case w.Chance(w.Duplication):
+		w.carry(m)
+		w.carry(&Message{m.From, m.To, m.Lane, proto.CloneOf(m.Envelope)})
+	default:
+		w.carry(m)
+	}
+}
+
+func (w *World) carry(m *Message) {
+	late, purges := w.Draw(m.From.To(&m.To.Machine).Delay), w.purges
+	if w.Chance(w.Straggling) {
+		late += w.Draw(w.Straggle)
+	}
+	w.After(w.Draw(w.Latency)+late, func() {
+		if late == 0 || purges == w.purges {
+			w.arrive(m)
+		}
+	})
+}
+
+// LoseLate loses the envelopes on their way that were to come late.
+func (w *World) LoseLate() { w.purges++ }
+
+func (w *World) arrive(m *Message) {
+	switch h := m.To.host; {
+	case m.To.paused:
+		m.To.awake(func() { w.arrive(m) })
+	case h == nil || m.From.To(&m.To.Machine).Cut:
+		w.lose(m)
+	case m.To.ID() != m.Envelope.To:
+		w.lose(m)
+		w.meetStranger(m)
+	default:
+		if w.Verbose {
+			m.To.logf("<- %v", m)
+		}
+		h.replica.Receive(m.To.Clock(), m.Envelope)
+		h.stir()
+	}
+}
+
+// lose tells the sender of lost entries, as the transport does.
+func (w *World) lose(m *Message) {
+	if h := m.From.host; h != nil && m.Lane == wire.Entries {
+		h.after(w.Draw(w.Latency), func() { h.replica.Unreachable(m.Envelope.To) })
+	}
+}
+
+func (w *World) meetStranger(m *Message) {
+	h, link := m.From.host, m.From.To(&m.To.Machine)
+	if h != nil && w.now >= link.dialAt && m.From.reaches(&m.To.Machine) {
+		link.dialAt = w.now + redialEvery
+		found := m.To.Status().Description
+		h.after(w.Draw(w.Latency), func() { h.replica.Stranger(m.From.Clock(), m.Envelope.To, found) })
+	}
+}
+
+// Disconnect tells one server that its connection from another has closed, as if that one had died.
+func (w *World) Disconnect(from, at *Server) {
+	if h, id := at.host, from.ID(); h != nil && !from.To(&at.Machine).Cut {
+		h.after(w.Draw(w.Latency), func() { h.replica.Disconnected(at.Clock(), id) })
+	}
+}
+
+// Raft decodes the Raft messages in the envelope.
+func (m *Message) Raft() (messages []*raftpb.Message) {
+	for _, encoded := range m.Envelope.Raft {
+		decoded := &raftpb.Message{}
+		if err := proto.Unmarshal(encoded, decoded); err != nil {
+			panic(fmt.Sprintf("%s sent a Raft message that does not decode: %v", m.From, err))
+		}
+		messages = append(messages, decoded)
+	}
+	return messages
+}
+
+func (m *Message) String() string {
+	var parts []string
+	for _, r := range m.Raft() {
+		part := fmt.Sprintf("%v term=%d log=%d/%d commit=%d", r.GetType(), r.GetTerm(), r.GetIndex(), r.GetLogTerm(), r.GetCommit())
+		if len(r.Entries) > 0 {
+			part += fmt.Sprintf(" entries=%d", len(r.Entries))
+		}
+		if r.GetReject() {
+			part += " rejected"
+		}
+		parts = append(parts, part)
+	}
+	e := m.Envelope
+	if g := e.Gossip; g != nil {
+		parts = append(parts, fmt.Sprintf("gossip %v config=%d stored=%d hint=%d leads=%d trimmed=%d removed=%t",
+			g.Stage, e.Config, g.Stored, g.CommitHint.GetIndex(), g.LeaderTerm, g.Trimmed, g.Removed))
+	}
+	if len(e.Calls)+len(e.Replies) > 0 {
+		parts = append(parts, fmt.Sprintf("%d calls, %d replies", len(e.Calls), len(e.Replies)))
+	}
+	return m.From.Name + ": " + strings.Join(parts, "; ")
+}

@@ -1,0 +1,166 @@
+package world
+
+import (
+	"errors"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+)
+
+// A dial that nothing accepts is given up after this long.
+const dialTimeout = 5 * retransmitEvery
+
+var errBroken = errors.New("the connection broke")
+
+// A Node is one process of a database node. Its application acts on a lease for as long as the holder
+// lets it, bids when canvassed and releases when asked to yield.
+type Node struct {
+	Machine
+
+	holder   *holder.Node // Nil once it has ended.
+	sessions map[holder.SessionID]*session
+	wakeAt   mono.Instant
+	known    *pb.Configuration
+
+	number      int32 // Among all processes.
+	incarnation uint64
+	open        []*holder.Op
+	acting      []Tenure
+}
+
+// StartNode starts a process whose clock is off by drift parts per million. An earlier one of the same
+// name is left running.
+func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
+	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known}
+	n.SetDrift(drift)
+	n.logf("starts")
+	n.holder, w.Nodes = must(holder.New(n.Clock(), cfg, w.newRand())), append(w.Nodes, n)
+	n.Do(func(*holder.Node, mono.Instant) {})
+	return n
+}
+
+func (n *Node) Up() bool { return n.holder != nil }
+
+// Incarnation is zero until the node has registered.
+func (n *Node) Incarnation() uint64 { return n.incarnation }
+
+// Known is the configuration that the node would hand to its next process.
+func (n *Node) Known() *pb.Configuration { return n.known }
+
+// Acting returns the leases that the application may act on at this instant.
+func (n *Node) Acting() []Tenure {
+	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.until <= n.Clock() })
+	return n.acting
+}
+
+// Do gives the holder an event, as soon as the process is not paused.
+func (n *Node) Do(event func(h *holder.Node, now mono.Instant)) {
+	n.awake(func() {
+		if n.Up() {
+			event(n.holder, n.Clock())
+			n.flush()
+		}
+	})
+}
+
+// Kill ends the process. Its leases run out.
+func (n *Node) Kill() {
+	if n.Up() {
+		n.logf("is killed")
+		n.paused, n.inbox = false, nil
+		n.Do((*holder.Node).Drop)
+	}
+}
+
+func (n *Node) flush() {
+	n.incarnation = n.holder.Incarnation()
+	fx := n.holder.Flush(n.Clock())
+	n.open = append(n.open, fx.Started...)
+	for _, op := range fx.Finished {
+		n.open = slices.DeleteFunc(n.open, func(other *holder.Op) bool { return other == op })
+		n.w.record(n, op)
+	}
+	for _, event := range fx.Leases {
+		n.act(event)
+	}
+	n.transmit(fx)
+	for _, shard := range fx.Canvass {
+		n.soon(func(h *holder.Node, _ mono.Instant) { h.Bid(shard, n.w.Rand.Uint64N(3), true) })
+	}
+	if fx.Save != nil {
+		n.known = fx.Save
+	}
+	if fx.Discover {
+		addresses := Names(n.w.Config().Servers)
+		n.soon(func(h *holder.Node, now mono.Instant) { h.Discovered(now, addresses) })
+	}
+	if err := n.holder.Err(); err != nil {
+		n.logf("ends: %v", err)
+		n.holder = nil
+	} else if n.wakeAt <= n.Clock() || fx.Wake < n.wakeAt {
+		n.wake(fx.Wake)
+	}
+}
+
+func (n *Node) soon(event func(*holder.Node, mono.Instant)) {
+	n.w.After(n.w.Draw(n.w.Latency), func() { n.Do(event) })
+}
+
+func (n *Node) wake(at mono.Instant) {
+	if n.wakeAt = at; at == mono.Never {
+		return
+	}
+	n.w.After(max(0, n.until(at)), func() {
+		if n.wakeAt == at {
+			n.wakeAt = mono.Never
+			n.Do(func(*holder.Node, mono.Instant) {})
+		}
+	})
+}
+
+func (n *Node) transmit(fx *holder.Effects) {
+	for _, id := range fx.Hangups {
+		if c := n.sessions[id]; c != nil {
+			c.up.send(c.close)
+			delete(n.sessions, id)
+		}
+	}
+	for _, d := range fx.Dials {
+		n.dial(d.Session, n.w.serverAt(d.Address))
+	}
+	for _, send := range fx.Sends {
+		n.sessions[send.Session].send(send.Calls)
+	}
+}
+
+func (n *Node) dial(id holder.SessionID, s *Server) {
+	accepted := false
+	delivered := func(d *pb.Delivery) {
+		accepted = true
+		n.Do(func(h *holder.Node, now mono.Instant) { h.Delivered(now, id, d) })
+	}
+	broke := func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Broke(now, id, errBroken) }) }
+	n.sessions[id] = s.open(&n.Machine, delivered, broke)
+	n.w.After(dialTimeout, func() {
+		if !accepted {
+			broke()
+		}
+	})
+}
+
+func (n *Node) act(event holder.LeaseEvent) {
+	if event.Change != holder.Renewed || n.w.Verbose {
+		n.logf("%s %v, token %d", event.Shard, event.Change, event.Token)
+	}
+	if event.Change == holder.Yield {
+		n.soon(func(h *holder.Node, now mono.Instant) { h.Release(now, event.Token) })
+		return
+	}
+	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.Token == event.Token })
+	if event.Change == holder.Granted || event.Change == holder.Renewed || event.Change == holder.Resumed {
+		n.acting = append(n.acting, Tenure{event.Shard, event.Token, event.Deadline})
+		n.w.acts(n, event.Shard, event.Token)
+	}
+}

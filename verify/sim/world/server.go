@@ -1,0 +1,227 @@
+package world
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+)
+
+// MaxStopTime is how long a server takes at most when asked to stop, handed over or not.
+const MaxStopTime = 2 * time.Second
+
+// A Server is a machine with a disk, on which a replica may be running. Its name is also its address.
+type Server struct {
+	Machine
+	// Timeless stops the replica's ticks, so that it answers but starts nothing: no election, no heartbeat.
+	Timeless bool
+
+	disk     *Disk
+	ids      uint64 // How many it has had.
+	host     *host  // Nil while it is down.
+	sessions []*session
+	off      bool // The machine is down too, so nothing refuses a connection.
+
+	stalled Part
+	blocked []func() // Disk work that waits for the stall to end.
+}
+
+// A Part is a part of a disk that can stall by itself.
+type Part uint8
+
+const (
+	Log   Part = 1 << iota // With the identity.
+	State                  // With downloads.
+)
+
+// Server returns the server with that name. The first time, it starts one on an empty disk. Ids rise
+// in the order in which servers are first named.
+func (w *World) Server(name string) *Server {
+	if s := w.serverAt(name); s != nil {
+		return s
+	}
+	s := &Server{Machine: w.newMachine(name)}
+	w.Servers = append(w.Servers, s)
+	s.format()
+	s.Start()
+	return s
+}
+
+func (w *World) serverAt(address string) *Server {
+	for _, s := range w.Servers {
+		if s.Name == address {
+			return s
+		}
+	}
+	return nil
+}
+
+// Found makes a cluster of spares, as `tenure cluster init` does.
+func (w *World) Found(names ...string) {
+	first := &pb.Configuration{ClusterId: "simulated", Number: 1}
+	for _, name := range names {
+		founder := w.Server(name).Status().Description.Server
+		founder.Role = pb.Voter
+		first.Servers = append(first.Servers, founder)
+	}
+	w.Ledger.found(first)
+	for _, name := range names {
+		h, founded := w.Server(name).host, &store{}
+		if refusal := h.replica.Reserve(first); refusal != nil {
+			panic(refusal)
+		}
+		h.flush()
+		if err := state.Found(founded, first); err != nil {
+			panic(err)
+		}
+		founded.applied = must(state.Head(founded)).Applied
+		h.install(founded)
+	}
+}
+
+// Leader returns the running server that is in office in the highest term, or nil.
+func (w *World) Leader() (leader *Server) {
+	var term uint64
+	for _, s := range w.Servers {
+		if s.Up() && s.host.replica.InOffice() > term {
+			leader, term = s, s.host.replica.InOffice()
+		}
+	}
+	return leader
+}
+
+func (s *Server) ID() uint64 { return s.disk.Identity.Id }
+func (s *Server) Up() bool   { return s.host != nil }
+
+// Stopping reports whether the server has been asked to stop, and has not yet.
+func (s *Server) Stopping() bool { return s.Up() && s.host.stopBy != 0 }
+
+// InOffice reports whether the server believes that it leads.
+func (s *Server) InOffice() bool { return s.Up() && s.host.replica.InOffice() != 0 }
+
+// Status is the replica's own account. The server must be up.
+func (s *Server) Status() replica.Status { return s.host.replica.Status() }
+
+// Do gives the replica an event of the caller's making. The server must be up.
+func (s *Server) Do(event func(r *replica.Replica, now mono.Instant)) {
+	h := s.host
+	h.after(0, func() { event(h.replica, s.Clock()) })
+}
+
+// Disk returns a copy of what a power cut would leave.
+func (s *Server) Disk() *Disk { return s.disk.clone() }
+
+// Intact reports whether the server still has that id, and all that it has written under it.
+func (s *Server) Intact(id uint64) bool {
+	return s.ID() == id && !s.disk.copied && !s.disk.rolledBack
+}
+
+// Start starts the server, unless it is up.
+func (s *Server) Start() {
+	if s.Up() {
+		return
+	}
+	if s.disk.copied {
+		s.logf("finds that its directory is a copy")
+		s.format()
+	}
+	s.logf("starts as %x, with a log to %d", s.ID(), s.disk.Last())
+	s.off = false
+	s.boot(s.disk.load())
+}
+
+// PowerOff stops the machine without a word to anyone. All that was not synced is lost.
+func (s *Server) PowerOff() {
+	s.logf("loses power")
+	s.off = true
+	s.halt()
+}
+
+// Kill ends the process. Its connections close, and some of its unsynced appends may reach the disk.
+func (s *Server) Kill() {
+	if s.Up() {
+		s.logf("is killed")
+		s.host.land(s.w.Rand.IntN(len(s.host.appends) + 1))
+		s.exit()
+	}
+}
+
+// Terminate asks the server to stop, which it does once it has handed over and answered its calls.
+func (s *Server) Terminate() {
+	if h := s.host; h != nil {
+		s.logf("is asked to stop")
+		h.after(0, func() {
+			h.replica.Stop()
+			h.stopBy = s.w.now + MaxStopTime
+			h.publish()
+		})
+	}
+}
+
+func (s *Server) exit() {
+	s.halt()
+	for _, other := range s.w.Servers {
+		s.w.Disconnect(s, other)
+	}
+}
+
+func (s *Server) halt() {
+	if s.Up() {
+		s.host.abandonCalls()
+	}
+	for _, session := range slices.Clone(s.sessions) {
+		session.close()
+	}
+	s.host, s.paused, s.inbox, s.blocked = nil, false, nil, nil
+}
+
+// Wipe kills the server and empties its disk.
+func (s *Server) Wipe() {
+	s.Kill()
+	s.logf("loses its disk")
+	s.format()
+}
+
+// RestoreFiles kills the server and puts back a copy of its directory, which it will know for one.
+func (s *Server) RestoreFiles(backup *Disk) { s.restore(backup, "files").copied = true }
+
+// RestoreBlocks kills the server and rolls its disk back, which only other servers can tell.
+func (s *Server) RestoreBlocks(backup *Disk) { s.restore(backup, "blocks").rolledBack = true }
+
+func (s *Server) restore(backup *Disk, how string) *Disk {
+	s.Kill()
+	s.logf("has its %s restored: term %d, log to %d", how, backup.Hard.GetTerm(), backup.Last())
+	s.mount(backup.clone())
+	return s.disk
+}
+
+// format gives the server an empty disk and a new id.
+func (s *Server) format() {
+	s.ids++
+	s.mount(&Disk{Identity: &wire.Identity{Id: uint64(s.index+1)<<16 | s.ids}})
+}
+
+func (s *Server) mount(d *Disk) {
+	s.disk = d
+	s.w.disks[s.ID()] = append(s.w.disks[s.ID()], d)
+}
+
+// Stall makes parts of the disk block, until Free.
+func (s *Server) Stall(parts Part) {
+	s.logf("has a stalled disk: log %t, state %t", parts&Log != 0, parts&State != 0)
+	s.stalled |= parts
+}
+
+func (s *Server) Free() {
+	if s.stalled != 0 {
+		s.logf("has its disk back")
+	}
+	for _, work := range s.blocked {
+		s.w.After(0, work)
+	}
+	s.stalled, s.blocked = 0, nil
+}

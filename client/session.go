@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"sync"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +12,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/frame"
+	"tenure/internal/mailbox"
 )
 
 // A node's messages are a few dozen bytes. A large one gets a buffer of its own.
@@ -21,10 +21,7 @@ const sessionBuffer = 4 << 10
 // A session is a connection of its own, with one goroutine for each direction.
 type session struct {
 	hangUp context.CancelFunc
-
-	mu     sync.Mutex
-	outbox []*pb.Calls // Bounded by the core, which hangs up on a session that does not answer.
-	filled chan struct{}
+	outbox *mailbox.Box[*pb.Calls] // Bounded by the core, which hangs up on a session that does not answer.
 }
 
 func (n *Node) driveSessions(out *holder.Effects) {
@@ -34,7 +31,7 @@ func (n *Node) driveSessions(out *holder.Effects) {
 	}
 	for _, dial := range out.Dials {
 		ctx, cancel := context.WithCancel(n.life)
-		s := &session{hangUp: cancel, filled: make(chan struct{}, 1)}
+		s := &session{hangUp: cancel, outbox: mailbox.New[*pb.Calls]()}
 		n.sessions[dial.Session] = s
 		go func() {
 			err := n.runSession(ctx, dial, s)
@@ -42,7 +39,7 @@ func (n *Node) driveSessions(out *holder.Effects) {
 		}()
 	}
 	for _, send := range out.Sends {
-		n.sessions[send.Session].post(send.Calls)
+		n.sessions[send.Session].outbox.Put(send.Calls)
 	}
 }
 
@@ -79,31 +76,20 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	}
 }
 
-func (s *session) post(calls *pb.Calls) {
-	s.mu.Lock()
-	s.outbox = append(s.outbox, calls)
-	s.mu.Unlock()
-	select {
-	case s.filled <- struct{}{}:
-	default:
-	}
-}
-
 func closer(conn net.Conn) func() { return func() { conn.Close() } }
 
 func (s *session) sendAll(ctx context.Context, conn net.Conn) {
 	defer s.hangUp() // The reading side reports it.
 	var batch []*pb.Calls
 	buf := make([]byte, 0, sessionBuffer)
-	for await(ctx, s.filled) == nil {
-		s.mu.Lock()
-		batch, s.outbox = s.outbox, batch[:0]
-		s.mu.Unlock()
+	for await(ctx, s.outbox.Ready()) == nil {
+		batch = s.outbox.TakeAll(batch[:0])
 		frames, err := buf, error(nil)
 		for i := 0; i < len(batch) && err == nil; i++ {
 			frames, err = frame.AppendMessage(frames, batch[i])
 		}
-		if clear(batch); err == nil && len(frames) > 0 {
+		clear(batch)
+		if err == nil && len(frames) > 0 {
 			_, err = conn.Write(frames)
 		}
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -15,6 +14,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/store"
@@ -28,46 +28,19 @@ const (
 	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
 )
 
-// A queue hands work from the loop to workers. It has no bound of its own, because the loop must never
-// wait: the replica bounds what it has outstanding.
-type queue[T any] struct {
-	mu    sync.Mutex
-	items []T
-	wake  chan struct{}
-}
-
-func (q *queue[T]) push(items ...T) {
-	if len(items) == 0 {
-		return
-	}
-	q.mu.Lock()
-	q.items = append(q.items, items...)
-	q.mu.Unlock()
-	signal(q.wake)
-}
-
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
-// start starts workers, which each take all that is waiting. They finish the queue before they stop.
-func (q *queue[T]) start(h *host, workers int, doing string, work func([]T) error) {
-	q.wake = make(chan struct{}, 1)
+// startQueue starts workers, which each take all that is waiting and finish the queue before they stop.
+// The queue has no bound of its own, because the loop must never wait: the replica bounds what it has outstanding.
+func startQueue[T any](h *host, workers int, doing string, work func([]T) error) *mailbox.Box[T] {
+	queue := mailbox.New[T]()
 	for range workers {
 		h.workers.Go(func() {
 			for last := false; !last; {
 				select {
-				case <-q.wake:
+				case <-queue.Ready():
 				case <-h.ctx.Done():
 					last = true
 				}
-				q.mu.Lock()
-				items := q.items
-				q.items = nil
-				q.mu.Unlock()
+				items := queue.TakeAll(nil)
 				if len(items) == 0 {
 					continue
 				}
@@ -78,17 +51,18 @@ func (q *queue[T]) start(h *host, workers int, doing string, work func([]T) erro
 			}
 		})
 	}
+	return queue
 }
 
 func (h *host) startWorkers() {
-	h.identities.start(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
+	h.identities = startQueue(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
 	if h.store == nil {
 		return
 	}
 	storer := state.NewStorer()
-	h.appends.start(h, 1, "write the log", h.writeLog)
-	h.updates.start(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
-	h.queries.start(h, queryWorkers, "read the state", h.query)
+	h.appends = startQueue(h, 1, "write the log", h.writeLog)
+	h.updates = startQueue(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
+	h.queries = startQueue(h, queryWorkers, "read the state", h.query)
 	h.workers.Go(h.tidy)
 }
 

@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -52,10 +53,10 @@ type host struct {
 	ending        *ending
 
 	workers    sync.WaitGroup
-	appends    queue[replica.Append]
-	updates    queue[*state.Update]
-	queries    queue[replica.Query]
-	identities queue[*wire.Identity]
+	appends    *mailbox.Box[replica.Append]
+	updates    *mailbox.Box[*state.Update]
+	queries    *mailbox.Box[replica.Query]
+	identities *mailbox.Box[*wire.Identity]
 	download   *download
 
 	publishedAt mono.Instant
@@ -150,7 +151,7 @@ func (h *host) run(stop context.Context) *ending {
 	defer tick.Stop()
 	stopping, stoppingSince := stop.Done(), mono.Never
 	var intakeAt mono.Instant
-	more := make(chan struct{}, 1)
+	more := mailbox.NewBell()
 	for h.ending == nil {
 		select {
 		case event := <-h.events:
@@ -183,7 +184,7 @@ func (h *host) run(stop context.Context) *ending {
 		h.hearAll()
 		out := h.replica.Flush(h.now())
 		if h.carryOut(out); out.More {
-			signal(more)
+			more.Ring()
 		}
 	}
 	for h.inbox.close(); h.takeIn(); {
@@ -273,14 +274,14 @@ func (h *host) carryOut(out replica.Effects) {
 	for _, send := range out.Sends {
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
-	h.appends.push(out.Appends...)
-	h.updates.push(out.Updates...)
-	h.queries.push(out.Queries...)
+	h.appends.Put(out.Appends...)
+	h.updates.Put(out.Updates...)
+	h.queries.Put(out.Queries...)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
 	}
 	if out.Identity != nil {
-		h.identities.push(out.Identity)
+		h.identities.Put(out.Identity)
 	}
 	if out.Snapshot != nil && h.ending == nil {
 		h.order(out.Snapshot)

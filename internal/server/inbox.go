@@ -2,12 +2,12 @@ package server
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
+	"tenure/internal/mailbox"
 )
 
 // In replica.Weigh's kibibytes, for each class: two thirds of a second of the fleet's renewals. It fills
@@ -20,53 +20,48 @@ const maxIntake = 2 << 10
 
 // The inbox holds callers' requests until the loop takes them in, the more urgent classes first.
 type inbox struct {
-	mu       sync.Mutex
-	isOpen   bool
-	requests [replica.Classes][]replica.Request
-	weight   [replica.Classes]int
+	requests [replica.Classes]mailbox.Box[replica.Request]
 	taken    []replica.Request // Only the loop touches it.
-	wake     chan struct{}
+	wake     mailbox.Bell
+
+	mu     sync.RWMutex // Held through a put, so that none lands after close and goes unanswered.
+	isOpen bool
 }
 
 // put queues a request, or refuses it at once. The loop comes for it after a ring.
 func (in *inbox) put(r replica.Request) *pb.Refusal {
 	class, weight := replica.Weigh(r.Call)
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	switch {
-	case !in.isOpen:
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	if !in.isOpen {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server is starting, stopping or installing a state").After(retryHint())
-	case in.weight[class] > maxInbox:
+	}
+	queued := in.requests[class].Offer(r, weight, maxInbox)
+	if !queued {
 		return pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with calls of this kind").After(retryHint())
 	}
-	in.requests[class], in.weight[class] = append(in.requests[class], r), in.weight[class]+weight
 	return nil
 }
 
-func (in *inbox) ring() { signal(in.wake) }
+func (in *inbox) ring() { in.wake.Ring() }
 
 func retryHint() time.Duration { return replica.MinRetryHint + rand.N(replica.RetrySpread) }
 
 // drain hands over one intake, and reports whether more is waiting.
 func (in *inbox) drain(take func(replica.Request)) (more bool) {
-	in.mu.Lock()
-	for class, requests := range in.requests {
-		n, left := 0, in.weight[class]-maxIntake
-		for ; n < len(requests) && in.weight[class] > left; n++ {
-			_, weight := replica.Weigh(requests[n].Call)
-			in.weight[class] -= weight
-		}
-		in.taken = append(in.taken, requests[:n]...)
-		in.requests[class], more = slices.Delete(requests, 0, n), more || n < len(requests)
+	for class := range in.requests {
+		var left bool
+		in.taken, left = in.requests[class].Take(in.taken, maxIntake)
+		more = more || left
 	}
-	in.mu.Unlock()
 	if more {
 		in.ring()
 	}
 	for _, r := range in.taken {
 		take(r)
 	}
-	in.taken = slices.Delete(in.taken, 0, len(in.taken))
+	clear(in.taken)
+	in.taken = in.taken[:0]
 	return more
 }
 

@@ -27,6 +27,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/logqueue"
+	"tenure/internal/mailbox"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/switchboard"
 	"tenure/internal/server/transport"
@@ -91,7 +92,7 @@ func Run(ctx context.Context, opts Options) error {
 	}
 	s := &server{Options: opts, started: time.Now(), disk: disk.Real(opts.Log)}
 	s.metrics = metrics.New(s.reading)
-	s.inbox.wake = make(chan struct{}, 1)
+	s.inbox.wake = mailbox.NewBell()
 	var err error
 	if s.dir, err = datadir.Open(s.disk, opts.DataDir); err != nil {
 		return err

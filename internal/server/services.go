@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
+	"tenure/internal/mailbox"
 )
 
 // The replica answers sooner than this. It is the last word if the loop itself is held up.
@@ -22,8 +23,8 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal != nil {
 		return nil, s.refused(refusal)
 	}
-	wake := make(chan struct{}, 1)
-	session := s.sessions.open(func() { signal(wake) })
+	wake := mailbox.NewBell()
+	session := s.sessions.open(wake.Ring)
 	defer s.sessions.close(session)
 	request.Session, request.Plain, request.By = session.id, true, name(ctx, caller)
 	if refusal := s.inbox.put(request); refusal != nil {

@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
+	"tenure/internal/mailbox"
 )
 
 const (
@@ -37,9 +38,7 @@ type session struct {
 	id   uint64
 	wake func() // Says that there is something to take. It never blocks.
 
-	mu          sync.Mutex
-	unsent      []replica.Reply
-	unsentBytes int
+	unsent mailbox.Box[replica.Reply] // Weighed in bytes.
 }
 
 func (all *sessions) open(wake func()) *session {
@@ -104,15 +103,11 @@ func (all *sessions) show(v *pb.View) {
 }
 
 func (s *session) push(reply replica.Reply) {
-	s.mu.Lock()
-	if a := reply.Answer; mayBeLarge(a) && s.unsentBytes+reply.Size() > maxUnsentReadBytes {
+	if a := reply.Answer; mayBeLarge(a) && s.unsent.Weight()+reply.Size() > maxUnsentReadBytes {
 		reply.Answer = pb.Refuse(pb.Reason_OVERLOADED, "the session is behind with the answers to earlier reads").After(retryHint()).Answer()
 		reply.Answer.Id = a.Id
 	}
-	if s.unsentBytes <= maxUnsentBytes {
-		s.unsent, s.unsentBytes = append(s.unsent, reply), s.unsentBytes+reply.Size()
-	}
-	s.mu.Unlock()
+	s.unsent.Offer(reply, reply.Size(), maxUnsentBytes) // If it is lost, take ends the session.
 	s.wake()
 }
 
@@ -123,22 +118,19 @@ func mayBeLarge(a *pb.Answer) bool {
 
 // take fills a delivery. It reports false if replies have been dropped because the caller does not read.
 func (s *session) take(d *pb.Delivery) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.unsentBytes > maxUnsentBytes {
+	var few [8]replica.Reply // Most deliveries need no more, and so allocate nothing here.
+	replies, more := s.unsent.Take(few[:0], maxDeliveryBytes)
+	if s.unsent.Lost() > 0 {
 		return false
 	}
-	taken := 0
-	for size := 0; taken < len(s.unsent) && size < maxDeliveryBytes; taken++ {
-		reply := s.unsent[taken]
+	for _, reply := range replies {
 		if reply.Answer != nil {
 			d.Answers = append(d.Answers, reply.Answer)
 		} else {
 			d.Notices = append(d.Notices, reply.Notice)
 		}
-		size, s.unsentBytes = size+reply.Size(), s.unsentBytes-reply.Size()
 	}
-	if s.unsent = slices.Delete(s.unsent, 0, taken); len(s.unsent) > 0 {
+	if more {
 		s.wake()
 	}
 	return true

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/replica"
+	"tenure/internal/mailbox"
 	"tenure/internal/server/switchboard"
 )
 
@@ -142,8 +143,9 @@ func (s sessionService) Open(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) 
 	if refusal != nil {
 		return s.refused(refusal)
 	}
-	wake, ended := make(chan struct{}, 1), make(chan error, 2)
-	c := s.openStream(caller, func() { signal(wake) }, func() { ended <- errExpired })
+	wake := mailbox.NewBell()
+	ended := make(chan error, 2)
+	c := s.openStream(caller, wake.Ring, func() { ended <- errExpired })
 	defer c.Close()
 	go func() { ended <- c.receiveAll(g) }()
 	for {

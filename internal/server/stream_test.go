@@ -84,8 +84,9 @@ func TestAStreamThatIsNeverReadIsEnded(t *testing.T) {
 	for range 2 * fit {
 		c.session.push(reply)
 	}
-	if _, err := c.Next(); err == nil || len(c.session.unsent) > fit+1 {
-		t.Errorf("it keeps %d answers, and says %v", len(c.session.unsent), err)
+	kept := c.session.unsent.Len()
+	if _, err := c.Next(); err == nil || kept > fit+1 {
+		t.Errorf("it keeps %d answers, and says %v", kept, err)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
+	"tenure/internal/mailbox"
 )
 
 const (
@@ -54,12 +55,7 @@ type reader struct {
 	lines map[int32]*line // By descriptor. Nil once it has stopped.
 }
 
-type writer struct {
-	wake chan struct{}
-
-	mu    sync.Mutex
-	woken []*line
-}
+type writer struct{ woken *mailbox.Box[*line] }
 
 type line struct {
 	reader  *reader
@@ -92,7 +88,7 @@ func startPollers(passed func()) (*pollers, error) {
 		ps.running.Go(func() { r.read(ps.stopping, passed) })
 	}
 	for range max(1, cores*3/4) {
-		w := &writer{wake: make(chan struct{}, 1)}
+		w := &writer{woken: mailbox.New[*line]()}
 		ps.writers = append(ps.writers, w)
 		ps.running.Go(func() { w.write(ps.stopping) })
 	}
@@ -318,14 +314,7 @@ func (l *line) Wake() {
 	if l.woken.Swap(true) {
 		return
 	}
-	w := l.writer
-	w.mu.Lock()
-	w.woken = append(w.woken, l)
-	w.mu.Unlock()
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	l.writer.woken.Put(l)
 }
 
 func (w *writer) write(stopping <-chan struct{}) {
@@ -333,13 +322,11 @@ func (w *writer) write(stopping <-chan struct{}) {
 	var buf []byte
 	for {
 		select {
-		case <-w.wake:
+		case <-w.woken.Ready():
 		case <-stopping:
 			return
 		}
-		w.mu.Lock()
-		woken, w.woken = w.woken, woken[:0]
-		w.mu.Unlock()
+		woken = w.woken.TakeAll(woken[:0])
 		for _, l := range woken {
 			if l.woken.Store(false); l.congested() {
 				continue

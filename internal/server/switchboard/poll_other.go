@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
+	"tenure/internal/mailbox"
 )
 
 // Without epoll, each line has a goroutine for each direction. That is enough for `tenure dev`.
@@ -25,7 +26,7 @@ func startPollers(passed func()) (*pollers, error) {
 }
 
 type line struct {
-	wake   chan struct{}
+	wake   mailbox.Bell
 	hangUp context.CancelFunc
 }
 
@@ -33,16 +34,11 @@ func (l line) HangUp() { l.hangUp() }
 
 func (line) Swamped() bool { return false }
 
-func (l line) Wake() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
+func (l line) Wake() { l.wake.Ring() }
 
 func (ps *pollers) adopt(s *socket, conn net.Conn, open func(Line) (Session, error)) error {
 	ctx, cancel := context.WithCancel(ps.ctx)
-	l := line{make(chan struct{}, 1), cancel}
+	l := line{mailbox.NewBell(), cancel}
 	session, err := open(l)
 	if err != nil {
 		return err

@@ -30,14 +30,15 @@ type link struct {
 	links *Links
 	queue *queue
 
-	dialledAt time.Time
-	batch     []parcel
-	frames    encoder
+	dialledAt    time.Time
+	lostReported int
+	batch        []parcel
+	frames       encoder
 }
 
 func (k *link) run() {
 	for c := k.connect(); c != nil; c = k.connect() {
-		k.queue.dropOlderThan(staleAfter)
+		k.queue.dropStale()
 		if err := k.carry(c); err != nil {
 			k.reportDropped()
 			if errors.Is(err, errBadFrame) {
@@ -59,8 +60,9 @@ func (k *link) connect() *connection {
 	results := make(chan dialled)
 	due := k.dialledAt.Add(redialAfter)
 	for !k.links.forgetIfIdle(k) {
-		waiting := k.queue.dropOlderThan(staleAfter)
+		k.queue.dropStale()
 		k.reportQueueDrops()
+		waiting := k.queue.Len() > 0
 		if waiting && !time.Now().Before(due) {
 			k.dialledAt, due = time.Now(), time.Now().Add(overtakeAfter)
 			k.links.running.Go(func() { k.dial(ctx, results) })
@@ -72,7 +74,7 @@ func (k *link) connect() *connection {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-k.queue.added:
+		case <-k.queue.Ready():
 		case <-time.After(wait):
 		case r := <-results:
 			if r.err == nil {
@@ -118,9 +120,9 @@ func (k *link) carry(c *connection) error {
 		select {
 		case <-ctx.Done():
 			err = context.Cause(ctx)
-		case <-k.queue.added:
+		case <-k.queue.Ready():
 		case <-tick.C:
-			if k.queue.idle() || identityOf(k.links.opts.Describe()) != c.as {
+			if k.links.isIdle(k) || identityOf(k.links.opts.Describe()) != c.as {
 				return writeOne(c, goodbyeFrame, nil)
 			}
 			err = writeOne(c, pulseFrame, nil)
@@ -142,7 +144,8 @@ func awaitSilence(c *connection) error {
 // flush writes all that is queued, in as few writes as the buffer allows.
 func (k *link) flush(buffer *bufio.Writer) error {
 	k.reportQueueDrops()
-	k.batch, k.frames.to = k.queue.take(k.batch), buffer
+	k.frames.to = buffer
+	k.batch = k.queue.TakeAll(k.batch[:0])
 	defer clear(k.batch)
 	for _, p := range k.batch {
 		if p.bytes > MaxEnvelopeBytes {
@@ -163,7 +166,8 @@ func (k *link) reportFailure(err error) {
 }
 
 func (k *link) reportQueueDrops() {
-	if k.queue.takeDropped() {
+	if lost := k.queue.Lost(); lost > k.lostReported {
+		k.lostReported = lost
 		k.reportDropped()
 	}
 }

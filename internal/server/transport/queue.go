@@ -1,10 +1,10 @@
 package transport
 
 import (
-	"sync"
 	"time"
 
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
 )
 
 const (
@@ -25,65 +25,21 @@ type parcel struct {
 
 // A queue holds what one link has yet to write.
 type queue struct {
-	added chan struct{} // Holds a token after each add, whether or not the parcel was kept.
+	*mailbox.Box[parcel] // Weighed in bytes.
 
-	mu      sync.Mutex
-	parcels []parcel
-	bytes   int
-	usedAt  time.Time
-	dropped bool
+	usedAt time.Time // Guarded by the mutex of the Links.
 }
 
-func newQueue() *queue { return &queue{added: make(chan struct{}, 1), usedAt: time.Now()} }
+func newQueue() *queue { return &queue{Box: mailbox.New[parcel]()} }
 
 func (q *queue) add(p parcel) {
-	q.mu.Lock()
 	q.usedAt = p.queuedAt
-	if q.bytes+p.bytes > maxQueuedBytes {
-		q.dropped = true
-	} else {
-		q.parcels = append(q.parcels, p)
-		q.bytes += p.bytes
-	}
-	q.mu.Unlock()
-	select {
-	case q.added <- struct{}{}:
-	default:
-	}
+	q.Offer(p, p.bytes, maxQueuedBytes) // The link reports what is lost.
 }
 
-// take empties the queue. It keeps spare, the result of an earlier take, to fill next.
-func (q *queue) take(spare []parcel) []parcel {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	taken := q.parcels
-	q.parcels, q.bytes = spare[:0], 0
-	return taken
+// dropStale drops the parcels that have waited too long for a connection.
+func (q *queue) dropStale() {
+	q.DropWhile(func(p parcel) bool { return time.Since(p.queuedAt) >= staleAfter })
 }
 
-// dropOlderThan drops the parcels that have waited that long, and reports whether any are left.
-func (q *queue) dropOlderThan(age time.Duration) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for len(q.parcels) > 0 && time.Since(q.parcels[0].queuedAt) >= age {
-		q.bytes -= q.parcels[0].bytes
-		q.parcels[0] = parcel{}
-		q.parcels, q.dropped = q.parcels[1:], true
-	}
-	return len(q.parcels) > 0
-}
-
-// takeDropped reports whether anything was dropped since it was last asked.
-func (q *queue) takeDropped() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	dropped := q.dropped
-	q.dropped = false
-	return dropped
-}
-
-func (q *queue) idle() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return time.Since(q.usedAt) >= idleAfter
-}
+func (q *queue) idle() bool { return time.Since(q.usedAt) >= idleAfter }

@@ -116,6 +116,12 @@ func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.E
 	k.queue.add(p)
 }
 
+func (l *Links) isIdle(k *link) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return k.queue.idle()
+}
+
 // forgetIfIdle removes a link that has not been used lately. The lock keeps Send from adding to a
 // queue that nobody will read.
 func (l *Links) forgetIfIdle(k *link) bool {

@@ -190,10 +190,9 @@ func TestADeathIsReportedAndAGoodbyeIsNot(t *testing.T) {
 	a.Send(2, b.address, wire.Control, &wire.Envelope{})
 	await(t, b.delivered, "an envelope")
 
-	idle := a.outgoing[route{2, b.address, wire.Control}].queue
-	idle.mu.Lock()
-	idle.usedAt = time.Now().Add(-idleAfter)
-	idle.mu.Unlock()
+	a.mu.Lock()
+	a.outgoing[route{2, b.address, wire.Control}].queue.usedAt = time.Now().Add(-idleAfter)
+	a.mu.Unlock()
 	never(t, b.closed, 2*maxSilence, "an idle link's end was taken for a death")
 	a.mu.Lock()
 	left := len(a.outgoing)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -32,9 +33,9 @@ const (
 // readers: give it to the generated clients, as in tenurev1.NewLeaseServiceClient(conn). It is safe
 // for concurrent use.
 //
-// A call is tried until it has a final answer or its context ends, so give it a deadline. One that
-// could take effect twice is not repeated once a copy may have been carried out; it then fails with
-// [ErrOutcomeUnknown].
+// A call is tried until it has a final answer or its context ends, so give it a deadline. Once a copy
+// may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
+// [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
@@ -104,6 +105,7 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 
 // Invoke makes a call for a generated client.
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	kind := kindOf(request)
 	unaccounted := false
 	err := c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -112,9 +114,9 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
 		refusal := pb.RefusalOf(err)
 		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || refusal == nil && passing(err) && reached.Addr != nil {
-			unaccounted = unaccounted || !reads(request)
+			unaccounted = unaccounted || !kind.Is(pb.ReadOnly)
 		}
-		return passing(err) && (!unaccounted || repeatable(request)), err
+		return passing(err) && (!unaccounted || kind.Repeat >= pb.Idempotent), err
 	})
 	if err != nil && unaccounted {
 		return uncertain(err)
@@ -144,29 +146,15 @@ func passing(err error) bool {
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
 }
 
-func reads(request any) bool {
-	switch request.(type) {
-	case *pb.GetLeaseRequest, *pb.CheckRequest, *pb.ListLeasesRequest, *pb.ListNodesRequest, *pb.GetMetaRequest,
-		*pb.ListMetaRequest, *pb.StatusRequest, *pb.HistoryRequest, *pb.DescribeRequest:
-		return true
-	}
-	return false
-}
-
-// repeatable reports whether two copies of a request that changes something do no more than one.
-func repeatable(request any) bool {
+// kindOf looks a request up in the table of calls. One that is not there is never repeated.
+func kindOf(request any) pb.Kind {
 	switch r := request.(type) {
-	case *pb.HeartbeatRequest, *pb.RenewRequest, *pb.AcquireRequest, *pb.ReleaseRequest,
-		*pb.MoveRequest, *pb.DrainRequest, *pb.ReshapeRequest:
-		return true
-	case *pb.CancelRequest:
-		return r.Change != 0
-	case *pb.TransferRequest:
-		return r.Name != ""
-	case interface{ GetRequestId() uint64 }:
-		return r.GetRequestId() != 0
+	case *pb.DescribeRequest: // No Call carries it, since any server answers it.
+		return pb.Kind{Traits: pb.ReadOnly}
+	case proto.Message:
+		return pb.CallOf(r).Kind()
 	}
-	return false
+	return pb.Kind{}
 }
 
 // persist makes attempts at the leader until one wants no other, or ctx ends.

@@ -56,19 +56,20 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 	return Caller{Role: Role(units[0]), Name: name, Expires: cert.NotAfter}, nil
 }
 
-// May refuses a call that is not the caller's to make. A kind of call that is not named here needs an
-// operator, so a new one is never open by oversight.
+// May refuses a call that is not the caller's to make.
 func (c Caller) May(call *pb.Call) *pb.Refusal {
-	switch call.GetRequest().(type) {
-	case *pb.Call_GetLease, *pb.Call_Check, *pb.Call_ListLeases, *pb.Call_GetMeta,
-		*pb.Call_ListMeta, *pb.Call_ListNodes, *pb.Call_Status, *pb.Call_History:
+	switch call.Kind().By {
+	case pb.ByAnyone:
 		return c.MayRead()
+	case pb.ByNode:
+		node, _ := call.Actor()
+		return c.mayActAs(node)
 	}
-	node, _ := call.Actor()
-	switch {
-	case node == "":
-		return c.MayOperate()
-	case c.Role != Node || c.Name != node:
+	return c.MayOperate()
+}
+
+func (c Caller) mayActAs(node string) *pb.Refusal {
+	if c.Role != Node || c.Name != node {
 		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as node %s; use that node's certificate", c, node)
 	}
 	return nil

@@ -253,7 +253,7 @@ func (h *host) receive(e *wire.Envelope) {
 		return
 	}
 	queue := h.relayed
-	if len(e.Calls) > 0 && e.Calls[0].Call != nil && isMetadata(e.Calls[0].Call) { // Then all are; see wire.Bulk.
+	if len(e.Calls) > 0 && e.Calls[0].Call.Kind().Class == pb.Metadata { // Then all are; see wire.Bulk.
 		queue = h.bulk
 	}
 	select {

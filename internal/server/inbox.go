@@ -10,7 +10,7 @@ import (
 	"tenure/internal/mailbox"
 )
 
-// In replica.Weigh's kibibytes, for each class: two thirds of a second of the fleet's renewals. It fills
+// In pb.Kind.Weight's kibibytes, for each class: two thirds of a second of the fleet's renewals. It fills
 // only if the loop is starved, and the replica has its own bounds behind it.
 const maxInbox = 32 << 10
 
@@ -20,7 +20,7 @@ const maxIntake = 2 << 10
 
 // The inbox holds callers' requests until the loop takes them in, the more urgent classes first.
 type inbox struct {
-	requests [replica.Classes]mailbox.Box[replica.Request]
+	requests [pb.Classes]mailbox.Box[replica.Request]
 	taken    []replica.Request // Only the loop touches it.
 	wake     mailbox.Bell
 
@@ -30,7 +30,8 @@ type inbox struct {
 
 // put queues a request, or refuses it at once. The loop comes for it after a ring.
 func (in *inbox) put(r replica.Request) *pb.Refusal {
-	class, weight := replica.Weigh(r.Call)
+	kind := r.Call.Kind()
+	class, weight := kind.Class, kind.Weight
 	in.mu.RLock()
 	defer in.mu.RUnlock()
 	if !in.isOpen {

@@ -57,7 +57,8 @@ func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answ
 }
 
 func isOperatorAction(c *pb.Call) bool {
-	return c.GetMove() != nil || c.GetDrain() != nil || c.GetCancel() != nil || c.GetTransfer() != nil || c.GetReshape() != nil && !c.GetReshape().DryRun
+	kind := c.Kind()
+	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly)
 }
 
 // plain makes a call, and picks its response out of the answer.

@@ -103,17 +103,12 @@ func (all *sessions) show(v *pb.View) {
 }
 
 func (s *session) push(reply replica.Reply) {
-	if a := reply.Answer; mayBeLarge(a) && s.unsent.Weight()+reply.Size() > maxUnsentReadBytes {
+	if a := reply.Answer; reply.Kind.Is(pb.LargeAnswer) && s.unsent.Weight()+reply.Size() > maxUnsentReadBytes {
 		reply.Answer = pb.Refuse(pb.Reason_OVERLOADED, "the session is behind with the answers to earlier reads").After(retryHint()).Answer()
 		reply.Answer.Id = a.Id
 	}
 	s.unsent.Offer(reply, reply.Size(), maxUnsentBytes) // If it is lost, take ends the session.
 	s.wake()
-}
-
-// mayBeLarge reports whether an answer is to one of the reads that can return a megabyte.
-func mayBeLarge(a *pb.Answer) bool {
-	return a.GetGetMeta() != nil || a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil
 }
 
 // take fills a delivery. It reports false if replies have been dropped because the caller does not read.

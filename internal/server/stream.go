@@ -55,7 +55,7 @@ func (c *stream) submit(calls *pb.Calls) {
 	swamped := c.line != nil && c.line.Swamped()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
-		if refusal == nil && swamped && isMetadata(call) && !c.spare(call) {
+		if refusal == nil && swamped && call.Kind().Class == pb.Metadata && !c.spare(call) {
 			// The flood is queueing in the sockets, with renewals behind it, where no bound of ours sees it.
 			refusal = pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with reading its sessions").After(retryHint())
 		}
@@ -77,11 +77,6 @@ func (c *stream) spare(call *pb.Call) bool {
 	}
 	c.sparedAt = time.Now()
 	return true
-}
-
-func isMetadata(call *pb.Call) bool {
-	class, _ := replica.Weigh(call)
-	return class == replica.Metadata
 }
 
 // Next returns the next *pb.Delivery, or nil.

@@ -63,8 +63,9 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
 	const reads = 4 * maxUnsentBytes / pb.MaxValueBytes
 	c, value := idleServer().openStream(nil, func() {}, nil), make([]byte, pb.MaxValueBytes)
+	kind := pb.CallOf(&pb.GetMetaRequest{}).Kind()
 	for id := range uint64(reads) {
-		c.session.push(replica.Reply{Answer: &pb.Answer{Id: id, Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
+		c.session.push(replica.Reply{Kind: kind, Answer: &pb.Answer{Id: id, Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
 	}
 	c.session.push(replica.Reply{Answer: &pb.Answer{Id: reads}})
 	answers := delivered(t, c)

@@ -92,20 +92,20 @@ const (
 )
 
 func classOf(c *pb.Call) class {
-	switch c.Request.(type) {
-	case *pb.Call_Heartbeat, *pb.Call_Renew, *pb.Call_Register:
+	switch kind := c.Kind(); {
+	case kind.Class == pb.Renewals, c.GetRegister() != nil: // Without an incarnation nothing can be renewed.
 		return vital
-	case *pb.Call_Acquire, *pb.Call_Accept, *pb.Call_Release, *pb.Call_Stand, *pb.Call_Bid, *pb.Call_Move, *pb.Call_Drain:
-		return granting
-	case *pb.Call_Put, *pb.Call_Delete:
+	case kind.Is(pb.ReadOnly):
+		return reading
+	case kind.Is(pb.Write):
 		return writing
 	}
-	return reading
+	return granting
 }
 
 // Uncertain reports whether an Op that failed may nevertheless have changed something, or may yet.
 func (op *Op) Uncertain() bool {
-	return op.Unaccounted && (op.Call == nil || classOf(op.Call) != reading)
+	return op.Unaccounted && (op.Call == nil || !op.Call.Kind().Is(pb.ReadOnly))
 }
 
 // Done reports whether the Op has finished.

@@ -7,60 +7,24 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/state"
 )
 
 // A call that is still open after this long is refused, which leaves half a second of the 2 s promise
 // for queues and the network.
 const callPatience = 1500 * time.Millisecond
 
-// A Class is a kind of call with a bound of its own, so that a flood of one cannot crowd out another.
-type Class uint8
-
-const (
-	Renewals Class = iota // Heartbeats too.
-	Grants                // And all else that changes who holds what, and operators' calls.
-	Metadata              // And other reads.
-	Classes               // How many there are.
-)
-
-// Beyond these, calls are refused at once with a retry hint. The unit is what Weigh returns.
-var maxOpen = [Classes]int{
-	Renewals: 128 << 10, // The fleet's 48,000 a second through an election, several times over.
-	Grants:   128 << 10, // Every shard at once.
-	Metadata: 32 << 10,  // 22,000 a second through an election; or 32 MB, a quarter second of the disk's work.
+// Beyond these, calls are refused at once with a retry hint. The unit is pb.Kind.Weight.
+var maxOpen = [pb.Classes]int{
+	pb.Renewals: 128 << 10, // The fleet's 48,000 a second through an election, several times over.
+	pb.Grants:   128 << 10, // Every shard at once.
+	pb.Metadata: 32 << 10,  // 22,000 a second through an election; or 32 MB, a quarter second of the disk's work.
 }
 
 // Calls that may be shed get only one part in this many, so a flood of them leaves the rest a short queue.
 const shedShare = 4
 
-// Weigh returns a call's class, and its size in kibibytes, rounded up.
-func Weigh(c *pb.Call) (Class, int) {
-	switch r := c.Request.(type) {
-	case *pb.Call_Heartbeat:
-		return Renewals, 1 + len(r.Heartbeat.GetTokens())>>7
-	case *pb.Call_Renew:
-		return Renewals, 1 + len(r.Renew.GetLeases())>>3
-	case *pb.Call_Put:
-		return Metadata, 1 + (len(r.Put.GetKey())+len(r.Put.GetValue()))>>10
-	case *pb.Call_Delete, *pb.Call_GetMeta, *pb.Call_GetLease, *pb.Call_Check:
-		return Metadata, 1
-	case *pb.Call_ListMeta, *pb.Call_ListLeases, *pb.Call_ListNodes:
-		return Metadata, 1 << 10 // For the answer.
-	case *pb.Call_Register:
-		return Grants, 12 // It withdraws the candidacies of the incarnation before, typically 90.
-	case *pb.Call_Stand:
-		return Grants, 1 + (len(r.Stand.GetCandidacies())+len(r.Stand.GetWithdrawn()))>>3
-	case *pb.Call_Accept:
-		return Grants, 1 + len(r.Accept.GetShards())>>2
-	case *pb.Call_Bid:
-		return Grants, 1 + len(r.Bid.GetBids())>>3
-	}
-	return Grants, 1
-}
-
 type calls struct {
-	open    [Classes]int
+	open    [pb.Classes]int
 	byAge   []*call // Every open call, among some that have ended.
 	parked  []*call // Waiting for a leader to be known, or to take office.
 	queries map[uint64]*call
@@ -73,10 +37,8 @@ type call struct {
 	*pb.Call // Nil once answered.
 	origin
 	arrived mono.Instant
-	class   Class
-	weight  int32
+	kind    pb.Kind
 	plain   bool
-	write   bool
 	// A copy has been proposed or relayed, and might take effect without our hearing of it.
 	inDoubt bool
 	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
@@ -95,6 +57,10 @@ type origin struct {
 
 func (c *call) answered() bool { return c.Call == nil }
 
+// mayResend reports whether a relay may send another copy of a call that is in doubt. The caller sent only
+// one, so it is not enough for the call to be idempotent.
+func (c *call) mayResend() bool { return c.kind.Repeat == pb.AtMostOnce }
+
 // Submit takes a call from one of this server's callers. It is answered by exactly one Reply.
 func (r *Replica) Submit(now mono.Instant, req Request) {
 	r.now = now
@@ -106,13 +72,14 @@ func (r *Replica) Submit(now mono.Instant, req Request) {
 }
 
 func (r *Replica) admit(c *call) {
-	class, weight := Weigh(c.Call)
-	c.arrived, c.class, c.weight, c.write = r.now, class, int32(weight), state.IsWrite(c.Call)
-	r.open[class] += weight
+	c.arrived = r.now
+	c.kind = c.Kind()
+	class := c.kind.Class
+	r.open[class] += c.kind.Weight
 	switch refusal := c.Validate(); {
 	case refusal != nil:
 		r.refuse(c, refusal)
-	case !c.plain && aboutCluster(c.Call):
+	case !c.plain && c.kind.Is(pb.AboutCluster):
 		r.refuse(c, pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions"))
 	case r.open[class] > maxOpen[class], c.Shed && r.open[class] > maxOpen[class]/shedShare:
 		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too many calls of this kind are open").After(r.retryHint()))
@@ -132,7 +99,7 @@ func (r *Replica) route(c *call) {
 		} else {
 			r.answerTransfer(c)
 		}
-	case c.inDoubt && (c.plain || c.via != nil || !repeatable(c.Call)):
+	case c.inDoubt && (c.plain || c.via != nil || !c.mayResend()):
 		r.giveUp(c)
 	case r.lead.inOffice():
 		c.inDoubt, c.resent = false, c.resent || c.inDoubt
@@ -219,36 +186,13 @@ func (r *Replica) answer(c *call, a *pb.Answer) {
 	} else if a.Revision == 0 && r.state != nil && (refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID) {
 		a.Revision = r.state.Leases.Revision()
 	}
-	r.open[c.class] -= int(c.weight)
+	r.open[c.kind.Class] -= c.kind.Weight
 	delete(r.relayed, c.ticket)
 	c.Call, c.request = nil, nil
 	if c.via != nil {
-		r.relayBack(c.origin, c.class, a)
+		r.relayBack(c.origin, c.kind.Class, a)
 		return
 	}
 	a.Id = c.id
-	r.out.Replies = append(r.out.Replies, Reply{Session: c.session, Answer: a, Class: c.class, Waited: r.now.Sub(c.arrived)})
-}
-
-// changes reports whether the call may end up in the log.
-func changes(c *pb.Call) bool {
-	switch c.Request.(type) {
-	case *pb.Call_Put, *pb.Call_Delete, *pb.Call_Acquire, *pb.Call_Accept, *pb.Call_Release, *pb.Call_Register, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain:
-		return true
-	}
-	return false
-}
-
-// repeatable reports whether a second copy of a changing call is harmless.
-func repeatable(c *pb.Call) bool {
-	return c.GetRelease() != nil || c.GetAccept() != nil || c.GetPut().GetRequestId() != 0 || c.GetDelete().GetRequestId() != 0 ||
-		c.GetAcquire().GetRequestId() != 0 || c.GetRegister().GetRequestId() != 0 || c.GetStand().GetRequestId() != 0
-}
-
-func aboutCluster(c *pb.Call) bool {
-	switch c.Request.(type) {
-	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Transfer, *pb.Call_Status, *pb.Call_History:
-		return true
-	}
-	return false
+	r.out.Replies = append(r.out.Replies, Reply{Session: c.session, Answer: a, Kind: c.kind, Waited: r.now.Sub(c.arrived)})
 }

@@ -108,8 +108,8 @@ type Reply struct {
 	Session uint64
 	Answer  *pb.Answer
 	Notice  *pb.Notice
-	// Of an answer: its call's class, and how long that was open.
-	Class  Class
+	// Of an answer: its call's kind, and how long that was open.
+	Kind   pb.Kind
 	Waited time.Duration
 }
 

@@ -28,7 +28,7 @@ const (
 	// The log is slow while an entry has waited this long to be applied.
 	slowCommit = 250 * time.Millisecond
 
-	// An entry ends after this much, by Weigh. It is applied in one go, and this is a few milliseconds' work.
+	// An entry ends after this much, by pb.Kind.Weight. It is applied in one go, and this is a few milliseconds' work.
 	maxBatchKiB = 256
 )
 
@@ -126,7 +126,7 @@ func (r *Replica) stepDown() {
 // serve starts on a call, as the leader in office.
 func (r *Replica) serve(c *call) {
 	l := r.lead
-	if c.class == Renewals || c.GetStand() != nil {
+	if c.kind.Is(pb.DrawsNotices) {
 		r.noteRoute(c)
 	}
 	switch {
@@ -153,7 +153,7 @@ func (r *Replica) mayPropose(c *call) bool {
 	case *pb.Call_Move:
 		return false
 	}
-	return changes(c.Call)
+	return c.kind.Is(pb.Logged)
 }
 
 func (r *Replica) mayGrant(a *pb.AcquireRequest) bool {
@@ -266,7 +266,8 @@ func (r *Replica) proposeBatches() {
 			c := l.waiting[cmd]
 			if calls = append(calls, c); c != nil {
 				delete(l.waiting, cmd)
-				c.inDoubt, kib = true, kib+int(c.weight)-1
+				c.inDoubt = true
+				kib += c.kind.Weight - 1
 			}
 		}
 		r.proposeEntry(r.raft.Propose(wire.Encode(&wire.Batch{Commands: commands[:len(calls)]})), calls)
@@ -316,7 +317,7 @@ func (r *Replica) applied(e *raftpb.Entry, calls []*call, answers []*pb.Answer, 
 	for i, c := range calls {
 		switch {
 		case c == nil:
-		case c.write:
+		case c.kind.Is(pb.Write):
 			writes = append(writes, c)
 		case c.answered():
 		case answers[i] == nil: // An acquire of a lease that the node turns out to hold.
@@ -366,7 +367,7 @@ func (r *Replica) decideAll(calls []*call, caughtUp bool) (reads []*call) {
 	for _, c := range calls {
 		switch {
 		case c.answered():
-		case caughtUp || (c.class == Renewals || c.GetAcquire() != nil || c.GetBid() != nil) && c.SeenRevision <= r.lead.office.Revision():
+		case caughtUp, r.lead.needNotCatchUp(c):
 			r.decide(c)
 		default:
 			reads = append(reads, c)
@@ -375,11 +376,21 @@ func (r *Replica) decideAll(calls []*call, caughtUp bool) (reads []*call) {
 	return reads
 }
 
+// needNotCatchUp reports whether a confirmed call may be decided before the state has reached its round's
+// index. A caller that has seen a later revision must wait, or it would be taken for evidence of lost data.
+func (l *leadership) needNotCatchUp(c *call) bool {
+	return c.kind.Is(pb.Diskless) && c.SeenRevision <= l.office.Revision()
+}
+
 // decide acts on a call after a round has confirmed that we led when it arrived.
 func (r *Replica) decide(c *call) {
 	l := r.lead
 	if c.SeenRevision > l.office.Revision() {
 		r.refuseAhead(c)
+		return
+	}
+	if c.kind.Is(pb.ReadOnly | pb.NeedsStore) {
+		r.query(c)
 		return
 	}
 	switch req := c.Request.(type) {
@@ -403,11 +414,6 @@ func (r *Replica) decide(c *call) {
 		} else {
 			r.answer(c, &pb.Answer{})
 		}
-	case *pb.Call_GetMeta, *pb.Call_ListMeta, *pb.Call_ListLeases:
-		if r.tickets++; len(r.queries) == 0 {
-			r.queriedAt = r.now
-		}
-		r.queries[r.tickets], r.out.Queries = c, append(r.out.Queries, Query{r.tickets, c.Call})
 	case *pb.Call_Move:
 		r.move(c, req.Move)
 	case *pb.Call_ListNodes:
@@ -475,6 +481,16 @@ func (r *Replica) move(c *call, req *pb.MoveRequest) {
 	} else {
 		r.propose(c)
 	}
+}
+
+// query passes a read to the store.
+func (r *Replica) query(c *call) {
+	if len(r.queries) == 0 {
+		r.queriedAt = r.now
+	}
+	r.tickets++
+	r.queries[r.tickets] = c
+	r.out.Queries = append(r.out.Queries, Query{r.tickets, c.Call})
 }
 
 // Queried takes the store's answer to a Query.

@@ -31,9 +31,9 @@ type ticketSource struct {
 	lane wire.Lane
 }
 
-// Lane is the one on which calls of this class are relayed, and answered.
-func (c Class) Lane() wire.Lane {
-	if c == Metadata {
+// laneOf returns the lane on which calls of a class are relayed, and answered.
+func laneOf(class pb.Class) wire.Lane {
+	if class == pb.Metadata {
 		return wire.Bulk
 	}
 	return wire.Relay
@@ -41,9 +41,10 @@ func (c Class) Lane() wire.Lane {
 
 func (r *Replica) forward(c *call) {
 	r.tickets++
-	c.ticket, c.inDoubt = r.tickets, changes(c.Call)
+	c.ticket = r.tickets
+	c.inDoubt = c.kind.Is(pb.Logged)
 	r.relayed[c.ticket], r.relayedTerm = c, r.term
-	e := r.envelope(r.peer(r.leader), c.class.Lane(), int(c.weight)<<10)
+	e := r.envelope(r.peer(r.leader), laneOf(c.kind.Class), c.kind.Weight<<10)
 	e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.session, Call: c.Call, Term: r.term})
 }
 
@@ -70,8 +71,8 @@ func (r *Replica) takeRelayed(p *peer, relayed *wire.RelayedCall) {
 	if relayed.Call == nil {
 		return
 	}
-	class, _ := Weigh(relayed.Call)
-	source := ticketSource{p.boot, class.Lane()}
+	class := relayed.Call.Kind().Class
+	source := ticketSource{p.boot, laneOf(class)}
 	// The relay would take a second answer to a ticket for the only one, even if that were NOT_LEADER. So
 	// only the replica that has led the term may answer, and only once.
 	if relayed.Term != r.ledTerm || relayed.Ticket <= r.served[source] {
@@ -93,7 +94,7 @@ func (r *Replica) takeReply(reply *wire.RelayedReply) {
 	case reply.Notice != nil:
 		r.out.Replies = append(r.out.Replies, Reply{Session: reply.Session, Notice: reply.Notice})
 	case c == nil || reply.Answer == nil:
-	case reason == pb.Reason_NOT_LEADER || reason == pb.Reason_OUTCOME_UNKNOWN && repeatable(c.Call):
+	case reason == pb.Reason_NOT_LEADER, reason == pb.Reason_OUTCOME_UNKNOWN && c.mayResend():
 		// The leader has stepped down, and we shall hear of the next one soon.
 		delete(r.relayed, c.ticket)
 		c.inDoubt = reason == pb.Reason_OUTCOME_UNKNOWN
@@ -103,8 +104,8 @@ func (r *Replica) takeReply(reply *wire.RelayedReply) {
 	}
 }
 
-func (r *Replica) relayBack(to origin, class Class, a *pb.Answer) {
-	e := r.envelope(to.via, class.Lane(), Reply{Answer: a}.Size())
+func (r *Replica) relayBack(to origin, class pb.Class, a *pb.Answer) {
+	e := r.envelope(to.via, laneOf(class), Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Ticket: to.id, Answer: a})
 }
 

@@ -147,7 +147,7 @@ func (r *Replica) flushAgain() {
 func (r *Replica) Stop() { r.stopping, r.gossipNow = true, true }
 
 // Idle reports whether stopping now would cost nobody anything.
-func (r *Replica) Idle() bool { return r.lead == nil && r.open == [Classes]int{} }
+func (r *Replica) Idle() bool { return r.lead == nil && r.open == [pb.Classes]int{} }
 
 // Close refuses every open call, and returns the last effects.
 func (r *Replica) Close(now mono.Instant) Effects {

@@ -120,7 +120,7 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		switch {
 		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
-		case IsWrite(cmd.GetCall()):
+		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), awaited})
 		default:
 			answers[i] = answer
@@ -128,9 +128,6 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	}
 	return answers, nil
 }
-
-// IsWrite reports whether the call changes metadata.
-func IsWrite(c *pb.Call) bool { return c.GetPut() != nil || c.GetDelete() != nil }
 
 // TakeUpdate returns what the entries applied since the last call have done.
 func (m *Memory) TakeUpdate() *Update {

@@ -32,7 +32,7 @@ type Reading struct {
 // Metrics are those of one server. They are safe for concurrent use.
 type Metrics struct {
 	read     func() Reading
-	waits    [replica.Classes]histogram
+	waits    [pb.Classes]histogram
 	syncs    histogram
 	refusals []atomic.Uint64 // By reason.
 }
@@ -46,7 +46,7 @@ func New(read func() Reading) *Metrics {
 func (m *Metrics) Replied(replies []replica.Reply) {
 	for i := range replies {
 		if r := &replies[i]; r.Answer != nil {
-			m.waits[r.Class].observe(r.Waited)
+			m.waits[r.Kind.Class].observe(r.Waited)
 			if refusal := r.Answer.GetRefusal(); refusal != nil {
 				m.Refused(refusal)
 			}
@@ -77,7 +77,7 @@ type collector struct{ *Metrics }
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
-var classNames = [replica.Classes]string{replica.Renewals: "renewals", replica.Grants: "grants", replica.Metadata: "metadata"}
+var classNames = [pb.Classes]string{pb.Renewals: "renewals", pb.Grants: "grants", pb.Metadata: "metadata"}
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
 	s, reading := scrape(to), c.read()

@@ -43,7 +43,7 @@ func TestScrape(t *testing.T) {
 		{Answer: &pb.Answer{}, Waited: time.Millisecond},
 		{Answer: &pb.Answer{}, Waited: time.Millisecond + 1},
 		{Answer: pb.Refuse(pb.Reason_NO_QUORUM, "").Answer(), Waited: time.Hour},
-		{Answer: pb.Refuse(99, "").Answer(), Class: replica.Grants},
+		{Answer: pb.Refuse(99, "").Answer(), Kind: pb.Kind{Class: pb.Grants}},
 		{Notice: &pb.Notice{}},
 	})
 	text := scraped(t, m)

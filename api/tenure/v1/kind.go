@@ -1,0 +1,172 @@
+package tenurev1
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// A Kind is all that servers and clients need to know of a call in order to carry it, as opposed to
+// carrying it out.
+type Kind struct {
+	Class Class
+	// Weight is about how many kibibytes the call costs a server, and at least one.
+	Weight int
+	By     Right
+	Repeat Repeat
+	Traits Traits
+}
+
+// Kind is the table of calls. Whatever treats some calls differently from others reads it, and keeps no
+// list of its own.
+func (c *Call) Kind() Kind {
+	const (
+		page        = 1 << 10 // The answer to a list.
+		candidacies = 12      // A registration withdraws those of the incarnation before, typically 90.
+	)
+	switch r := c.GetRequest().(type) {
+	case *Call_Heartbeat:
+		return Kind{Renewals, 1 + len(r.Heartbeat.GetTokens())/128, ByNode, Idempotent, Diskless | DrawsNotices}
+	case *Call_Renew:
+		return Kind{Renewals, 1 + len(r.Renew.GetLeases())/8, ByNode, Idempotent, Diskless | DrawsNotices}
+
+	case *Call_Register:
+		return Kind{Grants, candidacies, ByNode, withID(r.Register, Unrepeatable), Logged}
+	case *Call_Stand:
+		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn())
+		return Kind{Grants, 1 + shards/8, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}
+	case *Call_Bid:
+		return Kind{Grants, 1 + len(r.Bid.GetBids())/8, ByNode, Idempotent, Diskless}
+	case *Call_Acquire: // A grant is logged. Asking again while holding is a renewal.
+		return Kind{Grants, 1, ByNode, withID(r.Acquire, Idempotent), Logged | Diskless}
+	case *Call_Accept:
+		return Kind{Grants, 1 + len(r.Accept.GetShards())/4, ByNode, withID(r.Accept, Unrepeatable), Logged}
+	case *Call_Release: // Its token does for a request id, since a lease ends only once.
+		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
+	case *Call_Move, *Call_Drain:
+		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+
+	case *Call_Put:
+		size := len(r.Put.GetKey()) + len(r.Put.GetValue())
+		return Kind{Metadata, 1 + size/1024, ByNode, withID(r.Put, Unrepeatable), Write}
+	case *Call_Delete:
+		return Kind{Metadata, 1, ByNode, withID(r.Delete, Unrepeatable), Write}
+	case *Call_GetLease, *Call_Check:
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly}
+	case *Call_GetMeta:
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
+	case *Call_ListMeta, *Call_ListLeases:
+		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
+	case *Call_ListNodes:
+		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+
+	case *Call_Status, *Call_History:
+		return Kind{Grants, 1, ByAnyone, AtMostOnce, AboutCluster | ReadOnly}
+	case *Call_Reshape:
+		if r.Reshape.GetDryRun() {
+			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
+		}
+		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
+	case *Call_Cancel:
+		return Kind{Grants, 1, ByOperator, ifNamed(r.Cancel.GetChange() != 0), AboutCluster}
+	case *Call_Transfer:
+		return Kind{Grants, 1, ByOperator, ifNamed(r.Transfer.GetName() != ""), AboutCluster}
+	}
+	return unknownKind
+}
+
+// A call that this version does not know is refused by Validate. Until then it is trusted with nothing.
+var unknownKind = Kind{Grants, 1, ByOperator, Unrepeatable, 0}
+
+// A Class is a group of calls with bounds of its own, so that a flood of one cannot crowd out another.
+// The more urgent come first.
+type Class uint8
+
+const (
+	Renewals Class = iota // Heartbeats too.
+	Grants                // And all else that changes who holds what, and operators' calls.
+	Metadata              // And other reads.
+	Classes               // How many there are.
+)
+
+// A Right says who may make a call.
+type Right uint8
+
+const (
+	ByOperator Right = iota
+	ByNode           // Only the call's Actor.
+	ByAnyone         // Who has a certificate.
+)
+
+// Repeat says what a second copy of a call may do. Each value promises all that the one before does.
+type Repeat uint8
+
+const (
+	// Unrepeatable: a second copy may take effect again.
+	Unrepeatable Repeat = iota
+	// Idempotent: the call says how things should be, so a second copy straight after the first changes
+	// nothing. But a late one undoes what came between: it drains a node that has been let back, or wins a
+	// shard that has been released. So only whoever wanted the call may send it again.
+	Idempotent
+	// AtMostOnce: of all its copies at most one takes effect, however late. So a server may send it again
+	// without the caller's knowledge.
+	AtMostOnce
+)
+
+// withID is the Repeat of a call whose copies the state recognizes by their request id, if they have one.
+func withID(request interface{ GetRequestId() uint64 }, without Repeat) Repeat {
+	if request.GetRequestId() != 0 {
+		return AtMostOnce
+	}
+	return without
+}
+
+// ifNamed is the Repeat of a call that may leave its object to the leader, which may choose differently
+// for each copy.
+func ifNamed(named bool) Repeat {
+	if named {
+		return Idempotent
+	}
+	return Unrepeatable
+}
+
+// Traits is a set of the following.
+type Traits uint8
+
+const (
+	// ReadOnly: it changes nothing, not even a deadline.
+	ReadOnly Traits = 1 << iota
+	// Logged: the call itself may become a command in the Raft log.
+	Logged
+	// Diskless: unless it is proposed, the leader answers it as soon as a ReadIndex has confirmed that it
+	// leads. The rest wait also for the store to reach that index. These need not, because the leader knows
+	// which of its proposals could change their answers, and they wait for just those.
+	Diskless
+	// NeedsStore: its answer comes from the store, and not from memory.
+	NeedsStore
+	// LargeAnswer: its answer may take a megabyte.
+	LargeAnswer
+	// DrawsNotices: the node's notices follow it to the session that it came on.
+	DrawsNotices
+	// AboutCluster: it is about the servers, and does not travel in sessions.
+	AboutCluster
+
+	// Write: it changes metadata.
+	Write = Logged | NeedsStore
+)
+
+// Is reports whether the kind has all of the traits.
+func (k Kind) Is(traits Traits) bool { return k.Traits&traits == traits }
+
+// CallOf wraps the request of a unary method as a Call. It returns nil if no Call carries such a request.
+func CallOf(request proto.Message) *Call {
+	call := &Call{}
+	message := request.ProtoReflect()
+	fields := call.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); field.Message() == message.Descriptor() {
+			call.ProtoReflect().Set(field, protoreflect.ValueOfMessage(message))
+			return call
+		}
+	}
+	return nil
+}

@@ -74,7 +74,11 @@ func (s *server) sight(ctx context.Context, address string) membership.Sighting 
 		transport = credentials.NewTLS(s.Certs.ClientConfig())
 	}
 	seen := membership.Sighting{Address: address}
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithNoProxy())
+	options := []grpc.DialOption{grpc.WithTransportCredentials(transport), grpc.WithNoProxy()}
+	if s.Network != nil {
+		options = append(options, grpc.WithContextDialer(s.Network.Dial))
+	}
+	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err == nil {
 		defer conn.Close()
 		seen.Found, err = pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -216,7 +215,7 @@ func (h *host) offer(staged string) {
 	select {
 	case wants := <-wanted:
 		if !wants {
-			h.Log.Info("discarding a snapshot", "error", errors.Join(err, os.RemoveAll(staged)))
+			h.Log.Info("discarding a snapshot", "error", errors.Join(err, h.disk.FS.RemoveAll(staged)))
 		}
 	case <-h.ctx.Done():
 	}

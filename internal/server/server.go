@@ -56,6 +56,16 @@ type Options struct {
 	Log      *slog.Logger
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration
+
+	// The machine that it runs on, if that is not the real one. The disk is given the server's Log.
+	Disk    disk.Disk
+	Network Network
+}
+
+// A Network has the ports that a server listens on, and those that it dials.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
 const (
@@ -90,7 +100,11 @@ func Run(ctx context.Context, opts Options) error {
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
 		return fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
 	}
-	s := &server{Options: opts, started: time.Now(), disk: disk.Real(opts.Log)}
+	s := &server{Options: opts, started: time.Now(), disk: opts.Disk}
+	if s.disk.FS == nil {
+		s.disk = disk.Real(log)
+	}
+	s.disk.Log = log
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
 	var err error
@@ -134,8 +148,12 @@ func (s *server) serve(ctx context.Context) error {
 
 func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *transport.Links {
 	post := func(event event) { s.host.Load().post(event) }
+	var dial func(context.Context, string) (net.Conn, error)
+	if s.Network != nil {
+		dial = s.Network.Dial
+	}
 	return transport.Start(transport.Options{
-		Listener: listener, Certs: s.Certs, Log: s.Log, Describe: s.description,
+		Listener: listener, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
 		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
 		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },
@@ -178,13 +196,20 @@ func (s *server) listen() (p ports, err error) {
 		{"HTTP", s.HTTPListen, s.HTTPAdvertise, &p.http, &s.self.HttpAddress},
 	} {
 		listen := cmp.Or(port.listen, addToPort(s.Listen, offset))
-		if *port.listener, err = net.Listen("tcp", listen); err != nil {
+		if *port.listener, err = s.listenAt(listen); err != nil {
 			p.close()
 			return p, fmt.Errorf("listen for %s: %w; stop what is there, or choose another address", port.purpose, err)
 		}
 		*port.address = cmp.Or(port.advertise, s.advertised(listen))
 	}
 	return p, nil
+}
+
+func (s *server) listenAt(address string) (net.Listener, error) {
+	if s.Network != nil {
+		return s.Network.Listen(address)
+	}
+	return net.Listen("tcp", address)
 }
 
 // advertised takes the host of --advertise, or of the address itself. If that is every interface, the

@@ -18,9 +18,27 @@ const greetingTimeout = 5 * time.Second
 type connection struct {
 	net.Conn
 	// socket is what lies under any TLS. Closing that never waits for the other end.
-	socket *net.TCPConn
+	socket net.Conn
 	// as is who this server said that it was.
 	as identity
+}
+
+// discardOnClose keeps the kernel from delivering what it still holds whenever a cut heals.
+func (c *connection) discardOnClose() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+}
+
+// dialFrom dials from the address that a server listens on, which is how firewalls know it.
+func dialFrom(listening net.Addr) func(context.Context, string) (net.Conn, error) {
+	var dialer net.Dialer
+	if own, ok := listening.(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: own.IP, Zone: own.Zone}
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
 }
 
 // A strangerError says who answered in place of the server that was dialled.
@@ -45,11 +63,11 @@ func (l *Links) DialSnapshot(ctx context.Context, id uint64, address string) (ne
 func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	socket, err := l.dialer.DialContext(ctx, "tcp", address)
+	socket, err := l.opts.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket.(*net.TCPConn), as: identityOf(l.opts.Describe())}
+	c := &connection{Conn: socket, socket: socket, as: identityOf(l.opts.Describe())}
 	if l.opts.Certs != nil {
 		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
 	}

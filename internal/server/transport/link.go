@@ -105,7 +105,7 @@ func (k *link) carry(c *connection) error {
 	context.AfterFunc(ctx, func() { c.socket.Close() }) // Also frees a write that is stuck.
 	k.links.running.Go(func() {
 		err := awaitSilence(c)
-		c.socket.SetLinger(0) // Or the kernel would deliver what it holds whenever the cut heals.
+		c.discardOnClose()
 		hangUp(err)
 	})
 

@@ -26,13 +26,15 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// Options connect the links to their server. All but Certs are required.
+// Options connect the links to their server. All but Dial and Certs are required.
 //
 // The functions are called from many goroutines at once, never from within Send, and not after Close
 // has returned. Each may block, which holds up one connection, but must return once Close is called.
 type Options struct {
 	// Listener is the Raft port. Close closes it.
 	Listener net.Listener
+	// Dial is nil for TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Certs is nil for plain text.
 	Certs *certs.Store
 	Log   *slog.Logger
@@ -57,7 +59,6 @@ type Options struct {
 // Links are one server's connections to and from the others.
 type Links struct {
 	opts    Options
-	dialer  net.Dialer
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -80,9 +81,8 @@ type route struct {
 func Start(opts Options) *Links {
 	l := &Links{opts: opts, outgoing: map[route]*link{}, controls: map[uint64]net.Conn{}, warnedAt: map[string]time.Time{}}
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	// Firewalls know a server by the address that it listens on.
-	if own, ok := opts.Listener.Addr().(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
-		l.dialer.LocalAddr = &net.TCPAddr{IP: own.IP, Zone: own.Zone}
+	if opts.Dial == nil {
+		l.opts.Dial = dialFrom(opts.Listener.Addr())
 	}
 	l.running.Go(l.accept)
 	return l

@@ -24,6 +24,17 @@ type seal struct {
 	bornNs int64 // Zero if the file system does not say.
 }
 
+// sealOf asks the kernel. A file that the kernel does not know, as one in memory, may say when it was born.
+func sealOf(f vfs.File) (seal, error) {
+	if f.Fd() != vfs.InvalidFd {
+		return kernelSealOf(f)
+	}
+	if f, ok := f.(interface{ BornNs() int64 }); ok {
+		return seal{bornNs: f.BornNs()}, nil
+	}
+	return seal{}, nil
+}
+
 // matches gives the benefit of the doubt where there is no birth time. Such file systems may also
 // number their inodes afresh at each mount, and would condemn a whole cluster after a power cut.
 func (written seal) matches(now seal) bool {

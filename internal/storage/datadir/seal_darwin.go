@@ -7,10 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func sealOf(f vfs.File) (seal, error) {
-	if f.Fd() == vfs.InvalidFd {
-		return seal{}, nil
-	}
+func kernelSealOf(f vfs.File) (seal, error) {
 	var st unix.Stat_t
 	err := unix.Fstat(int(f.Fd()), &st)
 	return seal{st.Ino, st.Btim.Nano()}, os.NewSyscallError("fstat", err)

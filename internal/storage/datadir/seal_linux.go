@@ -8,10 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func sealOf(f vfs.File) (seal, error) {
-	if f.Fd() == vfs.InvalidFd {
-		return seal{}, nil
-	}
+func kernelSealOf(f vfs.File) (seal, error) {
 	var st unix.Statx_t
 	err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &st)
 	switch {

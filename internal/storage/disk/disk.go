@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -45,6 +46,8 @@ type Disk struct {
 	Corrupt func(error)
 	// Fatal, if set, takes the place of ending the process. It must not return.
 	Fatal func(error)
+	// FlushEvery, if set, is how often a store on it flushes when it has no other reason to.
+	FlushEvery time.Duration
 }
 
 // Real is the operating system's file system.

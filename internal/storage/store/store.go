@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -215,7 +216,7 @@ func (s *Store) tend() {
 			return
 		case <-s.flushed:
 			err = s.findSynced()
-		case <-time.After(flushInterval):
+		case <-time.After(cmp.Or(s.disk.FlushEvery, flushInterval)):
 			if s.dirty.Swap(false) {
 				err = s.db.Flush()
 			}

@@ -100,7 +100,7 @@ func (c *restoreCommand) Run(p *program) error {
 		if err := c.Disaster.confirm(p); err != nil {
 			return err
 		}
-		summary, err := backup.Restore(p.disk(), f, c.Disaster.DataDir)
+		summary, err := backup.Restore(p.disk(), f, c.Disaster.DataDir, time.Now())
 		if err != nil {
 			return err
 		}

@@ -90,6 +90,7 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 		return err
 	}
 	for _, u := range updates {
+		h.feed.StartAt(u.Head.FirstRevision)
 		h.feed.Add(u.Head.Revision, u.Holders)
 	}
 	h.post(func(r *replica.Replica, now mono.Instant) {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -77,6 +78,29 @@ func TestABackupOfARunningClusterFoundsANewOne(t *testing.T) {
 	if next.Token() <= later.Token() || next.Token() < uint64(began.UnixMicro()) || time.Since(began) < pb.MaxTTL {
 		t.Fatalf("token %d came after %v, and the old cluster had issued %d", next.Token(), time.Since(began), later.Token())
 	}
+}
+
+// The old process registered just after the backup, and so has the very number that would come next.
+func TestNoNumberOfTheOldClusterMeansAnythingToARestoredOne(t *testing.T) {
+	old := newCluster(t).founded()
+	file := filepath.Join(old.dir, "backup")
+	old.tenure("backup", file).succeeds()
+	register := &pb.RegisterRequest{Node: "n"}
+	before, err := old.operator().Nodes.Register(t.Context(), register)
+	check(t, err)
+	for _, m := range old.servers {
+		m.kill()
+	}
+
+	c := restoredFrom(t, file)
+	o := c.operator()
+	after, err := o.Nodes.Register(t.Context(), register)
+	check(t, err)
+	if after.Incarnation <= before.Incarnation {
+		t.Errorf("incarnation %d came after %d", after.Incarnation, before.Incarnation)
+	}
+	refusedWith(t, pb.Reason_STALE_INCARNATION)(o.Nodes.Heartbeat(t.Context(), &pb.HeartbeatRequest{Node: "n", Incarnation: before.Incarnation}))
+	c.tenure("lease", "watch", "--after", fmt.Sprint(before.Incarnation)).fails("are gone")
 }
 
 func TestALoneSurvivorGivesBackEveryWriteThatItHeld(t *testing.T) {

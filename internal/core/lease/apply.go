@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,8 +39,11 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		if n := t.NodeNamed(k.Unmark.Node); n != nil {
 			t.editNode(n).MarkRemainingNs = 0
 		}
+	case *wire.Command_RaiseRevision:
+		t.revision = max(t.revision, k.RaiseRevision.Revision)
+		t.restored.firstRevision = t.revision
 	case *wire.Command_LiftEmbargo:
-		t.embargo, t.revision = false, max(t.revision, k.LiftEmbargo.Revision)
+		t.restored.embargo = false
 	}
 	return nil
 }
@@ -52,7 +56,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Delete:
 		return refused(t.Fence(r.Delete))
 	case *pb.Call_Register:
-		if refusal := t.roomForNode(r.Register.Node); refusal != nil {
+		if refusal := cmp.Or(t.restored.refuseRegister(), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
@@ -146,7 +150,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", r.Shard, t.name(s.Holder))
 	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
-	case t.embargo:
+	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
 	case n.Drained && !t.LastResort(n, s):
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)

@@ -39,7 +39,7 @@ func (d disk) store(c Changes) {
 }
 
 func (d disk) load(t *testing.T, like *Table) *Table {
-	table := NewTable(&wire.Head{Revision: like.Revision(), Embargo: like.Embargoed()})
+	table := NewTable(like.Head(nil))
 	for _, name := range slices.Sorted(maps.Keys(d.nodes)) {
 		table.LoadNode(d.nodes[name])
 	}

@@ -239,14 +239,6 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	}
 }
 
-// LiftEmbargo proposes to end a restored cluster's embargo, if it has lasted for the longest ttl.
-func (o *Office) LiftEmbargo(now mono.Instant, wall time.Time) {
-	if o.embargo && !o.lifting && now > o.embargoEnd {
-		o.lifting = true
-		o.Propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{Revision: uint64(max(0, wall.UnixMicro()))}}})
-	}
-}
-
 func (o *Office) proposeMark(now mono.Instant, n *Node) {
 	var remaining time.Duration
 	for _, id := range n.Held {

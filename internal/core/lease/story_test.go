@@ -66,8 +66,13 @@ func (s *story) start(head *wire.Head) {
 func (s *story) play() {
 	now := s.clock(s.leader)
 	switch s.words[0] {
-	case "restored": // A new cluster, from a backup.
-		s.start(&wire.Head{Revision: s.number("revision"), Embargo: true})
+	case "restored": // revision=N taken=SECONDS: a new cluster, from a backup.
+		s.start(&wire.Head{Revision: s.number("revision"), Embargo: true, BackupTakenAtUnix: int64(s.number("taken"))})
+	case "raise": // wall=SECONDS, as a leader does on taking office.
+		if err := s.office.RaiseRevision(time.Unix(int64(s.number("wall")), 0)); err != nil {
+			s.say("%v", err)
+		}
+		s.commit()
 	case "propose": // CALL, which waits for commit.
 		s.words = s.words[1:]
 		s.office.Propose(s.command())
@@ -162,7 +167,7 @@ func (s *story) run(d time.Duration, uncommitted bool) {
 	for end := s.now + d; s.now < end; {
 		s.now += 10 * time.Millisecond
 		s.office.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
-		s.office.LiftEmbargo(s.clock(s.leader), time.UnixMicro(1e6))
+		s.office.LiftEmbargo(s.clock(s.leader))
 		if !uncommitted {
 			s.commit()
 		}
@@ -192,7 +197,9 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 	case *wire.Command_Unmark:
 		s.say("%.1f: %s is unmarked", at, k.Unmark.Node)
 	case *wire.Command_LiftEmbargo:
-		s.say("%.1f: the embargo ends at revision %d", at, s.leader.Revision())
+		s.say("%.1f: the embargo ends", at)
+	case *wire.Command_RaiseRevision:
+		s.say("%.1f: the revision is raised to %d", at, s.leader.Revision())
 	case *wire.Command_Call:
 		request := k.Call.ProtoReflect()
 		outcome := describe(answer)

@@ -85,9 +85,8 @@ const shardsInBlock = 256
 
 // A Table is the replicated state of nodes and shards.
 type Table struct {
-	revision   uint64
-	embargo    bool
-	embargoEnd mono.Instant
+	revision uint64
+	restored restoration
 
 	nodes    []*Node
 	shards   []*[shardsInBlock]Shard
@@ -125,15 +124,14 @@ type Changes struct {
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadSlate, in that order, fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
-		revision:   max(head.GetRevision(), 1), // To a watcher, zero means no revision.
-		embargo:    head.GetEmbargo(),
-		embargoEnd: mono.Instant(0).Add(mono.AtLeast(pb.MaxTTL)),
-		nodes:      make([]*Node, 1),
-		shards:     []*[shardsInBlock]Shard{{}},
-		nodeIDs:    map[string]NodeID{},
-		shardIDs:   map[string]ShardID{},
-		tokens:     map[Token]ShardID{},
-		limits:     limits{maxNodes, maxShards, maxCandidacies},
+		revision: max(head.GetRevision(), 1), // To a watcher, zero means no revision.
+		restored: restorationOf(head),
+		nodes:    make([]*Node, 1),
+		shards:   []*[shardsInBlock]Shard{{}},
+		nodeIDs:  map[string]NodeID{},
+		shardIDs: map[string]ShardID{},
+		tokens:   map[Token]ShardID{},
+		limits:   limits{maxNodes, maxShards, maxCandidacies},
 	}
 }
 
@@ -167,8 +165,15 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 }
 
 func (t *Table) Revision() uint64 { return t.revision }
-func (t *Table) Embargoed() bool  { return t.embargo }
 func (t *Table) Leases() int      { return len(t.tokens) }
+
+// Head returns what NewTable would need, were the table stored as of an entry.
+func (t *Table) Head(applied *wire.EntryID) *wire.Head {
+	return &wire.Head{
+		Applied: applied, Revision: t.revision,
+		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
+	}
+}
 
 // Nodes returns every node, in the order of their ids.
 func (t *Table) Nodes() []*Node              { return t.nodes[1:] }

@@ -34,7 +34,7 @@ type Options struct {
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
 	Rand     *rand.Rand
-	// The wall clock at New. It is used only to lift a restored cluster's embargo.
+	// The wall clock at New. It is used only to raise a restored cluster's revision.
 	Wall time.Time
 }
 

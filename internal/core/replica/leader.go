@@ -93,6 +93,9 @@ func (r *Replica) takeOffice() {
 	l.chooser = placement.New(r.leaseTime(), l.office, func(n lease.NodeID) bool { _, known := l.routes[n]; return known })
 	l.confirmedAt, l.steppedAt, r.gossipNow = r.now, r.now, true
 	r.note(slog.LevelInfo, "took office", "term", l.term)
+	if err := l.office.RaiseRevision(r.opts.Wall.Add(r.now.Sub(r.bootedAt))); err != nil {
+		r.note(slog.LevelError, "this restored cluster will register no node until a server with a right clock leads", "error", err)
+	}
 	r.trackProgress()
 	r.reroute()
 }
@@ -219,7 +222,7 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	l.office.Sweep(r.leaseTime(), len(l.proposed) > 0 && r.now.Sub(l.proposed[0].at) > slowCommit)
-	l.office.LiftEmbargo(r.leaseTime(), r.opts.Wall.Add(r.now.Sub(r.bootedAt)))
+	l.office.LiftEmbargo(r.leaseTime())
 	l.chooser.Tick(r.leaseTime())
 	l.unblock, l.reconsider = true, true
 }

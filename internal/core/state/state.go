@@ -132,7 +132,7 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 // TakeUpdate returns what the entries applied since the last call have done.
 func (m *Memory) TakeUpdate() *Update {
 	u := &Update{
-		Head:    &wire.Head{Applied: m.Applied, Revision: m.Leases.Revision(), Embargo: m.Leases.Embargoed()},
+		Head:    m.Leases.Head(m.Applied),
 		Changes: m.Leases.TakeChanges(),
 		Writes:  m.writes,
 	}
@@ -178,10 +178,10 @@ func Found(w Writer, first *pb.Configuration) error {
 func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
 
 // Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have
-// granted leases that its backup does not show, so the new one starts under embargo; see
-// wire.LiftEmbargo for how it ends.
-func Seed(w Writer, revision uint64) {
-	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true}))
+// granted leases that its backup does not show, so the new one starts under embargo; lease/restore.go
+// says how it ends.
+func Seed(w Writer, revision uint64, takenAtUnix int64) {
+	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true, BackupTakenAtUnix: takenAtUnix}))
 }
 
 // Replay applies entries straight to a store, as a recovery does with the tail of a survivor's log.

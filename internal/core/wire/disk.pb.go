@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -141,6 +141,7 @@ type Command struct {
 	//	*Command_Unmark
 	//	*Command_LiftEmbargo
 	//	*Command_Step
+	//	*Command_RaiseRevision
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +238,15 @@ func (x *Command) GetStep() *Step {
 	return nil
 }
 
+func (x *Command) GetRaiseRevision() *RaiseRevision {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RaiseRevision); ok {
+			return x.RaiseRevision
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -267,6 +277,10 @@ type Command_Step struct {
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3,oneof"`
 }
 
+type Command_RaiseRevision struct {
+	RaiseRevision *RaiseRevision `protobuf:"bytes,7,opt,name=raise_revision,json=raiseRevision,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -278,6 +292,8 @@ func (*Command_Unmark) isCommand_Kind() {}
 func (*Command_LiftEmbargo) isCommand_Kind() {}
 
 func (*Command_Step) isCommand_Kind() {}
+
+func (*Command_RaiseRevision) isCommand_Kind() {}
 
 // Expire ends a lease, if its token is still live.
 type Expire struct {
@@ -438,19 +454,61 @@ func (x *Unmark) GetNode() string {
 	return ""
 }
 
-// LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed. Its revision jumps
-// to the leader's wall clock in microseconds: above every token of any earlier cluster whose own wall
-// clock was not ahead, and which took fewer than a million revisions a second.
-type LiftEmbargo struct {
+// RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
+type RaiseRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *RaiseRevision) Reset() {
+	*x = RaiseRevision{}
+	mi := &file_wire_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseRevision) ProtoMessage() {}
+
+func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
+func (*RaiseRevision) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RaiseRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed.
+type LiftEmbargo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +520,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,14 +533,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *LiftEmbargo) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
+	return file_wire_disk_proto_rawDescGZIP(), []int{6}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -502,7 +553,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +565,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +578,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -589,7 +640,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +652,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +665,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -637,14 +688,18 @@ type Head struct {
 	Applied  *EntryID               `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The state came from a backup, and leases that it does not know may still be running.
-	Embargo       bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
+	Embargo bool `protobuf:"varint,3,opt,name=embargo,proto3" json:"embargo,omitempty"`
+	// When that backup was taken.
+	BackupTakenAtUnix int64 `protobuf:"varint,4,opt,name=backup_taken_at_unix,json=backupTakenAtUnix,proto3" json:"backup_taken_at_unix,omitempty"`
+	// Where RaiseRevision put the revision. Those below it may have been issued by another cluster.
+	FirstRevision uint64 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +711,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +724,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -693,6 +748,20 @@ func (x *Head) GetEmbargo() bool {
 	return false
 }
 
+func (x *Head) GetBackupTakenAtUnix() int64 {
+	if x != nil {
+		return x.BackupTakenAtUnix
+	}
+	return 0
+}
+
+func (x *Head) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. The last configuration is in force; the last change may be in flight.
@@ -706,7 +775,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +787,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +800,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -775,7 +844,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +856,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +869,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetName() string {
@@ -890,7 +959,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +971,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +984,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shard) GetName() string {
@@ -987,7 +1056,7 @@ type Slate struct {
 
 func (x *Slate) Reset() {
 	*x = Slate{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1068,7 @@ func (x *Slate) String() string {
 func (*Slate) ProtoMessage() {}
 
 func (x *Slate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1081,7 @@ func (x *Slate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slate.ProtoReflect.Descriptor instead.
 func (*Slate) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slate) GetNode() string {
@@ -1051,7 +1120,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1132,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1145,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1122,7 +1191,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1203,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1216,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Testimony) GetServer() uint64 {
@@ -1188,7 +1257,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1269,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1282,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1236,14 +1305,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"9\n" +
 	"\x05Batch\x120\n" +
-	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\"\xa7\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\"\xec\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x12'\n" +
 	"\x04mark\x18\x03 \x01(\v2\x11.tenure.wire.MarkH\x00R\x04mark\x12-\n" +
 	"\x06unmark\x18\x04 \x01(\v2\x13.tenure.wire.UnmarkH\x00R\x06unmark\x12=\n" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
-	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04stepB\x06\n" +
+	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
+	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevisionB\x06\n" +
 	"\x04kind\"\x1e\n" +
 	"\x06Expire\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\"t\n" +
@@ -1253,9 +1323,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
 	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1c\n" +
 	"\x06Unmark\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\")\n" +
-	"\vLiftEmbargo\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"\xc2\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"+\n" +
+	"\rRaiseRevision\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
@@ -1275,11 +1346,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05LEAVE\x10\x06\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"l\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc4\x01\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
-	"\aembargo\x18\x03 \x01(\bR\aembargo\"\xa7\x01\n" +
+	"\aembargo\x18\x03 \x01(\bR\aembargo\x12/\n" +
+	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
+	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\"\xa7\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
@@ -1340,7 +1413,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -1348,48 +1421,50 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Expire)(nil),            // 3: tenure.wire.Expire
 	(*Mark)(nil),              // 4: tenure.wire.Mark
 	(*Unmark)(nil),            // 5: tenure.wire.Unmark
-	(*LiftEmbargo)(nil),       // 6: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 7: tenure.wire.Step
-	(*EntryID)(nil),           // 8: tenure.wire.EntryID
-	(*Head)(nil),              // 9: tenure.wire.Head
-	(*Membership)(nil),        // 10: tenure.wire.Membership
-	(*Node)(nil),              // 11: tenure.wire.Node
-	(*Shard)(nil),             // 12: tenure.wire.Shard
-	(*Slate)(nil),             // 13: tenure.wire.Slate
-	(*Identity)(nil),          // 14: tenure.wire.Identity
-	(*Testimony)(nil),         // 15: tenure.wire.Testimony
-	(*Node_Registration)(nil), // 16: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 17: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 18: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 19: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 20: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 21: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 22: tenure.v1.Candidacy
+	(*RaiseRevision)(nil),     // 6: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 7: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 8: tenure.wire.Step
+	(*EntryID)(nil),           // 9: tenure.wire.EntryID
+	(*Head)(nil),              // 10: tenure.wire.Head
+	(*Membership)(nil),        // 11: tenure.wire.Membership
+	(*Node)(nil),              // 12: tenure.wire.Node
+	(*Shard)(nil),             // 13: tenure.wire.Shard
+	(*Slate)(nil),             // 14: tenure.wire.Slate
+	(*Identity)(nil),          // 15: tenure.wire.Identity
+	(*Testimony)(nil),         // 16: tenure.wire.Testimony
+	(*Node_Registration)(nil), // 17: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 18: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 19: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 20: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 21: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 22: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 23: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	17, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	18, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	3,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	4,  // 3: tenure.wire.Command.mark:type_name -> tenure.wire.Mark
 	5,  // 4: tenure.wire.Command.unmark:type_name -> tenure.wire.Unmark
-	6,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	7,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	0,  // 7: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	18, // 8: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	19, // 9: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	8,  // 10: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	20, // 11: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	21, // 12: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	8,  // 13: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	16, // 14: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	22, // 15: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
-	20, // 16: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	15, // 17: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	8,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	6,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	0,  // 8: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	19, // 9: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	20, // 10: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	9,  // 11: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	21, // 12: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	22, // 13: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	9,  // 14: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	17, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	23, // 16: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
+	21, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	16, // 18: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1404,6 +1479,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Unmark)(nil),
 		(*Command_LiftEmbargo)(nil),
 		(*Command_Step)(nil),
+		(*Command_RaiseRevision)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1411,7 +1487,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,14 @@ func NewFeed(revision uint64) *Feed {
 	return &Feed{floor: revision, revision: revision, grown: make(chan struct{})}
 }
 
+// StartAt refuses watchers from before a restored cluster's first revision. What they know is of another
+// cluster, whose holders have gone without a change to say so.
+func (f *Feed) StartAt(first uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.floor = max(f.floor, first)
+}
+
 // Add takes every change up to the revision.
 func (f *Feed) Add(revision uint64, changes []*pb.WatchResponse_Change) {
 	f.mu.Lock()

@@ -23,6 +23,8 @@ import (
 
 var must = disktest.Must
 
+var takenAt = time.Unix(1e9, 0)
+
 func found(t testing.TB, d disk.Disk, path, cluster string) *datadir.Dir {
 	dir, err := datadir.Open(d, path)
 	must(t, err)
@@ -57,7 +59,7 @@ func survivor(t testing.TB, valueSize int) *vfs.MemFS {
 func recovered(t testing.TB, fs vfs.FS) (Recovery, []byte) {
 	t.Helper()
 	var file bytes.Buffer
-	r, err := Recover(disktest.On(fs), "old", &file, time.Unix(1e9, 0))
+	r, err := Recover(disktest.On(fs), "old", &file, takenAt)
 	must(t, err)
 	return r, file.Bytes()
 }
@@ -69,7 +71,7 @@ func TestASurvivorsWholeLogReachesANewClusterUnderEmbargo(t *testing.T) {
 		t.Fatalf("recovered %+v", r)
 	}
 	d := disktest.On(vfs.NewMem())
-	if restored, err := Restore(d, bytes.NewReader(file), "new"); err != nil || restored != r.Summary {
+	if restored, err := Restore(d, bytes.NewReader(file), "new", takenAt); err != nil || restored != r.Summary {
 		t.Fatalf("restored %+v (%v), want %+v", restored, err, r.Summary)
 	}
 	dir := found(t, d, "new", "new-cluster")
@@ -128,16 +130,36 @@ func TestATruncatedOrAlteredBackupIsRefusedBeforeAnythingIsWritten(t *testing.T)
 	}
 	for _, file := range bad {
 		fs := vfs.NewMem()
-		_, err := Restore(disktest.On(fs), bytes.NewReader(file), "new")
+		_, err := Restore(disktest.On(fs), bytes.NewReader(file), "new", takenAt)
 		if written, _ := fs.List("/"); err == nil || len(written) > 0 {
 			t.Fatalf("restoring %x gave %v, and wrote %q", file, err, written)
 		}
 	}
 }
 
+func TestAClockThatIsEarlierThanTheBackupIsRefusedAtTheRestoreAndByTheLeader(t *testing.T) {
+	_, file := recovered(t, survivor(t, 10))
+	fs := vfs.NewMem()
+	early := takenAt.Add(-time.Second)
+	_, err := Restore(disktest.On(fs), bytes.NewReader(file), "new", early)
+	if written, _ := fs.List("/"); !strings.Contains(fmt.Sprint(err), "earlier than the backup") || len(written) > 0 {
+		t.Fatalf("restoring gave %v, and wrote %q", err, written)
+	}
+
+	_, err = Restore(disktest.On(fs), bytes.NewReader(file), "new", takenAt)
+	must(t, err)
+	dir := found(t, disktest.On(fs), "new", "new-cluster")
+	defer dir.Close()
+	m, err := state.Load(dir.Store())
+	must(t, err)
+	if err := m.Leases.TakeOffice(0).RaiseRevision(early); err == nil {
+		t.Error("the leader trusted its clock")
+	}
+}
+
 func TestARestoreThatCrashesLeavesTheWholeSeedOrCanBeRunAgain(t *testing.T) {
 	r, file := recovered(t, survivor(t, 10))
-	restore := func(d disk.Disk) error { _, err := Restore(d, bytes.NewReader(file), "new"); return err }
+	restore := func(d disk.Disk) error { _, err := Restore(d, bytes.NewReader(file), "new", takenAt); return err }
 	for _, c := range disktest.Crashes(func(d disk.Disk, acknowledge func()) { must(t, restore(d)); acknowledge() }) {
 		if seeded, _ := c.Exists("new/seed"); !seeded && c.Acknowledged == 0 {
 			must(t, restore(c.Disk))

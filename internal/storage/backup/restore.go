@@ -2,7 +2,9 @@ package backup
 
 import (
 	"io"
+	"time"
 
+	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -10,10 +12,14 @@ import (
 )
 
 // Restore makes an empty directory into that of a spare which is seeded with a backup. It reads the
-// file twice, so that a bad one is refused before anything is written.
-func Restore(d disk.Disk, file io.ReadSeeker, dir string) (Summary, error) {
+// file twice, so that a bad one is refused before anything is written. So is a wall clock that the new
+// cluster's leader would refuse.
+func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summary, error) {
 	summary, err := Verify(file)
 	if err != nil {
+		return Summary{}, err
+	}
+	if _, err := lease.RevisionAfter(summary.Revision, summary.TakenAt.Unix(), now); err != nil {
 		return Summary{}, err
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
@@ -27,7 +33,7 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string) (Summary, error) {
 			return "", err
 		}
 		return summary.Digest, s.Update(func(w state.Writer) error {
-			state.Seed(w, summary.Revision)
+			state.Seed(w, summary.Revision, summary.TakenAt.Unix())
 			return nil
 		})
 	})

@@ -1,0 +1,78 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A restoration is how far a cluster that was founded on a backup has got in outliving the one before.
+// That cluster went on after the backup, and left two things that the backup does not show:
+//
+//   - numbers. Incarnations, tokens and the revisions of metadata are all revisions, so none is issued
+//     until the revision has been raised. It is enough to refuse registrations: whatever else issues one
+//     needs an incarnation;
+//   - leases. Nothing is granted until the longest ttl has passed.
+type restoration struct {
+	embargo       bool
+	takenAtUnix   int64
+	firstRevision uint64 // Zero until the revision is raised.
+}
+
+func restorationOf(head *wire.Head) restoration {
+	return restoration{head.GetEmbargo(), head.GetBackupTakenAtUnix(), head.GetFirstRevision()}
+}
+
+// reissuing reports whether the next revision may be one that an earlier cluster has issued.
+func (r restoration) reissuing() bool { return r.embargo && r.firstRevision == 0 }
+
+func (r restoration) refuseRegister() *pb.Refusal {
+	if !r.reissuing() {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and its leader's wall clock is earlier than the backup; "+
+		"set the servers' clocks and restart them")
+}
+
+// Embargoed reports whether leases of an earlier cluster may still be running.
+func (t *Table) Embargoed() bool { return t.restored.embargo }
+
+// RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock
+// in microseconds. No earlier cluster has got that far, since each started at or below the clock and took
+// fewer than a million revisions a second. That holds only of a clock that has not gone back, so one is
+// refused if the backup shows that it has.
+func RevisionAfter(revision uint64, takenAtUnix int64, wall time.Time) (uint64, error) {
+	// The revision is a reading of a clock too, if its cluster was itself restored.
+	backupMicros := max(takenAtUnix*1e6, int64(revision))
+	if behind := backupMicros - wall.UnixMicro(); behind > 0 {
+		return 0, fmt.Errorf("the wall clock reads %v, which is %.1f s earlier than the backup. Tokens are counted on from the clock, "+
+			"and could be issued twice: set it right first", wall.UTC().Truncate(time.Second), float64(behind)/1e6)
+	}
+	return uint64(wall.UnixMicro()), nil
+}
+
+// RaiseRevision proposes to raise a restored cluster's revision, unless that has been done. It is for the
+// start of a term, ahead of every call. A leader whose clock is refused does not try again: that clock
+// would pass the backup in time, and be as wrong as before.
+func (o *Office) RaiseRevision(wall time.Time) error {
+	if !o.restored.reissuing() {
+		return nil
+	}
+	revision, err := RevisionAfter(o.revision, o.restored.takenAtUnix, wall)
+	if err == nil {
+		o.Propose(&wire.Command{Kind: &wire.Command_RaiseRevision{RaiseRevision: &wire.RaiseRevision{Revision: revision}}})
+	}
+	return err
+}
+
+// LiftEmbargo proposes to end a restored cluster's embargo, once its revision has been raised and this
+// server's Clock has run for the longest ttl.
+func (o *Office) LiftEmbargo(now mono.Instant) {
+	if o.restored.embargo && !o.restored.reissuing() && !o.lifting && now.Sub(0) > mono.AtLeast(pb.MaxTTL) {
+		o.lifting = true
+		o.Propose(&wire.Command{Kind: &wire.Command_LiftEmbargo{LiftEmbargo: &wire.LiftEmbargo{}}})
+	}
+}

@@ -30,6 +30,7 @@ type campaignCommand struct {
 	Seed     uint64        `default:"1" help:"Draws every workload."`
 	For      time.Duration `default:"1h" help:"Start no run after this long."`
 	Parallel int           `default:"1" placeholder:"K" help:"Runs at a time, each on its own share of the cores."`
+	Cores    int           `default:"8" placeholder:"N" help:"The most cores that one run may use."`
 	Without  []string      `placeholder:"FAULT" help:"Faults to leave out, such as those that need root: power,cut,stall_disk."`
 	Out      string        `type:"path" placeholder:"DIR" help:"For each run's workload and report, and the record and logs of any that does not pass."`
 	Flags    []string      `arg:"" optional:"" help:"After --, flags for each 'run', such as --tls."`
@@ -45,6 +46,7 @@ type results struct {
 func (c *campaignCommand) Run(ctx context.Context) error {
 	faults := slices.DeleteFunc(slices.Clone(campaign.ServerFaults), func(f string) bool { return slices.Contains(c.Without, f) })
 	cores := process.Cores()
+	cores = cores[:min(len(cores), max(c.Parallel*c.Cores, 1))]
 	switch err := disk.CanStall(); {
 	case len(faults) == 0 || len(faults)+len(c.Without) != len(campaign.ServerFaults):
 		return fmt.Errorf("--without takes some, but not all, of %v", campaign.ServerFaults)
@@ -52,6 +54,9 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--parallel must be from 1 to %d", len(cores))
 	case err != nil && slices.Contains(faults, string(workload.StallDisk)):
 		return fmt.Errorf("this machine cannot make a stall_disk: %w; see --without", err)
+	}
+	if err := disk.CanSlowSyncs(); err != nil && slices.Contains(faults, string(workload.SlowSync)) {
+		return fmt.Errorf("this machine cannot make a slow_sync: %w; see --without", err)
 	}
 	c.Out = cmp.Or(c.Out, filepath.Join("lab-runs", fmt.Sprint("campaign-", c.Seed)))
 	var r results
@@ -69,8 +74,8 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 	err := lanes.Wait()
 	r.Print(os.Stdout, faults)
 	passed, failed, void := r.byExitCode[0], r.byExitCode[1], r.byExitCode[noVerdict]
-	fmt.Printf("passed=%d failed=%d void=%d faults=%d reshapes=%d cancelled=%d refused=%d minutes=%.1f\n",
-		passed, failed, void, r.Faults, r.Reshapes, r.Cancelled, r.Refused, time.Since(began).Minutes())
+	fmt.Printf("passed=%d failed=%d void=%d faults=%d slowdowns=%d reshapes=%d cancelled=%d refused=%d minutes=%.1f\n",
+		passed, failed, void, r.Faults, r.Slowdowns, r.Reshapes, r.Cancelled, r.Refused, time.Since(began).Minutes())
 	switch {
 	case failed > 0:
 		return exitCode(1)

@@ -208,3 +208,37 @@ func TestBadWorkloadIsRefusedBeforeAnythingStarts(t *testing.T) {
 		t.Errorf("exit code %d; the output directory: %v", code, err)
 	}
 }
+
+// Only lower bounds are checked, which a busy machine cannot break.
+func TestSlowServersAreSlow(t *testing.T) {
+	const slow = 100 * time.Millisecond
+	for _, c := range []struct {
+		fault string
+		kind  history.Kind
+		share float64 // Of the requests of that kind, at least so many must be slow.
+	}{
+		{"slow_sync, delay_ms: 100", history.Write, 1},
+		{"throttle, run_ms: 50, period_ms: 350", history.Probe, 0.25},
+	} {
+		t.Run(c.fault, func(t *testing.T) {
+			t.Parallel()
+			out := t.TempDir()
+			run(t, "run", brief(t, 4, "{at_s: 0, do: "+c.fault+", target: [servers]}"), "--out", out)
+			record, result := judged(t, out)
+			var slowed, all float64
+			for _, op := range record.Ops {
+				during := op.Sent > result.Events[0].Fired+time.Second && op.Sent < result.Ended-time.Second
+				if op.Kind != c.kind || !during || op.Kind == history.Write && op.Outcome != history.OK {
+					continue
+				}
+				all++
+				if op.Ended == 0 || op.Ended-op.Sent >= slow {
+					slowed++
+				}
+			}
+			if all == 0 || slowed < c.share*all {
+				t.Errorf("only %g of %g requests were slow", slowed, all)
+			}
+		})
+	}
+}

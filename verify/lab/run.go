@@ -88,6 +88,9 @@ func (r *runCommand) checkMachine(w *workload.Workload) error {
 	if err := disk.CanStall(); err != nil && w.Does(workload.StallDisk) {
 		return fmt.Errorf("this machine cannot make a stall_disk: %w", err)
 	}
+	if err := disk.CanSlowSyncs(); err != nil && w.Does(workload.SlowSync) {
+		return fmt.Errorf("this machine cannot make a slow_sync: %w", err)
+	}
 	// The leader has a connection from every node, besides its files. Go raises its own limit to Max.
 	var files syscall.Rlimit
 	if need := uint64(w.Nodes) + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Max < need {

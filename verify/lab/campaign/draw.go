@@ -14,6 +14,8 @@ import (
 
 const (
 	ttl = 4.0 // Seconds, as are all times here. Short, so that leases do expire.
+	// promised is the longest that a request may wait on servers that are not slow.
+	promised = 2.0
 	// Episodes are drawn until they may take this long.
 	length = 60.0
 	// What an episode may take besides its own faults. The limit on catching up is laxer, so that one
@@ -32,28 +34,28 @@ servers: %d
 server_cores: 1
 nodes: 90
 groups: {a: [0, 14], b: [15, 29]}
-shards: 1800
 replicas: 3
 placement_skew: 0.3
-lease_ttl_s: %g
+lease_ttl_s: %.3g
 renew_interval_s: 1
 heartbeat_interval_s: 0.5
 renew_batch: %d
 renew_align: %s
+shards: %.0f
 state_mb: 20
 value_bytes: [[200, 90], [2000, 10]]
-writes_per_s: 500
-reads_per_s: 300
-handovers_per_s: 20
+writes_per_s: %.0f
+reads_per_s: %.0f
+handovers_per_s: %.0f
 stale_per_s: 10
 key_skew: 0.99
 discovery_lag_s: %d
-pass: {renew_p999_ms: 2000, wait_max_ms: 2000, lost_leases: 0, unled_max_s: %g, rejoin_max_s: 5, catchup_max_s: 20, memory_max_mb: 1000}
+pass: {renew_p999_ms: %.0f, wait_max_ms: %.0f, lost_leases: 0, unled_max_s: %.3g, rejoin_max_s: 5, catchup_max_s: %.3g, memory_max_mb: 1000}
 timeline:
 `
 
 // ServerFaults are what can befall one server. An empty or restored disk follows a crash.
-var ServerFaults = []string{"crash", "power", "term", "empty", "copy", "pause", "cut", "slow_net", "stall_disk"}
+var ServerFaults = []string{"crash", "power", "term", "empty", "copy", "pause", "cut", "slow_net", "stall_disk", "slow_sync", "throttle"}
 
 type draft struct {
 	*rand.Rand
@@ -68,13 +70,38 @@ type draft struct {
 
 // Draw returns the workload for a seed. It has only the given faults, from among ServerFaults.
 func Draw(seed uint64, faults []string) []byte {
-	d := &draft{Rand: rand.New(rand.NewPCG(seed, seed)), faults: faults}
+	d := &draft{Rand: rand.New(rand.NewPCG(seed, seed))}
+	var slowKinds []string
+	for _, kind := range faults {
+		if isSlowness(kind) {
+			slowKinds = append(slowKinds, kind)
+		} else {
+			d.faults = append(d.faults, kind)
+		}
+	}
 	d.voters = d.newServers(pick(d, 3, 3, 5))
 	first := len(d.voters)
+	if len(d.faults) == 0 || len(slowKinds) > 0 && seed%slowOneIn == 0 {
+		return d.text(seed, first, d.slowServers(slowKinds))
+	}
 	for d.spent < length {
 		pick(d, d.reshape, d.reshape, d.reshape, d.reshape, d.cancelled, d.harmServer, d.harmServer, d.harmNodes, d.outage, d.surge)()
 	}
-	text := fmt.Sprintf(header, seed, d.spent+healTime, first, ttl, pick(d, 1, 100), pick(d, "lease", "node", "fleet"), pick(d, 0, 2), ttl+5)
+	return d.text(seed, first, terms{ttl: ttl, batch: pick(d, 1, 100), share: 1, renewal: promised, wait: promised, unled: ttl + 5, catchup: 20})
+}
+
+// terms are what differs between workloads, apart from the timeline.
+type terms struct {
+	ttl   float64
+	batch int
+	share float64 // Of the full load.
+	// These are the limits.
+	renewal, wait, unled, catchup float64
+}
+
+func (d *draft) text(seed uint64, voters int, t terms) []byte {
+	text := fmt.Sprintf(header, seed, d.spent+healTime, voters, t.ttl, t.batch, pick(d, "lease", "node", "fleet"),
+		1800*t.share, 500*t.share, 300*t.share, 20*t.share, pick(d, 0, 2), 1000*t.renewal, 1000*t.wait, t.unled, t.catchup)
 	return []byte(text + strings.Join(d.lines, ""))
 }
 

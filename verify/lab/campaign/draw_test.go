@@ -3,6 +3,7 @@ package campaign
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"tenure/verify/lab/workload"
 )
@@ -22,7 +23,7 @@ func TestEveryDrawIsValidAndEveryActionIsDrawn(t *testing.T) {
 			drawn[e.Do] = true
 		}
 	}
-	if len(drawn) != 10 {
+	if len(drawn) != 12 {
 		t.Errorf("only %v were drawn", drawn)
 	}
 }
@@ -33,5 +34,34 @@ func TestFaultsCanBeLeftOut(t *testing.T) {
 		if err != nil || w.Does(workload.Cut) || w.Does(workload.StallDisk) || w.Any(func(e *workload.Event) bool { return e.How == workload.Power }) {
 			t.Fatalf("seed %d needs root: %v", seed, err)
 		}
+	}
+}
+
+func TestOnlySlowServersGetMoreTime(t *testing.T) {
+	shortest, longest, leastShare := time.Hour, time.Duration(0), 1.0
+	for seed := range uint64(600) {
+		w, err := workload.Parse(Draw(seed, ServerFaults))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var sync, frozen time.Duration
+		for _, e := range w.Timeline {
+			switch e.Do {
+			case workload.SlowSync:
+				sync = e.SyncDelay
+				shortest = min(shortest, sync)
+				longest = max(longest, sync)
+			case workload.Throttle:
+				frozen = e.Period - e.Run
+				leastShare = min(leastShare, e.Run.Seconds()/e.Period.Seconds())
+			}
+		}
+		allowed := 2*time.Second + (sync+frozen)*85/10 // Eight steps, and room for rounding.
+		if w.Pass.WaitMax > allowed || w.Pass.RenewP999 > w.Pass.WaitMax || w.Pass.LostLeases > 0 {
+			t.Errorf("seed %d has syncs of %v, is frozen for %v, and allows %+v", seed, sync, frozen, w.Pass)
+		}
+	}
+	if shortest > 20*time.Millisecond || longest < 1800*time.Millisecond || leastShare > 0.11 {
+		t.Errorf("syncs took only from %v to %v, and the least share was %.2f", shortest, longest, leastShare)
 	}
 }

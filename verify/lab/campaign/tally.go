@@ -15,6 +15,8 @@ import (
 // A Tally is what a campaign has done so far, by its records and not by its intentions.
 type Tally struct {
 	Faults, Reshapes, Cancelled, Refused int
+	// Slowdowns are those of the faults that made servers slow.
+	Slowdowns int
 	// pairs counts the faults on one server by the phase of a reshape that they met.
 	pairs map[pair]int
 }
@@ -50,7 +52,9 @@ func (t *Tally) addFault(w *workload.Workload, e *workload.Event, phase string) 
 		fault = w.Timeline[start].Disk
 	}
 	t.Faults++
-	if _, nodes := w.NodesNamed(e.Target[0]); !nodes && len(e.Target) == 1 {
+	if isSlowness(fault) {
+		t.Slowdowns++ // These last through whole reshapes, and so have no phase.
+	} else if _, nodes := w.NodesNamed(e.Target[0]); !nodes && len(e.Target) == 1 {
 		t.pairs[pair{fault, phase}]++
 	}
 }
@@ -64,6 +68,7 @@ func (t *Tally) Print(out io.Writer, faults []string) {
 		fmt.Fprint(table, cmp.Or(phase, "no reshape"), "\t")
 	}
 	holes := 0
+	faults = slices.DeleteFunc(slices.Clone(faults), isSlowness)
 	for _, fault := range faults {
 		fmt.Fprint(table, "\n", fault, "\t")
 		for _, phase := range phases {

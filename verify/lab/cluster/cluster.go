@@ -1,6 +1,6 @@
 // Package cluster runs the servers as processes on this machine, and does to them what the timeline
-// asks. Every fault is real: signals, nftables, a relay, a frozen file system. Each is noted in the
-// record just before it is imposed and just after it is lifted.
+// asks. Every fault is real: signals, nftables, a relay, a frozen file system, a system call filter.
+// Each is noted in the record just before it is imposed and just after it is lifted.
 package cluster
 
 import (

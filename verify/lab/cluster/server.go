@@ -38,10 +38,12 @@ type Server struct {
 	starting sync.Mutex
 	diskMu   sync.Mutex // Copying takes seconds, and must not hold up a signal.
 	disk     *disk.Disk
+	syncs    disk.Syncs
 
 	mu           sync.Mutex
 	life         *life // The latest, or nil.
 	cuts, stalls int
+	offSlices    int          // The throttles that are between two slices.
 	powerOn      func() error // Set while its packets vanish.
 }
 
@@ -143,7 +145,11 @@ func (s *Server) spawn(newcomer bool) error {
 		}
 		s.powerOn = nil
 	}
-	p, err := process.Start(cmd, cores)
+	var prepare []func() error
+	if rig.Plan.Does(workload.SlowSync) { // Otherwise syncs are spared the trip through the lab.
+		prepare = append(prepare, s.syncs.Intercept)
+	}
+	p, err := process.Start(cmd, cores, prepare...)
 	if err != nil {
 		return err
 	}
@@ -235,16 +241,61 @@ func (s *Server) Pause() (resume func()) {
 	l := s.life
 	if l.pauses++; l.pauses == 1 {
 		s.note(history.Paused)
-		l.Signal(syscall.SIGSTOP)
+		s.stopOrContinue()
 	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if l.pauses--; l.pauses == 0 {
-			l.Signal(syscall.SIGCONT)
+			s.stopOrContinue()
 			s.note(history.Resumed)
 		}
 	}
+}
+
+// stopOrContinue lets the process run unless some fault holds it, so that the end of a pause does not
+// undo a throttle, nor a throttle's next slice a pause.
+func (s *Server) stopOrContinue() {
+	switch {
+	case s.life == nil:
+	case s.life.pauses > 0 || s.offSlices > 0:
+		s.life.Signal(syscall.SIGSTOP)
+	default:
+		s.life.Signal(syscall.SIGCONT)
+	}
+}
+
+// Throttle lets the server run only for so long in each period, until lift is called. It outlasts a
+// restart.
+func (s *Server) Throttle(run, period time.Duration) (lift func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	rig := s.cluster.rig
+	var slicing sync.WaitGroup
+	slicing.Go(func() {
+		for ctx.Err() == nil {
+			s.addOffSlices(+1)
+			rig.Sleep(ctx, rig.Now()+period-run)
+			s.addOffSlices(-1)
+			rig.Sleep(ctx, rig.Now()+run)
+		}
+	})
+	return func() {
+		stop()
+		slicing.Wait()
+	}
+}
+
+func (s *Server) addOffSlices(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offSlices += n
+	s.stopOrContinue()
+}
+
+// SlowSyncs adds delay to each of the server's syncs, until lift is called. It outlasts a restart.
+func (s *Server) SlowSyncs(delay time.Duration) (lift func()) {
+	end := s.syncs.Slow(delay)
+	return func() { s.cluster.rig.Remark("%d syncs of %s were each delayed by %v.", end(), s.Name, delay) }
 }
 
 // CopyDisk pauses the server, copies its data directory, and resumes it.

@@ -163,7 +163,7 @@ func (c *Conductor) undo(ctx context.Context, e *event, due history.Time) (func(
 	return func() bool { return undone.stages[workload.Done].await(ctx) }, nil
 }
 
-// fault imposes a pause, cut, slow_net or stall_disk.
+// fault imposes a pause, cut, slow_net, slow_sync, throttle or stall_disk.
 func (c *Conductor) fault(ctx context.Context, e *event, from cast) (func() bool, error) {
 	var lift sequel
 	var err error
@@ -176,6 +176,10 @@ func (c *Conductor) fault(ctx context.Context, e *event, from cast) (func() bool
 		err = c.cut(e, from, &lift)
 	case workload.SlowNet:
 		err = e.target.each(func(s *cluster.Server) error { lift.then(s.Slow(e.MbitS, e.NetDelay)); return nil }, nil)
+	case workload.SlowSync:
+		err = e.target.each(func(s *cluster.Server) error { lift.then(s.SlowSyncs(e.SyncDelay)); return nil }, nil)
+	case workload.Throttle:
+		err = e.target.each(func(s *cluster.Server) error { lift.then(s.Throttle(e.Run, e.Period)); return nil }, nil)
 	case workload.StallDisk:
 		err = e.target.each(func(s *cluster.Server) error {
 			free, err := s.Stall()

@@ -1,5 +1,5 @@
 // Package disk holds a server's data directory, and does to it what the timeline asks: empties it,
-// copies it, restores the copy, and blocks its writes.
+// copies it, restores the copy, blocks its writes, and slows its syncs.
 //
 // A disk that can stall is a file system of its own on a loop device, which fsfreeze freezes. Mount
 // it in a private mount namespace, so that it goes away with the lab's processes.

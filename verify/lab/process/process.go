@@ -4,6 +4,7 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,8 +31,9 @@ func Self(args ...string) *exec.Cmd {
 	return cmd
 }
 
-// Start runs cmd on the given cores, or on any if there are none.
-func Start(cmd *exec.Cmd, cores []int) (*Process, error) {
+// Start runs cmd on the given cores, or on any if there are none. Each of prepare is first called on the
+// thread from which the child is forked, to set up what the child is to inherit.
+func Start(cmd *exec.Cmd, cores []int, prepare ...func() error) (*Process, error) {
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	}
@@ -43,6 +45,9 @@ func Start(cmd *exec.Cmd, cores []int) (*Process, error) {
 		// thread is kept for as long as the child, and is never used again.
 		runtime.LockOSThread()
 		err := confine(cores)
+		for _, step := range prepare {
+			err = errors.Join(err, step())
+		}
 		if err == nil {
 			err = cmd.Start()
 		}

@@ -22,6 +22,8 @@ const (
 	maxRate   = 1e8
 	maxSkew   = 100
 	forever   = 100 * 365 * 24 * time.Hour
+
+	defaultPeriod = 100 * time.Millisecond // That of a container's CPU quota.
 )
 
 // Read parses the file at path.
@@ -185,11 +187,11 @@ func parseEvent(index int, v value) *Event {
 
 func parseAction(e *Event, f *fields) {
 	switch e.Do {
-	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk, Drain:
+	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk, SlowSync, Throttle, Drain:
 		e.Target = parseTarget(f.required("target"))
 	}
 	switch e.Do {
-	case Pause, Cut, SlowNet, StallDisk, SetLoad:
+	case Pause, Cut, SlowNet, StallDisk, SlowSync, Throttle, SetLoad:
 		e.For = f.optional("for_s").duration(time.Microsecond, forever)
 	}
 	switch e.Do {
@@ -204,6 +206,11 @@ func parseAction(e *Event, f *fields) {
 		e.From, e.OneWay = parseTarget(f.required("from")), f.optional("one_way").flag()
 	case SlowNet:
 		e.MbitS, e.NetDelay = f.optional("mbit_s").number(0.001, 1e9), f.optional("delay_ms").duration(0, forever)
+	case SlowSync:
+		e.SyncDelay = f.required("delay_ms").duration(time.Millisecond, time.Minute)
+	case Throttle:
+		e.Period = cmp.Or(f.optional("period_ms").duration(2*time.Millisecond, time.Minute), defaultPeriod)
+		e.Run = f.required("run_ms").duration(time.Millisecond, e.Period-time.Millisecond)
 	case SetLoad:
 		e.Override = parseOverride(f)
 	case Undo:

@@ -92,6 +92,8 @@ const (
 	Cut         Action = "cut"
 	SlowNet     Action = "slow_net"
 	StallDisk   Action = "stall_disk"
+	SlowSync    Action = "slow_sync"
+	Throttle    Action = "throttle"
 	SetLoad     Action = "set_load"
 	Undo        Action = "undo"
 	Drain       Action = "drain"
@@ -158,6 +160,8 @@ type Event struct {
 	OneWay       bool
 	MbitS        float64 // Zero is no cap.
 	NetDelay     time.Duration
+	SyncDelay    time.Duration
+	Run, Period  time.Duration // A throttled server runs for Run in each Period.
 	Override     Override
 	Undoes       string
 }

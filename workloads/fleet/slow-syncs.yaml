@@ -1,0 +1,33 @@
+# Every sync of every server takes a second, for more than two leases. Renewals wait for no disk, and the leader
+# stays. Writes are slow or refused with a hint; handovers are still timed, so the log must keep moving.
+#   bin/tenure-lab run workloads/fleet/slow-syncs.yaml
+name: slow-syncs
+seed: 1
+duration_s: 40
+servers: 3
+server_cores: 4
+nodes: 4000
+shards: 120000
+replicas: 3
+lease_ttl_s: 10
+renew_interval_s: 3
+heartbeat_interval_s: 0.5
+state_mb: 2000
+value_bytes: [[200, 90], [1000, 10]]
+writes_per_s: 20000
+reads_per_s: 2000
+handovers_per_s: 20
+stale_per_s: 10
+key_skew: 0.99
+timeline:
+  - {id: slow, at_s: 3, do: slow_sync, target: [servers], delay_ms: 1000, for_s: 25}
+  - {at_s: 3, do: set_load, shed: true, for_s: 28}
+pass:
+  renew_p999_ms: 2000
+  wait_max_ms: 8000
+  lost_leases: 0
+  unled_max_s: 10
+  rejoin_max_s: 5
+  catchup_max_s: 60
+  memory_max_mb: 3000
+  leader_changes: 2

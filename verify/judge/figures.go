@@ -87,7 +87,9 @@ type Event struct {
 	// WaitMax and RenewMax are the longest timed waits in its aftermath, which runs until afterEvent
 	// past its end, or until an event fires after that end.
 	WaitMax, RenewMax time.Duration
-	aftermath         span
+	// UnledMax is the longest that a shard was unled, counted from a time in its aftermath.
+	UnledMax  time.Duration
+	aftermath span
 }
 
 // A Bound is one figure under `pass` beside its limit, in the unit that its name gives.
@@ -152,9 +154,10 @@ type leaseFigures struct {
 	lastFirstGrant        history.Time
 }
 
-func newLeaseFigures(r *run) *leaseFigures {
+func newLeaseFigures(r *run, events []Event) *leaseFigures {
 	l := &leaseFigures{run: r, replicas: map[int32][]int32{}, lostShard: math.MaxInt32}
 	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
+	l.f.Events = events
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)
 	for _, replicas := range r.Replicas {
 		for _, shard := range replicas.Shards {
@@ -166,7 +169,8 @@ func newLeaseFigures(r *run) *leaseFigures {
 
 func (l *leaseFigures) add(shard int32, holdings []holding) {
 	unled := l.unled(shard, holdings)
-	longest := l.clocked(unled).longest()
+	clocked := l.clocked(unled)
+	longest := clocked.longest()
 	lost := slices.DeleteFunc(slices.Clone(holdings), func(h holding) bool { return !l.isLost(h) })
 
 	l.mu.Lock()
@@ -179,6 +183,10 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	if d := longest.length(); d > l.f.UnledMax || d == l.f.UnledMax && shard < l.unledShard {
 		l.unledShard, l.f.UnledMax = shard, d
 		l.f.unledShard = fmt.Sprintf(" (shard %d, from %s)", shard, l.clock(longest.from))
+	}
+	for i := range l.f.Events {
+		e := &l.f.Events[i]
+		e.UnledMax = max(e.UnledMax, clocked.longestFrom(e.aftermath))
 	}
 	step := 0
 	for _, s := range unled {

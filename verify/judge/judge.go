@@ -109,7 +109,8 @@ func Run(record *history.Record) *Result {
 	r := newRun(record)
 	res := &Result{Setup: r.setup, Began: r.period.from, Ended: r.period.to, Requests: len(r.Ops), Remarks: r.remarks()}
 
-	leases := newLeaseFigures(r)
+	res.Events = r.events()
+	leases := newLeaseFigures(r, res.Events)
 	wrong := r.answers(leases.add)
 	leases.report(&res.Figures)
 	unsteady := r.measureWaits(&res.Figures)

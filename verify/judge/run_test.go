@@ -108,6 +108,19 @@ func TestFiguresOfACalmRun(t *testing.T) {
 	}
 }
 
+// The reshape's aftermath ends at 19 s, and that of the pause at 30 s.
+func TestAnEventIsChargedWithTheUnledTimeThatFollowsIt(t *testing.T) {
+	s := calm()
+	s.pause(0, 5, 6)
+	s.pause(0, 18.5, 20.5) // It counts in full for the reshape, and from 20 s for the pause.
+	s.pause(0, 40, 45)     // It is no event's.
+	r := Run(&s.Record)
+	got := []time.Duration{r.Events[0].UnledMax, r.Events[1].UnledMax, r.UnledMax}
+	if want := []time.Duration{at(2), at(0.5), at(5)}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 // Each case spoils the calm run, and may then add the circumstance that makes it lawful again.
 func TestRun(t *testing.T) {
 	lapse := func(s *story) { s.drop(history.Renew, 15, 29) } // It lapses at 22 s and resumes at 30 s.

@@ -79,3 +79,13 @@ func (a spans) longest() (longest span) {
 	}
 	return longest
 }
+
+// longestFrom returns the longest that the set goes on without a break, from any time within starts.
+func (a spans) longestFrom(starts span) (longest time.Duration) {
+	for _, s := range a {
+		if from := max(s.from, starts.from); starts.has(from) {
+			longest = max(longest, s.to-from)
+		}
+	}
+	return longest
+}

@@ -81,7 +81,6 @@ type tally struct {
 
 // measureWaits fills in the waits, the load and the tool's delay, and checks steady_s.
 func (r *run) measureWaits(f *Figures) (found []Violation) {
-	f.Events = r.events()
 	f.Seconds = make([]Second, (r.period.length()+time.Second/2)/time.Second)
 	t := &tally{run: r, f: f, delays: newHistogram(2), unsteady: make([]*history.Op, len(f.Events))}
 	for kind := range t.waits {

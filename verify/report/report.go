@@ -69,6 +69,7 @@ func headline(r *judge.Result) (figures []figure) {
 		figure{"renewals_per_s", perSecond(r, renew.Served)},
 		figure{"writes_per_s", perSecond(r, write.Served)},
 		figure{"server_cpu_cores", serverCores(r)},
+		figure{"first_grant_s", seconds(r.FirstGrants)},
 	)
 	if r.Setup.Limits.LeaderChanges == nil { // Otherwise it is among the bounds.
 		figures = append(figures, figure{"leader_changes", float64(r.LeaderChanges)})
@@ -161,7 +162,6 @@ func document(r *judge.Result) object {
 		"verdict": r.Verdict, "violations": findings(r), "remarks": remarks(r),
 		"workload": r.Setup.Name, "system": r.Setup.System, "seed": r.Setup.Seed, "limits": r.Setup.Limits,
 		"duration_s": finite(seconds(r.Ended - r.Began)), "requests_judged": r.Requests,
-		"first_grant_s": finite(seconds(r.FirstGrants)),
 		"tool": object{
 			"cpu_cores": finite(r.Tool.Cores), "issued": r.Tool.Issued, "late": r.Tool.Late,
 			"delay_p999_ms": finite(ms(r.Tool.Delay.P999)), "delay_max_ms": finite(ms(r.Tool.Delay.Max)),
@@ -205,10 +205,12 @@ func loadDocument(r *judge.Result, l judge.Load) object {
 }
 
 func eventDocument(r *judge.Result, e judge.Event) object {
-	doc := object{"id": e.ID, "do": e.Do, "what": eventText(e)}
+	doc := object{
+		"id": e.ID, "do": e.Do, "what": eventText(e),
+		"wait_max_ms": finite(ms(e.WaitMax)), "renew_max_ms": finite(ms(e.RenewMax)), "unled_max_s": finite(seconds(e.UnledMax)),
+	}
 	if e.Fired != history.Never {
 		doc["fired_s"], doc["catchup_s"] = finite(seconds(e.Fired-r.Began)), finite(seconds(e.Catchup))
-		doc["wait_max_ms"], doc["renew_max_ms"] = finite(ms(e.WaitMax)), finite(ms(e.RenewMax))
 	}
 	if e.Ended != history.Never {
 		doc["ended_s"] = finite(seconds(e.Ended - r.Began))

@@ -16,7 +16,7 @@ import (
 // A renewal is never answered, in a run that stops after two seconds.
 func failedRun() *judge.Result {
 	r := &history.Record{Ops: []history.Op{{Kind: history.Renew, Shard: 4, Token: 9, Due: 11 * time.Second, Sent: 11 * time.Second}}}
-	r.Add(history.Setup{Name: "<odd>", TTL: time.Second, Duration: time.Minute},
+	r.Add(history.Setup{Name: "<odd>", TTL: time.Second, Duration: time.Minute, Timeline: []history.Event{{ID: "crash"}}},
 		history.NodeChange{Nodes: []int32{0}, Now: history.Started},
 		history.Mark{At: 10 * time.Second, Phase: history.Began}, history.Mark{At: 12 * time.Second, Phase: history.Ended})
 	return judge.Run(r)
@@ -36,9 +36,16 @@ func TestScriptsFindEveryFigure(t *testing.T) {
 		t.Errorf("got exit code %d and %s", ExitCode(result), data)
 	}
 
+	event := doc["events"].([]any)[0].(map[string]any)
+	for _, name := range []string{"id", "renew_max_ms", "wait_max_ms", "unled_max_s"} {
+		if event[name] == nil {
+			t.Errorf("an event lacks %s: %v", name, event)
+		}
+	}
+
 	want := "\nverdict=fail"
 	for name := range strings.FieldsSeq(`renew_p999_ms wait_max_ms lost_leases unled_max_s rejoin_max_s catchup_max_s memory_max_mb
-		renew_p50_ms renew_p99_ms renew_max_ms write_p99_ms renewals_per_s writes_per_s server_cpu_cores leader_changes`) {
+		renew_p50_ms renew_p99_ms renew_max_ms write_p99_ms renewals_per_s writes_per_s server_cpu_cores first_grant_s leader_changes`) {
 		want += fmt.Sprintf(" %s=%.0f", name, doc[name])
 	}
 	var out strings.Builder

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -31,6 +30,7 @@ import (
 	"tenure/internal/cli"
 	"tenure/internal/cli/operator"
 	"tenure/internal/server"
+	child "tenure/verify/lab/process"
 )
 
 const (
@@ -53,10 +53,10 @@ func TestMain(m *testing.M) {
 
 // A process is one run of tenure. It is killed when its test ends.
 type process struct {
+	*child.Process
 	t              *testing.T
 	cmd            *exec.Cmd
 	stdout, stderr output
-	exited         chan struct{}
 }
 
 type output struct {
@@ -85,23 +85,17 @@ func launch(t *testing.T, env []string, args ...string) *process {
 }
 
 func start(t *testing.T, cmd *exec.Cmd) *process {
-	p := &process{t: t, cmd: cmd, exited: make(chan struct{})}
+	p := &process{t: t, cmd: cmd}
 	p.cmd.Stdout, p.cmd.Stderr = &p.stdout, &p.stderr
-	p.cmd.SysProcAttr = cmp.Or(p.cmd.SysProcAttr, &syscall.SysProcAttr{})
-	p.cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
-	check(t, p.cmd.Start())
-	go func() {
-		p.cmd.Wait()
-		close(p.exited)
-	}()
+	var err error
+	p.Process, err = child.Start(cmd, nil)
+	check(t, err)
 	t.Cleanup(func() {
 		ending := "still running"
-		select {
-		case <-p.exited:
-			ending = p.cmd.ProcessState.String()
-		default:
-			p.kill()
+		if !p.Running() {
+			ending = p.Wait().String()
 		}
+		p.kill()
 		if crash.MatchString(p.stderr.String()) {
 			t.Errorf("%v crashed", p)
 		}
@@ -116,30 +110,27 @@ func (p *process) String() string {
 	return filepath.Base(p.cmd.Path) + " " + strings.Join(p.cmd.Args[1:], " ")
 }
 
-func (p *process) signal(s syscall.Signal) { p.cmd.Process.Signal(s) }
+func (p *process) signal(s syscall.Signal) { p.Signal(s) }
 
 func (p *process) kill() {
 	p.signal(syscall.SIGKILL)
-	<-p.exited
+	p.Wait()
 }
 
 // freeze returns once the process has stopped, which is a little after it was signalled.
 func (p *process) freeze() {
 	p.signal(syscall.SIGSTOP)
-	eventually(p.t, "a process to freeze", func() bool {
-		return !slices.ContainsFunc(must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.cmd.Process.Pid))), func(thread string) bool {
-			stat, err := os.ReadFile(thread)
-			return err == nil && !bytes.Contains(stat, []byte(") T "))
-		})
-	})
+	if !p.AwaitStopped(patience) {
+		p.t.Fatalf("gave up waiting for %v to freeze", p)
+	}
 }
 
 func (p *process) thaw() { p.signal(syscall.SIGCONT) }
 
 func (p *process) exitCode() int {
 	p.t.Helper()
-	await(p.t, fmt.Sprint(p, " to exit"), p.exited)
-	return p.cmd.ProcessState.ExitCode()
+	await(p.t, fmt.Sprint(p, " to exit"), p.Exited())
+	return p.Wait().ExitCode()
 }
 
 // succeeds waits for exit code 0, and for a stdout that matches each pattern.

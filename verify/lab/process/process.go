@@ -1,9 +1,10 @@
-// Package process starts the lab's child processes, confines them to cores, signals them and
-// measures them. A child never outlives the lab: the kernel kills it when the lab dies.
+// Package process starts the child processes of the lab and of the end-to-end tests, confines them to
+// cores, signals them and measures them. A child never outlives its parent: the kernel kills it.
 package process
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -34,9 +35,8 @@ func Self(args ...string) *exec.Cmd {
 // Start runs cmd on the given cores, or on any if there are none. Each of prepare is first called on the
 // thread from which the child is forked, to set up what the child is to inherit.
 func Start(cmd *exec.Cmd, cores []int, prepare ...func() error) (*Process, error) {
-	if cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	}
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
+	cmd.SysProcAttr.Pdeathsig = cmp.Or(cmd.SysProcAttr.Pdeathsig, syscall.SIGKILL)
 	cmd.SysProcAttr.Setpgid = true // A Ctrl-C is for the lab, which then ends its children in order.
 	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	started := make(chan error)
@@ -107,11 +107,14 @@ func (p *Process) Terminate() {
 	time.AfterFunc(Grace, func() { p.Signal(syscall.SIGKILL) })
 }
 
-// AwaitStopped returns when no thread of the process runs any more, or when patience has run out.
-func (p *Process) AwaitStopped(patience time.Duration) {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && p.Running() && !p.stopped(); {
-		time.Sleep(time.Millisecond)
+// AwaitStopped returns true when no thread of the process runs any more, or false when patience has run out.
+func (p *Process) AwaitStopped(patience time.Duration) bool {
+	for deadline := time.Now().Add(patience); p.Running() && !p.stopped(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
 	}
+	return true
 }
 
 // StopSelf sends SIGSTOP to the calling process, and returns after SIGCONT.

@@ -62,6 +62,9 @@ func (b *Box[T]) Put(items ...T) {
 	}
 }
 
+// Add adds an item. The caller has looked at the Weight, and may overshoot its bound by what others add meanwhile.
+func (b *Box[T]) Add(item T, weight int) { b.Offer(item, weight, math.MaxInt) }
+
 // Offer adds an item, unless the box would then weigh more than limit. It reports whether it did.
 func (b *Box[T]) Offer(item T, weight, limit int) bool {
 	defer b.bell.Ring()

@@ -6,13 +6,18 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/mailbox"
 )
 
-// In pb.Kind.Weight's kibibytes, for each class: two thirds of a second of the fleet's renewals. It fills
-// only if the loop is starved, and the replica has its own bounds behind it.
-const maxInbox = 32 << 10
+// policy decides what the queues outside the replica refuse.
+var policy = backpressure.Policy{Bounds: backpressure.DefaultBounds, Rand: rand.New(sharedSource{})}
+
+// A sharedSource may be drawn from by any goroutine.
+type sharedSource struct{}
+
+func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 
 // The loop takes in about this much of each class at a time, a few milliseconds' work, so that a burst
 // cannot keep it from its heartbeats.
@@ -31,22 +36,22 @@ type inbox struct {
 // put queues a request, or refuses it at once. The loop comes for it after a ring.
 func (in *inbox) put(r replica.Request) *pb.Refusal {
 	kind := r.Call.Kind()
-	class, weight := kind.Class, kind.Weight
 	in.mu.RLock()
 	defer in.mu.RUnlock()
 	if !in.isOpen {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server is starting, stopping or installing a state").After(retryHint())
 	}
-	queued := in.requests[class].Offer(r, weight, maxInbox)
-	if !queued {
-		return pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with calls of this kind").After(retryHint())
+	box := &in.requests[kind.Class]
+	if refusal := policy.AtInbox(box.Weight()); refusal != nil {
+		return refusal
 	}
+	box.Add(r, kind.Weight)
 	return nil
 }
 
 func (in *inbox) ring() { in.wake.Ring() }
 
-func retryHint() time.Duration { return replica.MinRetryHint + rand.N(replica.RetrySpread) }
+func retryHint() time.Duration { return policy.RetryHint() }
 
 // drain hands over one intake, and reports whether more is waiting.
 func (in *inbox) drain(take func(replica.Request)) (more bool) {

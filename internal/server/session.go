@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// A session whose caller has left this much unread is ended.
-	maxUnsentBytes = 16 << 20
-	// A read can be asked again, so one whose answer would leave more than this unsent is refused. The rest
-	// has room for small answers to twice the 16,384 calls that a node may have open.
-	maxUnsentReadBytes = maxUnsentBytes / 2
 	// A delivery ends after this much. With one more answer of the largest size it is within a message.
 	maxDeliveryBytes = 1 << 20
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
@@ -38,7 +33,8 @@ type session struct {
 	id   uint64
 	wake func() // Says that there is something to take. It never blocks.
 
-	unsent mailbox.Box[replica.Reply] // Weighed in bytes.
+	unsent     mailbox.Box[replica.Reply] // Weighed in bytes.
+	overflowed atomic.Pointer[pb.Refusal] // Once it is set the session must end.
 }
 
 func (all *sessions) open(wake func()) *session {
@@ -79,12 +75,13 @@ func (all *sessions) deliver(replies []replica.Reply) {
 
 // show makes a view the current one, if it is news.
 func (all *sessions) show(v *pb.View) {
-	old := all.view.Load()
-	urgent, atOnce := old == nil || old.Server != v.Server || old.Leader != v.Leader || old.Serving != v.Serving || old.Spread != v.Spread, viewsAtOnce
-	if urgent {
-		atOnce = urgentViewsAtOnce
-	} else if old.Configuration == v.Configuration && slices.Equal(old.Silent, v.Silent) {
+	news := replica.NewsIn(v, all.view.Load())
+	if news == replica.NoNews {
 		return
+	}
+	atOnce := viewsAtOnce
+	if news == replica.UrgentNews {
+		atOnce = urgentViewsAtOnce
 	}
 	all.view.Store(v)
 	go func() {
@@ -95,7 +92,8 @@ func (all *sessions) show(v *pb.View) {
 			for _, s := range some {
 				s.wake()
 			}
-			if time.Sleep(time.Millisecond); !urgent && all.view.Load() != v {
+			time.Sleep(time.Millisecond)
+			if news == replica.RoutineNews && all.view.Load() != v {
 				return // A newer view is being shown to all.
 			}
 		}
@@ -103,21 +101,23 @@ func (all *sessions) show(v *pb.View) {
 }
 
 func (s *session) push(reply replica.Reply) {
-	if a := reply.Answer; reply.Kind.Is(pb.LargeAnswer) && s.unsent.Weight()+reply.Size() > maxUnsentReadBytes {
-		reply.Answer = pb.Refuse(pb.Reason_OVERLOADED, "the session is behind with the answers to earlier reads").After(retryHint()).Answer()
-		reply.Answer.Id = a.Id
+	defer s.wake()
+	unsent := s.unsent.Weight()
+	if refusal := policy.Unread(unsent); refusal != nil {
+		s.overflowed.Store(refusal)
+		return
 	}
-	s.unsent.Offer(reply, reply.Size(), maxUnsentBytes) // If it is lost, take ends the session.
-	s.wake()
+	reply.Answer = policy.AtOutbox(reply.Kind, reply.Answer, unsent)
+	s.unsent.Add(reply, reply.Size())
 }
 
-// take fills a delivery. It reports false if replies have been dropped because the caller does not read.
-func (s *session) take(d *pb.Delivery) bool {
+// take fills a delivery. It refuses if replies have been dropped because the caller does not read.
+func (s *session) take(d *pb.Delivery) *pb.Refusal {
+	if refusal := s.overflowed.Load(); refusal != nil {
+		return refusal
+	}
 	var few [8]replica.Reply // Most deliveries need no more, and so allocate nothing here.
 	replies, more := s.unsent.Take(few[:0], maxDeliveryBytes)
-	if s.unsent.Lost() > 0 {
-		return false
-	}
 	for _, reply := range replies {
 		if reply.Answer != nil {
 			d.Answers = append(d.Answers, reply.Answer)
@@ -128,5 +128,5 @@ func (s *session) take(d *pb.Delivery) bool {
 	if more {
 		s.wake()
 	}
-	return true
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/switchboard"
@@ -21,18 +22,15 @@ import (
 // calls, a second's work; this is twice what a node may have open. A frame with more ends its line.
 const maxCallsInFrame = 1 << 15
 
-// At most 16,000 calls a second from 4,000 sessions, which two cores can take beside the renewals.
-const spareEvery = 250 * time.Millisecond
-
 // A stream is a node's session, whether gRPC or the switchboard carries it.
 type stream struct {
 	*server
-	line     switchboard.Line // Nil under gRPC.
-	session  *session
-	caller   *certs.Caller
-	shown    *pb.View
-	expiry   *time.Timer
-	sparedAt time.Time
+	line      switchboard.Line // Nil under gRPC.
+	session   *session
+	caller    *certs.Caller
+	shown     *pb.View
+	expiry    *time.Timer
+	exemption backpressure.Exemption
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
@@ -52,12 +50,11 @@ func (c *stream) Close() {
 }
 
 func (c *stream) submit(calls *pb.Calls) {
-	swamped := c.line != nil && c.line.Swamped()
+	saturated := c.line != nil && c.line.Swamped()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
-		if refusal == nil && swamped && call.Kind().Class == pb.Metadata && !c.spare(call) {
-			// The flood is queueing in the sockets, with renewals behind it, where no bound of ours sees it.
-			refusal = pb.Refuse(pb.Reason_OVERLOADED, "this server is behind with reading its sessions").After(retryHint())
+		if refusal == nil && saturated {
+			refusal = policy.AtSocket(c.now(), call, &c.exemption)
 		}
 		if refusal == nil {
 			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call})
@@ -70,25 +67,16 @@ func (c *stream) submit(calls *pb.Calls) {
 	}
 }
 
-// spare lets a call through a swamped server, if its caller would only ask again and has not lately been spared.
-func (c *stream) spare(call *pb.Call) bool {
-	if call.Shed || time.Since(c.sparedAt) < spareEvery {
-		return false
-	}
-	c.sparedAt = time.Now()
-	return true
-}
-
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
 	d := &pb.Delivery{}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View, c.shown = view, view
 	}
-	switch {
-	case !c.session.take(d):
-		return nil, pb.Refuse(pb.Reason_OVERLOADED, "the session's answers are not being read").After(retryHint())
-	case d.View == nil && len(d.Answers)+len(d.Notices) == 0:
+	if refusal := c.session.take(d); refusal != nil {
+		return nil, refusal
+	}
+	if d.View == nil && len(d.Answers)+len(d.Notices) == 0 {
 		return nil, nil
 	}
 	return d, nil

@@ -18,7 +18,7 @@ import (
 )
 
 func idleServer() *server {
-	s := &server{}
+	s := &server{started: time.Now()}
 	s.metrics = metrics.New(s.reading)
 	s.inbox.open()
 	return s
@@ -61,15 +61,15 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 }
 
 func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
-	const reads = 4 * maxUnsentBytes / pb.MaxValueBytes
+	reads := uint64(4 * policy.UnsentBytes / pb.MaxValueBytes)
 	c, value := idleServer().openStream(nil, func() {}, nil), make([]byte, pb.MaxValueBytes)
 	kind := pb.CallOf(&pb.GetMetaRequest{}).Kind()
-	for id := range uint64(reads) {
+	for id := range reads {
 		c.session.push(replica.Reply{Kind: kind, Answer: &pb.Answer{Id: id, Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
 	}
 	c.session.push(replica.Reply{Answer: &pb.Answer{Id: reads}})
 	answers := delivered(t, c)
-	if len(answers) != reads+1 || answers[0].GetGetMeta() == nil || answers[reads].GetRefusal() != nil {
+	if len(answers) != int(reads)+1 || answers[0].GetGetMeta() == nil || answers[reads].GetRefusal() != nil {
 		t.Fatalf("there are %d answers, or the first or last is refused", len(answers))
 	}
 	for id, a := range answers[:reads] {
@@ -81,13 +81,24 @@ func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
 
 func TestAStreamThatIsNeverReadIsEnded(t *testing.T) {
 	c, reply := idleServer().openStream(nil, func() {}, nil), replica.Reply{Answer: &pb.Answer{}}
-	fit := maxUnsentBytes / reply.Size()
+	fit := policy.UnsentBytes / reply.Size()
 	for range 2 * fit {
 		c.session.push(reply)
 	}
 	kept := c.session.unsent.Len()
 	if _, err := c.Next(); err == nil || kept > fit+1 {
 		t.Errorf("it keeps %d answers, and says %v", kept, err)
+	}
+}
+
+func TestAStreamIsToldWhenTheSameLeaderIsElectedAgain(t *testing.T) {
+	s := idleServer()
+	c := s.openStream(nil, func() {}, nil)
+	for _, term := range []uint64{2, 3} {
+		s.sessions.show(&pb.View{Server: 1, Leader: 1, Term: term, Serving: true})
+		if d, err := c.Next(); d == nil || d.(*pb.Delivery).View.GetTerm() != term {
+			t.Errorf("in term %d the stream delivers %v, %v", term, d, err)
+		}
 	}
 }
 
@@ -125,10 +136,6 @@ func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	answers := delivered(t, session.(*stream))
 	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil || answers[1].GetRefusal().GetRetryAfter() == nil {
 		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
-	}
-	c := session.(*stream)
-	if c.sparedAt = c.sparedAt.Add(-spareEvery); !c.spare(&pb.Call{}) {
-		t.Error("no call is spared after the first")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
 	"tenure/verify/history"
@@ -23,6 +24,23 @@ type load struct {
 type claim struct {
 	node *world.Node
 	world.Tenure
+}
+
+// drawBounds makes some of the servers' queues so short, in some runs, that a few nodes overload them.
+func (r *run) drawBounds() {
+	if !r.Chance(0.3) {
+		return
+	}
+	b := backpressure.DefaultBounds
+	b.Inbox = pick(r, b.Inbox, 1, 3)
+	for class, usual := range b.Open {
+		b.Open[class] = pick(r, usual, 2, 5)
+	}
+	b.BacklogBytes = pick(r, b.BacklogBytes, 1, 300)
+	b.UnsentBytes = pick(r, b.UnsentBytes, 500, 1500)
+	r.Replica.Bounds = b
+	r.Saturation = pick(r, 0, 0.1, 0.5)
+	r.Logf("", "bounds %+v, saturation %v", b, r.Saturation)
 }
 
 func (r *run) startLoad(founders []string) {
@@ -91,7 +109,7 @@ func (r *run) work() {
 		case dice < 65:
 			h.Acquire(now, r.shard())
 		case dice < 90:
-			h.Submit(now, &holder.Op{Call: r.read()})
+			h.Submit(now, &holder.Op{Call: r.read(), Shed: r.Chance(0.2)})
 		case dice < 93:
 			h.Submit(now, &holder.Op{Call: &pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: r.shard(), Node: n.Name}}}})
 		case dice < 96:
@@ -115,7 +133,7 @@ func (r *run) write(c claim) *holder.Op {
 		Shard: c.Shard, Token: c.Token, Node: c.node.Name, Incarnation: c.node.Incarnation(),
 		Key: r.key(), Value: r.values.Bytes(history.MinValueBytes),
 	}
-	return &holder.Op{Call: &pb.Call{Request: &pb.Call_Put{Put: put}}}
+	return &holder.Op{Call: &pb.Call{Request: &pb.Call_Put{Put: put}}, Shed: r.Chance(0.2)}
 }
 
 // conditional makes some puts depend on the key's being as an earlier one left it.

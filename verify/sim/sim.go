@@ -49,6 +49,7 @@ func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
 	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)
+	r.drawBounds()
 
 	var founders []string
 	for range r.size() {

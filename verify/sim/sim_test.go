@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"tenure/internal/core/backpressure"
 )
 
 // About five seconds on two cores. `make sim` runs many more.
@@ -13,6 +15,11 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
 		t.Errorf("the seeds covered too little: %+v", tally)
+	}
+	for _, message := range backpressure.Messages {
+		if tally.Overloads[message] == 0 {
+			t.Errorf("no node was ever told that %s", message)
+		}
 	}
 }
 

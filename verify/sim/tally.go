@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/verify/sim/world"
 )
 
@@ -24,6 +25,8 @@ type Tally struct {
 	Shapes [pb.MaxVoters + 1][pb.MaxVoters + 1]int
 	// Met counts how often each fault struck in each phase.
 	Met map[string][world.Phases]int
+	// Overloads counts the refusals for load, by their message.
+	Overloads map[string]int
 	// Slowest is the longest that a cluster took to serve after a majority was healed.
 	Slowest time.Duration
 }
@@ -42,6 +45,7 @@ func (t *Tally) addMet(fault string, phase world.Phase, times int) {
 func (r *run) count() {
 	t := &r.tally
 	t.Simulated, t.Grants = r.Now(), r.Grants()
+	t.Overloads = r.Overloads
 	for _, c := range r.Changes() {
 		if c.Phase == pb.Change_CANCELLED {
 			t.Cancelled++
@@ -69,11 +73,22 @@ func (t *Tally) add(o Tally) {
 			t.Shapes[from][to] += n
 		}
 	}
+	t.Overloads = addCounts(t.Overloads, o.Overloads)
 	for fault, row := range o.Met {
 		for phase, n := range row {
 			t.addMet(fault, world.Phase(phase), n)
 		}
 	}
+}
+
+func addCounts(sum, more map[string]int) map[string]int {
+	if sum == nil {
+		sum = map[string]int{}
+	}
+	for name, n := range more {
+		sum[name] += n
+	}
+	return sum
 }
 
 // Print writes the tally as tables.
@@ -102,6 +117,10 @@ func (t *Tally) Print(out io.Writer) {
 		}
 	}
 	fmt.Fprint(table, "\n\n")
+	for _, message := range backpressure.Messages {
+		fmt.Fprintf(table, "%d\t refused: %s\n", t.Overloads[message], message)
+	}
+	fmt.Fprintln(table)
 	table.Flush()
 	fmt.Fprintf(out, "%d seeds, %v simulated; %d pairs of fault and phase never met\n", t.Runs, t.Simulated.Round(time.Second), holes)
 	fmt.Fprintf(out, "%d reshapes done (%d full swaps, %d repairs) and %d cancelled; %d disks rolled back\n", t.Done, t.Swaps, t.Repairs, t.Cancelled, t.Rollbacks)

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/mono"
 )
 
@@ -13,15 +15,8 @@ import (
 // for queues and the network.
 const callPatience = 1500 * time.Millisecond
 
-// Beyond these, calls are refused at once with a retry hint. The unit is pb.Kind.Weight.
-var maxOpen = [pb.Classes]int{
-	pb.Renewals: 128 << 10, // The fleet's 48,000 a second through an election, several times over.
-	pb.Grants:   128 << 10, // Every shard at once.
-	pb.Metadata: 32 << 10,  // 22,000 a second through an election; or 32 MB, a quarter second of the disk's work.
-}
-
-// Calls that may be shed get only one part in this many, so a flood of them leaves the rest a short queue.
-const shedShare = 4
+// A follower must have room for all that its leader lets pile up, with as much again to spare.
+const _ = uint(maxTailBytes - 2*backpressure.MaxBacklogBytes)
 
 type calls struct {
 	open    [pb.Classes]int
@@ -74,19 +69,25 @@ func (r *Replica) Submit(now mono.Instant, req Request) {
 func (r *Replica) admit(c *call) {
 	c.arrived = r.now
 	c.kind = c.Kind()
-	class := c.kind.Class
-	r.open[class] += c.kind.Weight
+	refusal := r.refuseEntry(c)
+	r.open[c.kind.Class] += c.kind.Weight // Until it is answered, even with a refusal.
+	if refusal != nil {
+		r.refuse(c, refusal)
+		return
+	}
+	r.byAge = append(r.byAge, c)
+	r.route(c)
+}
+
+// refuseEntry gives the reasons for which a call is turned away whoever leads.
+func (r *Replica) refuseEntry(c *call) *pb.Refusal {
 	switch refusal := c.Validate(); {
 	case refusal != nil:
-		r.refuse(c, refusal)
+		return refusal
 	case !c.plain && c.kind.Is(pb.AboutCluster):
-		r.refuse(c, pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions"))
-	case r.open[class] > maxOpen[class], c.Shed && r.open[class] > maxOpen[class]/shedShare:
-		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too many calls of this kind are open").After(r.retryHint()))
-	default:
-		r.byAge = append(r.byAge, c)
-		r.route(c)
+		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
 	}
+	return r.policy().AtReplica(c.kind.Class, c.Shed, r.open[c.kind.Class])
 }
 
 // route sends a call on its way, at first and again whenever the leader changes under it.
@@ -169,10 +170,11 @@ func (r *Replica) notLeader() *pb.Refusal {
 	return refusal
 }
 
-// Retry hints spread the callers that one event has refused over a fifth of a second.
-const MinRetryHint, RetrySpread = 50 * time.Millisecond, 200 * time.Millisecond
+func (r *Replica) policy() *backpressure.Policy {
+	return &backpressure.Policy{Bounds: cmp.Or(r.opts.Bounds, backpressure.DefaultBounds), Rand: r.opts.Rand}
+}
 
-func (r *Replica) retryHint() time.Duration { return MinRetryHint + r.upTo(RetrySpread) }
+func (r *Replica) retryHint() time.Duration { return r.policy().RetryHint() }
 
 func (r *Replica) refuse(c *call, refusal *pb.Refusal) { r.answer(c, refusal.Answer()) }
 

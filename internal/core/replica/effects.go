@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -33,7 +34,9 @@ type Options struct {
 	Linger time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
-	Rand     *rand.Rand
+	// When calls are refused for load. Zero means the default.
+	Bounds backpressure.Bounds
+	Rand   *rand.Rand
 	// The wall clock at New. It is used only to raise a restored cluster's revision.
 	Wall time.Time
 }

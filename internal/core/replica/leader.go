@@ -45,8 +45,9 @@ type leadership struct {
 	chooser *placement.Chooser
 	routes  map[lease.NodeID]origin // Where each node's last heartbeat came from.
 
-	waiting  map[*wire.Command]*call // Until the command is in an entry.
-	proposed []proposal              // Until the entry is applied.
+	waiting      map[*wire.Command]*call // Until the command is in an entry.
+	proposed     []proposal              // Until the entry is applied.
+	backlogBytes int                     // Of all that is proposed.
 
 	nextRound   []*call
 	rounds      []round // Begun and not confirmed.
@@ -69,6 +70,7 @@ type proposal struct {
 	index uint64
 	at    mono.Instant
 	calls []*call // One for each command; nil where nobody waits.
+	bytes int     // Of the commands.
 }
 
 type round struct {
@@ -176,9 +178,8 @@ func (r *Replica) bid(c *call) {
 }
 
 func (r *Replica) propose(c *call) {
-	// Calls that time out make room for more, but their entries stay. Half, so that followers take it all.
-	if r.log.tailBytes > maxTailBytes/2 {
-		r.refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "too much of the log is waiting to commit").After(r.retryHint()))
+	if refusal := r.policy().AtLog(r.lead.backlogBytes); refusal != nil {
+		r.refuse(c, refusal)
 		return
 	}
 	logged := &pb.Call{Request: c.Request}
@@ -273,7 +274,10 @@ func (r *Replica) proposeBatches() {
 				kib += c.kind.Weight - 1
 			}
 		}
-		r.proposeEntry(r.raft.Propose(wire.Encode(&wire.Batch{Commands: commands[:len(calls)]})), calls)
+		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)]})
+		r.proposeEntry(r.raft.Propose(batch), calls)
+		l.proposed[len(l.proposed)-1].bytes = len(batch)
+		l.backlogBytes += len(batch)
 		commands = commands[len(calls):]
 	}
 }
@@ -288,7 +292,7 @@ func (r *Replica) proposeEntry(err error, calls []*call) {
 	if n := len(l.proposed); n > 0 {
 		index = l.proposed[n-1].index + 1
 	}
-	l.proposed = append(l.proposed, proposal{index, r.now, calls})
+	l.proposed = append(l.proposed, proposal{index: index, at: r.now, calls: calls})
 }
 
 // proposedAt returns the calls behind an entry that is about to be applied, if we proposed it.
@@ -300,6 +304,7 @@ func (l *leadership) proposedAt(e *raftpb.Entry) []*call {
 		panic(fmt.Sprintf("the leader of term %d did not propose entry %d of term %d", l.term, e.GetIndex(), e.GetTerm()))
 	}
 	calls := l.proposed[0].calls
+	l.backlogBytes -= l.proposed[0].bytes
 	l.proposed[0], l.proposed = proposal{}, l.proposed[1:]
 	return calls
 }

@@ -81,6 +81,28 @@ func (r *Replica) Status() Status {
 	return s
 }
 
+// News says how soon sessions should be told of a view.
+type News uint8
+
+const (
+	NoNews      News = iota
+	RoutineNews      // It can come with the next answer, or when the server gets round to it.
+	UrgentNews       // It changes where a node should send its calls.
+)
+
+// NewsIn compares a view with the one that sessions were last told, if any. Every difference is news, even in
+// the term alone. A node takes a leader for deposed if another server has told it of a later term, so a leader
+// that is elected again and does not say so would be suspected at every slow answer, for as long as it led.
+func NewsIn(view, told *pb.View) News {
+	switch {
+	case told == nil, view.Server != told.Server, view.Leader != told.Leader, view.Serving != told.Serving, view.Spread != told.Spread:
+		return UrgentNews
+	case !proto.Equal(view, told):
+		return RoutineNews
+	}
+	return NoNews
+}
+
 // needed is kept by every server, since any may be the leader when a download ends.
 func (r *Replica) needed() uint64 {
 	needed := r.stored

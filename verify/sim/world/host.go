@@ -1,11 +1,13 @@
 package world
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -32,6 +34,8 @@ type host struct {
 	appending, updating, saving bool
 
 	download *download
+	policy   backpressure.Policy
+	intake   intake
 	calls    []*openCall
 	view     *pb.View
 
@@ -46,6 +50,7 @@ func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
 	h := &host{Server: s, storer: state.NewStorer(), tickedAt: s.w.now, flushedAt: s.w.now}
+	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
@@ -91,6 +96,7 @@ func (h *host) flush() {
 		h.awake(h.flush)
 	} else if h.host == h {
 		h.stirred = false
+		h.takeIn()
 		h.carryOut(h.replica.Flush(h.Clock()))
 	}
 }
@@ -236,6 +242,7 @@ func (h *host) trim() {
 
 // close ends the replica in good order, and finishes its writes unless the disk has stalled.
 func (h *host) close() {
+	h.takeIn()
 	h.carryOut(h.replica.Close(h.Clock()))
 	if len(h.calls) > 0 {
 		h.w.Violate(answered, "%s closed its replica with %v unanswered", h, h.calls[0].call)

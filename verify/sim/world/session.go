@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
 )
@@ -30,14 +31,17 @@ type openCall struct {
 func (h *host) runningTime() time.Duration { return h.tickedAt - h.lostTime }
 
 func (h *host) submit(req replica.Request, answer func(*pb.Answer), abandon func()) {
+	if refusal := h.enqueue(req); refusal != nil {
+		answer(refusalTo(req.Call, refusal))
+		return
+	}
 	h.calls = append(h.calls, &openCall{req.Session, req.Call.Id, req.Call, h.runningTime(), answer, abandon})
-	h.replica.Submit(h.Clock(), req)
 }
 
 func (h *host) reply(reply replica.Reply) {
 	if reply.Notice != nil {
 		if i := slices.IndexFunc(h.sessions, func(s *session) bool { return s.id == reply.Session }); i >= 0 {
-			h.sessions[i].deliver(&pb.Delivery{Notices: []*pb.Notice{reply.Notice}})
+			h.sessions[i].push(reply)
 		}
 		return
 	}
@@ -109,6 +113,9 @@ type session struct {
 	up, down pipe
 	closed   bool // At the server's end.
 
+	exemption   backpressure.Exemption
+	unsentBytes int
+
 	delivered func(*pb.Delivery)
 	broke     func()
 }
@@ -141,7 +148,7 @@ func (s *Server) open(from *Machine, delivered func(*pb.Delivery), broke func())
 	c.up.send(func() {
 		if s.Up() {
 			s.sessions = append(s.sessions, c)
-			c.deliver(&pb.Delivery{View: s.Status().View})
+			c.show(s.Status().View)
 		} else {
 			c.close()
 		}
@@ -149,9 +156,9 @@ func (s *Server) open(from *Machine, delivered func(*pb.Delivery), broke func())
 	return c
 }
 
-func (c *session) deliver(d *pb.Delivery) {
+func (c *session) show(view *pb.View) {
 	if !c.closed {
-		c.down.send(func() { c.delivered(d) })
+		c.down.send(func() { c.delivered(&pb.Delivery{View: view}) })
 	}
 }
 
@@ -161,11 +168,7 @@ func (c *session) send(calls *pb.Calls) {
 			c.close() // A machine that has come back resets a connection from before.
 			return
 		}
-		for _, call := range calls.Calls {
-			answer := func(a *pb.Answer) { c.deliver(&pb.Delivery{Answers: []*pb.Answer{a}}) }
-			c.server.host.submit(replica.Request{Session: c.id, Call: call}, answer, func() {})
-		}
-		c.server.host.stir()
+		c.read(calls)
 	})
 }
 
@@ -188,13 +191,12 @@ func (h *host) publish() {
 	if len(h.sessions) == 0 {
 		return
 	}
-	old, view := h.view, h.Status().View
-	if old != nil && old.Configuration == view.Configuration && old.Leader == view.Leader && old.Term == view.Term && old.Serving == view.Serving &&
-		slices.Equal(old.Silent, view.Silent) && old.Spread == view.Spread {
+	view := h.Status().View
+	if replica.NewsIn(view, h.view) == replica.NoNews {
 		return
 	}
 	h.view = view
 	for _, c := range h.sessions {
-		c.deliver(&pb.Delivery{View: view})
+		c.show(view)
 	}
 }

@@ -12,6 +12,7 @@
 //	disk.go      what survives a crash
 //	snapshot.go  downloading and installing a state
 //	session.go   calls to a server, plain or in a session
+//	queues.go    the queues in which those may be refused for load
 //	node.go      carrying out a holder's effects, as package client does in earnest
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
@@ -45,6 +46,9 @@ type Physics struct {
 	// The chances that an envelope is lost, that it comes twice, and that a copy is late by Straggle.
 	Loss, Duplication, Straggling float64
 	Straggle                      Range
+
+	// The chance that a frame of calls finds its server behind with reading its sockets.
+	Saturation float64
 
 	Batching Range // How long events gather before a replica is flushed.
 	Sync     Range // A write to the log.
@@ -83,6 +87,9 @@ type World struct {
 	// OnGrant, if set, hears of each grant at the first server to apply it, before any answer has left.
 	OnGrant func(*pb.Lease, *Server)
 
+	// Overloads counts the refusals for load that sessions have met, by their message.
+	Overloads map[string]int
+
 	Servers []*Server
 	Nodes   []*Node // Every process, ended or not.
 	Ledger
@@ -111,7 +118,7 @@ func (e *event) before(other *event) bool {
 
 // New returns a calm world with nothing in it.
 func New(seed uint64) *World {
-	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0))}
+	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}}
 	w.Ledger = newLedger(w)
 	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]string{}}
 	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}

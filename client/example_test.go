@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -120,7 +122,12 @@ func ExampleConn() {
 }
 
 func ExampleGuard() {
-	var guard client.Guard
+	dir, _ := os.MkdirTemp("", "orders-17") // Where the shard's data is.
+	defer os.RemoveAll(dir)
+	guard, err := client.OpenGuard(filepath.Join(dir, "token"))
+	if err != nil {
+		log.Fatal(err)
+	}
 	write := func(token uint64, row string) {
 		err := guard.Do(token, func() error {
 			fmt.Println("wrote", row)

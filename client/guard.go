@@ -1,41 +1,143 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 )
 
 // A Guard stands in front of one shard's storage, and turns away a holder that has been superseded,
-// whatever its clock says. The zero Guard has seen no token. It is safe for concurrent use.
+// whatever its clock says. It is safe for concurrent use.
 //
-// Storage that restarts must not forget: store the token with each write, and begin with
-// [Guard.Raise] and the highest that was stored.
+// It lets nothing happen under a token until that token is saved, so no restart of the storage lets an
+// older holder back in. Make one for each shard with [OpenGuard] or [NewGuard]. The zero Guard has
+// nowhere to save a token, and refuses them all.
 type Guard struct {
-	mu      sync.RWMutex
-	highest uint64
+	store TokenStore
+
+	mu      sync.RWMutex // Each write holds it for reading.
+	highest uint64       // Every lower token is refused.
+	saved   bool         // This Guard has seen highest saved.
 }
 
+// A TokenStore keeps a Guard's highest token, and must last as long as the data that is guarded.
+type TokenStore interface {
+	// Load returns the token last saved, or zero if none ever was.
+	Load() (uint64, error)
+	// Save returns nil only once the token would survive a power cut. Calls do not overlap, and no
+	// token is lower than the one before.
+	Save(token uint64) error
+}
+
+// NewGuard returns a Guard that keeps its token in store, such as a row beside the shard's data.
+func NewGuard(store TokenStore) (*Guard, error) {
+	highest, err := store.Load()
+	if err != nil {
+		return nil, fmt.Errorf("load the guard's token: %w", err)
+	}
+	// It does not count as saved: the last process may have died between writing and syncing it.
+	return &Guard{store: store, highest: highest}, nil
+}
+
+// OpenGuard returns a Guard that keeps its token in a file, which is created when first needed. Put
+// it with the shard's data, so that whatever moves or restores the one takes the other too.
+func OpenGuard(path string) (*Guard, error) { return NewGuard(tokenFile(path)) }
+
 // Do runs write unless a higher token has been seen, in which case it returns [ErrStaleToken].
-// Writes under one token run side by side. One under a higher token first waits for them, so the
-// check cannot be overtaken. write must not call the Guard.
+// Writes under one token run side by side. The first under a new token calls Raise, so the check
+// cannot be overtaken. write must not call the Guard.
 func (g *Guard) Do(token uint64, write func() error) error {
-	g.mu.RLock()
-	if token > g.highest {
-		g.mu.RUnlock()
-		g.Raise(token)
-		g.mu.RLock()
+	for !g.enter(token) {
+		if err := g.Raise(token); err != nil {
+			return err
+		}
 	}
 	defer g.mu.RUnlock()
-	if token < g.highest || token == 0 {
-		return fmt.Errorf("token %d, when %d has been seen: %w", token, g.highest, ErrStaleToken)
-	}
 	return write()
 }
 
-// Raise fences off every token below this one. Once it returns, no write under such a token is
-// running. A new holder should have it called before it reads what its predecessor left.
-func (g *Guard) Raise(token uint64) {
+// enter takes the lock for reading if a write may run under the token.
+func (g *Guard) enter(token uint64) bool {
+	g.mu.RLock()
+	if g.saved && token == g.highest {
+		return true
+	}
+	g.mu.RUnlock()
+	return false
+}
+
+// Raise fences off every token below this one, for good. Once it returns nil, no write under such a
+// token is running. A new holder should have it called before it reads what its predecessor left.
+// It returns [ErrStaleToken] if a higher token has been seen.
+func (g *Guard) Raise(token uint64) error {
+	// A stale holder is turned away without the exclusive lock, which would stall the live one's writes.
+	g.mu.RLock()
+	err := g.check(token)
+	g.mu.RUnlock()
+	if err != nil {
+		return err
+	}
+
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.highest = max(g.highest, token)
+	if err := g.check(token); err != nil {
+		return err
+	}
+	if g.saved && token == g.highest {
+		return nil
+	}
+	g.highest = token // Even if saving fails, since the store may have it all the same.
+	g.saved = false
+	if err := g.store.Save(token); err != nil {
+		return fmt.Errorf("save token %d: %w", token, err)
+	}
+	g.saved = true
+	return nil
+}
+
+func (g *Guard) check(token uint64) error {
+	switch {
+	case g.store == nil:
+		return errors.New("this Guard would forget its token at a restart: make it with OpenGuard or NewGuard")
+	case token < g.highest || token == 0:
+		return fmt.Errorf("token %d, when %d has been seen: %w", token, g.highest, ErrStaleToken)
+	}
+	return nil
+}
+
+// A tokenFile is the path of a file that has one line, with the token in decimal.
+type tokenFile string
+
+func (f tokenFile) Load() (uint64, error) {
+	text, err := os.ReadFile(string(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		// With the directory gone too, the disk is more likely not mounted than new.
+		_, err = os.Stat(filepath.Dir(string(f)))
+		return 0, err
+	}
+	if err != nil {
+		return 0, err
+	}
+	line, whole := strings.CutSuffix(string(text), "\n")
+	token, err := strconv.ParseUint(line, 10, 64)
+	if err != nil || !whole {
+		return 0, fmt.Errorf("%s is damaged: %.40q is not a token", f, text)
+	}
+	return token, nil
+}
+
+func (f tokenFile) Save(token uint64) error {
+	if err := replaceFile(string(f), fmt.Appendln(nil, token)); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(string(f)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close()) // Or a power cut could bring the old file back.
 }

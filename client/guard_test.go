@@ -1,15 +1,48 @@
 package client_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
 	"tenure/client"
 )
 
+// A tokenDisk is a TokenStore whose syncs can fail, and whose power can be cut.
+type tokenDisk struct {
+	written, synced uint64
+	fault           error
+}
+
+func (d *tokenDisk) Load() (uint64, error) { return d.written, nil }
+func (d *tokenDisk) cutPower()             { d.written = d.synced }
+
+func (d *tokenDisk) Save(token uint64) error {
+	d.written = token
+	if d.fault == nil {
+		d.synced = token
+	}
+	return d.fault
+}
+
+func guardOn(t *testing.T, store client.TokenStore) *client.Guard {
+	guard, err := client.NewGuard(store)
+	check(t, err)
+	return guard
+}
+
+func forbidden(t *testing.T) func() error {
+	return func() error {
+		t.Error("a write ran that should have been refused")
+		return nil
+	}
+}
+
 func TestGuardLetsNoWriteLandAfterOneWithAHigherToken(t *testing.T) {
 	var (
-		guard   client.Guard
+		guard   = guardOn(t, &tokenDisk{})
 		writers sync.WaitGroup
 		mu      sync.Mutex
 		landed  uint64
@@ -29,7 +62,54 @@ func TestGuardLetsNoWriteLandAfterOneWithAHigherToken(t *testing.T) {
 			}
 		})
 	}
-	if writers.Wait(); landed != 19_999 {
+	writers.Wait()
+	if landed != 19_999 {
 		t.Errorf("the last write had token %d", landed)
+	}
+}
+
+func TestARaiseWithNoWriteOutlivesTheStorage(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "token")
+	guard, err := client.OpenGuard(path)
+	check(t, err)
+	check(t, guard.Do(7, func() error { return nil }))
+	check(t, guard.Raise(9))
+
+	guard, err = client.OpenGuard(path)
+	check(t, err)
+	wantError(t, guard.Do(7, forbidden(t)), client.ErrStaleToken)
+	wantError(t, guard.Raise(8), client.ErrStaleToken)
+	check(t, guard.Do(9, func() error { return nil }))
+}
+
+func TestNothingHappensUnderATokenUntilItIsSaved(t *testing.T) {
+	disk := &tokenDisk{}
+	guard := guardOn(t, disk)
+	check(t, guard.Raise(7))
+	disk.fault = errors.New("the sync failed")
+	wantError(t, guard.Raise(9), disk.fault)
+	wantError(t, guard.Do(9, forbidden(t)), disk.fault)
+	wantError(t, guard.Do(7, forbidden(t)), client.ErrStaleToken)
+
+	// The next process reads a token that was written and never synced.
+	disk.fault = nil
+	check(t, guardOn(t, disk).Raise(9))
+	disk.cutPower()
+	wantError(t, guardOn(t, disk).Do(7, forbidden(t)), client.ErrStaleToken)
+}
+
+func TestAGuardThatCannotRememberRefuses(t *testing.T) {
+	if new(client.Guard).Do(7, forbidden(t)) == nil {
+		t.Error("the zero Guard accepted a token")
+	}
+	path := filepath.Join(t.TempDir(), "token")
+	if _, err := client.OpenGuard(filepath.Join(path, "token")); err == nil {
+		t.Error("a Guard was opened in a directory that is not there")
+	}
+	for _, damaged := range []string{"", "12", "\x00\x00\n"} {
+		check(t, os.WriteFile(path, []byte(damaged), 0o644))
+		if _, err := client.OpenGuard(path); err == nil {
+			t.Errorf("%q was taken for a token", damaged)
+		}
 	}
 }

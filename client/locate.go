@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -51,67 +55,127 @@ func (c *Conn) followReshapes(ctx context.Context) {
 
 // A sighting is what one address, or the outside source, had to say.
 type sighting struct {
-	member string   // The address, if a member of the cluster is there.
-	leads  bool     // It believes that it leads, in the highest term heard of.
-	others []string // More addresses to try.
-	err    error
+	address string   // Empty for the source.
+	member  bool     // A member of the cluster is there.
+	leads   bool     // It believes that it leads, in the highest term heard of.
+	hearsay []string // What the source named.
+	err     error
 }
 
-// search asks every address that it knows or learns of, side by side, until it finds the leader.
-// Failing that it returns any member, whose refusal will say what is wrong.
+// An error names this many of the addresses that failed. A source can list thousands.
+const maxErrorsShown = 10
+
+// A search asks addresses side by side. Hearsay, of which there can be any amount, is asked once. The
+// servers that the Conn knows are asked over and over, so silent hearsay never keeps it from them.
+type search struct {
+	conn      *Conn
+	ctx       context.Context
+	sightings chan sighting
+	asked     map[string]bool // True while the answer is awaited.
+	open      int
+	errs      map[string]error // The latest of each address.
+}
+
+// search returns the leader's address. Failing that it returns any member's, whose refusal will say
+// what is wrong.
 func (c *Conn) search(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	sightings, open, asked := make(chan sighting), 0, map[string]bool{}
-	look := func(f func() sighting) {
-		open++
-		go func() {
-			select {
-			case sightings <- f():
-			case <-ctx.Done():
-			}
-		}()
-	}
-	visit := func(addresses []string) {
-		for _, address := range addresses {
-			if !asked[address] {
-				asked[address] = true
-				look(func() sighting { return c.visit(ctx, address) })
-			}
-		}
-	}
-	visit(c.addresses())
+	s := &search{conn: c, ctx: ctx, sightings: make(chan sighting), asked: map[string]bool{}, errs: map[string]error{}}
+	s.ask(c.addresses(), c.visit)
 
 	var member string
-	var errs []error
-	grace, late, discovered := time.After(leaderGrace), false, false
-	for {
-		if stuck := late || open == 0; stuck && member != "" {
+	var late, discovered bool
+	for graces := time.Tick(leaderGrace); ; {
+		switch stuck := late || s.open == 0; {
+		case stuck && member != "":
 			return member, nil
-		} else if stuck && !discovered {
+		case stuck && !discovered:
 			discovered = true
-			look(func() (s sighting) {
-				s.others, s.err = c.cluster.discover(ctx)
-				return s
-			})
-		} else if open == 0 {
-			return "", fmt.Errorf("no server of the cluster answers: %w", errors.Join(errs...))
+			s.look(s.discover)
+		case s.open == 0:
+			return "", fmt.Errorf("no server of the cluster answers: %w", s.failure())
 		}
 		select {
-		case <-grace:
+		case <-graces:
 			late = true
+			s.askKnownAgain()
 		case <-ctx.Done():
-			return "", errors.Join(append(errs, fmt.Errorf("%d of %d addresses are silent", open, len(asked)))...)
-		case s := <-sightings:
-			if s.leads {
-				return s.member, nil
+			return "", errors.Join(s.failure(), fmt.Errorf("%d of %d addresses are silent", s.open, len(s.asked)))
+		case seen := <-s.sightings:
+			if seen.leads {
+				return seen.address, nil
 			}
-			open, member, errs = open-1, cmp.Or(member, s.member), append(errs, s.err)
-			visit(s.others)
+			if seen.member {
+				member = cmp.Or(member, seen.address)
+			}
+			s.note(seen)
 		}
 	}
 }
 
+func (s *search) look(f func() sighting) {
+	s.open++
+	go func() {
+		select {
+		case s.sightings <- f():
+		case <-s.ctx.Done():
+		}
+	}()
+}
+
+func (s *search) discover() sighting {
+	addresses, err := s.conn.cluster.discover(s.ctx)
+	return sighting{hearsay: addresses, err: err}
+}
+
+// ask visits the addresses that have not been asked yet.
+func (s *search) ask(addresses []string, visit func(context.Context, string) sighting) {
+	for _, address := range addresses {
+		if _, asked := s.asked[address]; !asked {
+			s.asked[address] = true
+			s.look(func() sighting { return visit(s.ctx, address) })
+		}
+	}
+}
+
+func (s *search) askKnownAgain() {
+	known := s.conn.addresses()
+	for _, address := range known {
+		if !s.asked[address] {
+			delete(s.asked, address)
+		}
+	}
+	s.ask(known, s.conn.visit)
+}
+
+func (s *search) note(seen sighting) {
+	s.open--
+	if seen.address != "" {
+		s.asked[seen.address] = false
+	}
+	if seen.err != nil {
+		s.errs[seen.address] = seen.err
+	}
+	s.ask(s.conn.addresses(), s.conn.visit) // The answer may have had a newer configuration.
+	s.ask(seen.hearsay, s.conn.visitOnce)
+}
+
+// failure joins what went wrong at the source, at the known servers and, if there is room, elsewhere.
+func (s *search) failure() error {
+	var errs []error
+	for _, address := range slices.Concat([]string{""}, s.conn.addresses(), slices.Sorted(maps.Keys(s.errs))) {
+		if err := s.errs[address]; err != nil && !slices.Contains(errs, err) && len(errs) < maxErrorsShown {
+			errs = append(errs, err)
+		}
+	}
+	if more := len(s.errs) - len(errs); more > 0 {
+		errs = append(errs, fmt.Errorf("and %d more", more))
+	}
+	return errors.Join(errs...)
+}
+
+// addresses returns those that the Conn knows.
 func (c *Conn) addresses() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -125,18 +189,33 @@ func (c *Conn) addresses() []string {
 func (c *Conn) visit(ctx context.Context, address string) sighting {
 	server, err := c.Server(address)
 	if err != nil {
-		return sighting{err: err}
+		return sighting{address: address, err: err}
 	}
+	seen := c.describe(ctx, address, server)
+	if seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		c.hangUp(address, server)
+	}
+	return seen
+}
+
+// visitOnce uses a channel of its own. One that was kept would dial a wrong address for ever.
+func (c *Conn) visitOnce(ctx context.Context, address string) sighting {
+	channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect))
+	if err != nil {
+		return sighting{address: address, err: err}
+	}
+	defer channel.Close()
+	return c.describe(ctx, address, channel)
+}
+
+func (c *Conn) describe(ctx context.Context, address string, server grpc.ClientConnInterface) sighting {
 	d, err := pb.NewClusterServiceClient(server).Describe(ctx, &pb.DescribeRequest{})
 	if err != nil {
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			c.hangUp(address, server)
-		}
-		return sighting{err: fmt.Errorf("%s: %v", address, err)}
+		return sighting{address: address, err: fmt.Errorf("%s: %v", address, err)}
 	}
-	s := c.weigh(address, d)
-	s.others = c.addresses()
-	return s
+	seen := c.weigh(address, d)
+	seen.address = address
+	return seen
 }
 
 // weigh takes what is new from a server's description, and decides whether to use the server.
@@ -157,5 +236,5 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 		return sighting{err: fmt.Errorf("%s is %v with configuration %d, and does not serve configuration %d", address, d.Stage, config.Number, c.config.Number)}
 	}
 	c.term = max(c.term, d.Term)
-	return sighting{member: address, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
+	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
 }

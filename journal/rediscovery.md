@@ -24,6 +24,35 @@ but would turn away a follower that is a moment behind.
 A damaged state file is an error. Ignoring it would be friendlier, but the cluster's id is in it, and a node without that
 joins whichever cluster answers.
 
+## A source that lists the dead
+
+A source named 64 addresses that accept a connection and say nothing. The real servers were restarted, and the node had not come back to
+them after 20 s. Two of the rules above had combined. The address with the fewest failures is tried first, and the real servers had just
+failed several times. And an address that accepts gets up to a second to itself, so the 64 took a minute to fail once each.
+
+A smaller limit than 64 would only have shortened that, and a source that changes its answer has no limit. The missing rule is that
+**hearsay never keeps a node from a server that it knows**. Hearsay does not get two turns running while a known server is free to be
+dialed, its handshakes hold back only other hearsay, and it may fill only half of the sessions. Always trying known servers first would
+be simpler, but when all of them are dead it puts the source's news behind every one, at 100 ms each.
+
+How long a node took to be served once its servers were back, with make-believe servers, the slowest of 20 seeds:
+
+| the source lists | before | after |
+|---|---|---|
+| 64 that accept and say nothing | over 60 s | 0.46 s |
+| 1,000 of those | over 60 s | 0.42 s |
+| 1,000 whose packets vanish | 1.9 s | 0.68 s |
+
+With real processes it is back after 0.1 s, with 64 and with 1,000.
+
+There were three siblings. A node kept the *first* 64 addresses, so a live server further down was never tried; it now draws 64 afresh from
+each answer. A `Conn`, and so every router and command, asked its known servers once in a search and then waited 2.5 s for the silent
+ones; it now asks them again every 300 ms. And it kept a gRPC channel to every address that it had tried, which went on dialing: 5,021
+times in the 10 s after it had found the leader. Hearsay now gets a channel for one question.
+
+Still slow: a node that knows no live server, and has to find one *among* addresses that accept and say nothing, spends up to a second on
+each. It cannot tell them from a server that is busy with the fleet's handshakes.
+
 ## Staying connected through a reshape
 
 The old servers may be switched off the instant that a reshape ends, before they have told anyone. So a node whose sessions

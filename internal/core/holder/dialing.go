@@ -34,8 +34,10 @@ const (
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second
 
-	// Of the addresses that outside sources give, no more than this many are used.
+	// Of the addresses that outside sources give, this many are kept, drawn afresh from each answer.
 	maxDiscovered = 64
+	// Dials on hearsay may fill only half of the sessions.
+	maxHearsayDials = maxSessions / 2
 )
 
 // ErrStranger is the trouble with a server that answers, but is no member of the node's cluster.
@@ -49,9 +51,14 @@ type Dial struct {
 }
 
 // A place is an address at which there may be a server.
+//
+// It is known if the newest configuration names it or, before there is one, if Config.Servers does. The
+// rest is hearsay, of which there can be any amount, and hearsay never keeps a node from a known place.
+// It does not get two turns running while one is free, nor a handshake to itself, nor every session.
 type place struct {
 	address  string
-	member   *pb.Server   // Who the newest configuration says is there.
+	member   *pb.Server // Who the newest configuration says is there.
+	known    bool
 	server   uint64       // Who last answered there.
 	learned  mono.Instant // When it was first heard of.
 	failures int          // Since a server there last served.
@@ -65,6 +72,7 @@ type dialing struct {
 	places     []*place
 
 	lastSession SessionID
+	lastHearsay bool // The last dial was on hearsay.
 	need        need
 	dialAt      mono.Instant
 	discoverAt  mono.Instant
@@ -110,6 +118,7 @@ func (n *Node) listPlaces(now mono.Instant) {
 			p.failures, p.restAt = 0, 0
 		}
 		p.member = member
+		p.known = member != nil || n.config == nil && slices.Contains(n.cfg.Servers, address)
 		n.places = append(n.places, p)
 	}
 	for _, server := range n.config.GetServers() {
@@ -124,8 +133,13 @@ func (n *Node) listPlaces(now mono.Instant) {
 // is judged by its cluster id and configuration number. With none, the earlier ones are kept.
 func (n *Node) Discovered(now mono.Instant, addresses []string) {
 	n.discovering, n.discoverAt = false, now.Add(n.between(discoverEvery/2, discoverEvery))
+	if len(addresses) > maxDiscovered {
+		addresses = slices.Clone(addresses)
+		n.rng.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		addresses = addresses[:maxDiscovered]
+	}
 	if len(addresses) > 0 {
-		n.discovered = addresses[:min(len(addresses), maxDiscovered)]
+		n.discovered = addresses
 		n.listPlaces(now)
 	}
 }
@@ -240,17 +254,24 @@ func (n *Node) tendDials(now mono.Instant) {
 	if n.need == needNothing || !n.due(now, n.dialAt) {
 		return
 	}
+	knownOnly := n.count((*session).onHearsay) >= maxHearsayDials
 	for _, s := range n.open {
-		if s.view == nil && !n.due(now, s.aloneUntil) {
+		switch {
+		case s.view != nil || n.due(now, s.aloneUntil):
+		case s.place.known:
 			return
+		default:
+			knownOnly = true
 		}
 	}
-	if p := n.pickPlace(now); p != nil && len(n.open) < maxSessions {
+	if p := n.pickPlace(now, knownOnly); p != nil && len(n.open) < maxSessions {
 		n.dial(now, p)
 		n.dialAt = now.Add(n.dialGap())
 		n.wakeAt(n.dialAt)
 	}
 }
+
+func (s *session) onHearsay() bool { return s.view == nil && !s.place.known }
 
 func (n *Node) dialGap() time.Duration {
 	switch n.need {
@@ -264,10 +285,10 @@ func (n *Node) dialGap() time.Duration {
 
 // pickPlace returns the most promising address that is free to be dialed. Chance decides between
 // equals, which spreads the fleet evenly.
-func (n *Node) pickPlace(now mono.Instant) (best *place) {
+func (n *Node) pickPlace(now mono.Instant, knownOnly bool) (best *place) {
 	equals := 0
 	for _, p := range n.places {
-		if !n.suits(p) || n.count(func(s *session) bool { return s.at(p) }) > 0 || !n.due(now, p.restAt) {
+		if knownOnly && !p.known || !n.suits(p) || n.count(func(s *session) bool { return s.at(p) }) > 0 || !n.due(now, p.restAt) {
 			continue
 		}
 		if best == nil || n.prefers(p, best) {
@@ -300,6 +321,8 @@ func (n *Node) suits(p *place) bool {
 
 func (n *Node) prefers(p, q *place) bool {
 	switch {
+	case n.lastHearsay && p.known != q.known:
+		return p.known
 	case p.failures != q.failures:
 		return p.failures < q.failures
 	case n.beyondCut(p) != n.beyondCut(q):
@@ -336,6 +359,7 @@ func (n *Node) dial(now mono.Instant, p *place) {
 		used |= s.bit
 	}
 	n.lastSession++
+	n.lastHearsay = !p.known
 	n.open = append(n.open, &session{id: n.lastSession, bit: 1 << bits.TrailingZeros32(^uint32(used)), place: p, dialed: now})
 	n.out.Dials = append(n.out.Dials, Dial{n.lastSession, p.address})
 }

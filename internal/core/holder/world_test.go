@@ -40,6 +40,7 @@ type world struct {
 
 const (
 	silent   = "silent"   // Packets vanish.
+	mute     = "mute"     // It accepts connections, and says nothing.
 	down     = "down"     // Connections are refused.
 	holding  = "holding"  // It accepts connections and calls, and answers later.
 	noQuorum = "noquorum" // It refuses every call.
@@ -51,6 +52,7 @@ const (
 type link struct {
 	Dial
 	dialed  mono.Instant
+	reached bool
 	view    string // The last sent, in brief.
 	pending []*pb.Call
 }
@@ -250,7 +252,12 @@ func (w *world) serve(l *link) bool {
 		w.node.Broke(w.now, l.Session, errors.New(state))
 		return true
 	}
-	if state == silent {
+	if state == mute && !l.reached {
+		l.reached = true
+		w.node.Reached(w.now, l.Session)
+		return true
+	}
+	if state == silent || state == mute {
 		return false
 	}
 	d := &pb.Delivery{}

@@ -9,60 +9,76 @@ import (
 
 // A waiter is a goroutine that waits for an Op.
 type waiter struct {
+	op       *Op
 	finished chan struct{}
-	lease    *Lease // What an Acquire got.
+	// An Acquire gets a lease, or else a token that is about to be released.
+	lease   *Lease
+	retired <-chan struct{}
 }
 
 func (n *Node) wakeWaiter(op *Op) {
-	if w := n.waiting[op]; w != nil {
-		delete(n.waiting, op)
-		w.lease = n.leases[op.Token]
-		close(w.finished)
+	w := n.waiting[op]
+	if w == nil {
+		return
 	}
+	delete(n.waiting, op)
+	if g := n.grants[op.Token]; g != nil && !n.closing {
+		w.lease = g.current
+		w.retired = g.retired
+	}
+	close(w.finished)
 }
 
 // run starts an Op and waits for it. It returns an error that says whether the Op may have had an
-// effect, and the Op's answer or lease.
-func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*pb.Answer, *Lease, error) {
-	var op *Op
+// effect, and the waiter unless the outcome is unknown.
+func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error) {
 	w := &waiter{finished: make(chan struct{})}
 	n.step(func(now Instant) {
-		op = start(now)
-		n.waiting[op] = w
+		w.op = start(now)
+		n.waiting[w.op] = w
 	})
 	if why := await(ctx, w.finished); why != nil {
 		goesOn := false
 		n.step(func(now Instant) {
-			n.core.Abandon(now, op, why)
-			goesOn = !op.Done()
+			n.core.Abandon(now, w.op, why)
+			goesOn = !w.op.Done()
 		})
 		if goesOn {
-			return nil, nil, uncertain(why)
+			return nil, uncertain(why)
 		}
 	}
-	if op.Err != nil && op.Uncertain() {
-		return nil, nil, uncertain(op.Err)
+	if w.op.Err != nil && w.op.Uncertain() {
+		return nil, uncertain(w.op.Err)
 	}
-	return op.Answer, w.lease, op.Err
+	return w, w.op.Err
 }
 
 // Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or a
-// ttl has passed. It fills in only the request id of a write. The call's effect on a lease is not
-// noticed, so use it neither to acquire a shard nor to release a token that the node still holds.
+// ttl has passed. It fills in only the request id of a write. A shard that it acquires is not
+// renewed, and a release is refused as [ErrInvalid]: only [Lease.Release] knows when that is safe.
 func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	answer, _, err := n.run(ctx, func(now Instant) *Op {
+	if call.GetRelease() != nil {
+		return nil, pb.Refuse(pb.Reason_INVALID, "a token is released through its lease")
+	}
+	w, err := n.run(ctx, func(now Instant) *Op {
 		op := &Op{Call: call}
 		n.core.Submit(now, op)
 		return op
 	})
-	return answer, err
+	if w == nil {
+		return nil, err
+	}
+	return w.op.Answer, err
 }
 
 // Submit is Do without the wait: only the [Observer] hears of the outcome. Set the Op's Call, and
 // if wanted its Due, Shed and Tag. Ops that are submitted together share messages.
+//
+// It is for load generators, which try dead tokens too, so it refuses a release only if the node
+// holds that token.
 func (n *Node) Submit(ops ...*Op) {
 	n.step(func(now Instant) {
 		for _, op := range ops {

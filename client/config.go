@@ -20,7 +20,8 @@ type Config struct {
 	// cluster its leases survive. It is from 2 s to 60 s; the default is 10 s.
 	TTL time.Duration
 	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
-	// time ends this long before its deadline.
+	// time ends this long before its deadline, and one that Close ends is kept this long before it
+	// is released.
 	Margin time.Duration
 
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is

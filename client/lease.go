@@ -23,30 +23,39 @@ type Lease struct {
 	shard string
 	token uint64
 
-	// until is the deadline, negated once the Lease has ended.
+	// until is the deadline, negated once the Lease has ended, and zero once it is void.
 	until atomic.Int64
 
-	// The context and the channel are made when first asked for. Most leases never need them.
+	// The context and the channels are made when first asked for. Most leases never need them.
 	mu       sync.Mutex
 	cause    error
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	yielding bool
 	yield    chan struct{}
+	voiding  chan struct{}
 }
 
 // Acquire takes a vacant shard, or returns the Lease that the node already has on it. It does not
 // wait for another holder: it returns [ErrHeld], or [ErrReserved] if the shard has candidates. If
 // it fails, a grant that comes late is released.
 func (n *Node) Acquire(ctx context.Context, shard string) (*Lease, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	for ctx.Err() == nil {
+		w, err := n.run(ctx, func(now Instant) *Op { return n.core.Acquire(now, shard) })
+		switch {
+		case err != nil:
+			return nil, err
+		case w.lease != nil:
+			return w.lease, nil
+		case w.retired == nil: // It ended in the very step that granted it.
+			return nil, uncertain(cmp.Or(n.Err(), ErrClosed))
+		}
+		select { // The node's token is about to be released, and only a new one will do.
+		case <-w.retired:
+		case <-ctx.Done():
+		}
 	}
-	_, lease, err := n.run(ctx, func(now Instant) *Op { return n.core.Acquire(now, shard) })
-	if err == nil && lease == nil { // It ended in the very step that granted it.
-		return nil, uncertain(cmp.Or(n.Err(), ErrClosed))
-	}
-	return lease, err
+	return nil, context.Cause(ctx)
 }
 
 // Shard is the shard that the lease is for.
@@ -73,15 +82,10 @@ func (l *Lease) Held() bool {
 	}
 }
 
-// Remaining is the time for which no other node can be granted the shard, unless this one releases
-// it. After a lapse it counts down what is left of the margin.
-func (l *Lease) Remaining() time.Duration {
-	if err := l.Err(); errors.Is(err, ErrReleased) || errors.Is(err, ErrStaleToken) {
-		return 0
-	}
-	until := l.until.Load()
-	return max(0, Instant(max(until, -until)).Sub(Now()))
-}
+// Remaining is the time for which no other node can be granted the shard, unless this Lease is
+// released or its Node is closed. Once the Lease has ended it counts down the time left for stopping,
+// which nothing but its own Release cuts short.
+func (l *Lease) Remaining() time.Duration { return max(0, l.deadline().Sub(Now())) }
 
 // Deadline is when Remaining runs out, unless a renewal moves it on.
 func (l *Lease) Deadline() time.Time { return time.Now().Add(l.Remaining()) }
@@ -125,10 +129,38 @@ func (l *Lease) Yield() <-chan struct{} {
 	return l.yield
 }
 
-// Release gives the token up for good, even if this Lease has lapsed or has resumed as another.
-// Stop acting first: the next holder may start at once. If ctx ends, the release goes on regardless.
+// Release says that the caller has stopped acting on this Lease, and gives the token up for good, even
+// if it has lapsed. The next holder may start at once. If the token has also been given out as another
+// Lease, before or after a lapse, that one ends too, and has its margin before the token goes. If ctx
+// ends, the release goes on regardless.
 func (l *Lease) Release(ctx context.Context) error {
-	_, _, err := l.node.run(ctx, func(now Instant) *Op { return l.node.core.Release(now, l.token) })
+	n := l.node
+	var stopping []*Lease
+	n.mu.Lock()
+	l.void(ErrReleased)
+	if g := n.grants[l.token]; g != nil {
+		stopping = g.retire(ErrReleased)
+	}
+	n.mu.Unlock()
+	if len(stopping) == 0 {
+		return n.release(ctx, l.token)
+	}
+
+	released := make(chan error, 1)
+	go func() {
+		_ = n.awaitStopped(context.Background(), stopping) // Only its context can make it fail.
+		released <- n.release(context.Background(), l.token)
+	}()
+	select {
+	case err := <-released:
+		return err
+	case <-ctx.Done():
+		return uncertain(context.Cause(ctx))
+	}
+}
+
+func (n *Node) release(ctx context.Context, token uint64) error {
+	_, err := n.run(ctx, func(now Instant) *Op { return n.core.Release(now, token) })
 	if errors.Is(err, ErrStaleToken) {
 		return nil // An earlier copy released it, or it had expired. It is gone either way.
 	}
@@ -166,67 +198,75 @@ func (l *Lease) write(ctx context.Context, call *pb.Call, ifRevision **uint64, o
 		*ifRevision = new(only[0].revision)
 	}
 	// The cluster checks the token, so a node that is stepping down may write for as long as it has.
-	if l.Remaining() == 0 {
+	// One that is closing has until OnLease returns.
+	if l.Remaining() == 0 && !errors.Is(l.Err(), ErrClosed) {
 		return 0, cmp.Or(l.Err(), ErrLapsed)
 	}
 	answer, err := l.node.Do(ctx, call)
 	return answer.GetWrite().GetRevision(), err
 }
 
-func (n *Node) changeLease(e LeaseEvent) {
-	l := n.leases[e.Token]
-	switch {
-	case e.Change == Granted, e.Change == Resumed:
-		n.beginLease(e)
-	case l == nil:
-	case e.Change == Renewed:
-		n.extendLease(l, e)
-	case e.Change == Yield:
-		l.askToYield()
-	case e.Change == Lapsed:
-		n.endLease(e.Token, ErrLapsed)
-	case e.Change == Released:
-		n.endLease(e.Token, ErrReleased)
-	case e.Change == Lost:
-		n.endLease(e.Token, ErrStaleToken)
-	case e.Change == Dropped:
-		n.endLease(e.Token, n.core.Err())
-	}
+// extend moves the deadline on, unless Held has ended the Lease.
+func (l *Lease) extend(deadline Instant) bool {
+	until := l.until.Load()
+	return until > 0 && l.until.CompareAndSwap(until, int64(deadline))
 }
 
-func (n *Node) beginLease(e LeaseEvent) {
-	if n.closing {
-		return // Close will release it.
-	}
-	l := &Lease{node: n, shard: e.Shard, token: e.Token}
-	l.until.Store(int64(e.Deadline))
-	n.leases[e.Token] = l
-	if !e.Awaited && n.cfg.OnLease != nil {
-		n.handle(l)
-	}
-}
-
-func (n *Node) extendLease(l *Lease, e LeaseEvent) {
-	if until := l.until.Load(); until > 0 && l.until.CompareAndSwap(until, int64(e.Deadline)) {
-		return
-	}
-	// Held has seen the old deadline pass since the core read the clock.
-	n.endLease(e.Token, ErrLapsed)
-	n.beginLease(e)
-	if resumed := n.leases[e.Token]; resumed != nil && l.yielding {
-		resumed.askToYield()
-	}
-}
-
-func (n *Node) endLease(token uint64, cause error) {
-	l := n.leases[token]
-	delete(n.leases, token)
+// end ends the Lease and leaves its deadline as it is.
+func (l *Lease) end(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if until := l.until.Load(); until > 0 {
-		l.until.Store(-until)
+	l.stopBy(l.deadline())
+	l.tell(cause)
+}
+
+// endWithMargin ends the Lease and brings its deadline in to a margin from now.
+func (l *Lease) endWithMargin(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stopBy(l.deadline()) // Before the clock is read, so that the margin follows the last Held that was true.
+	l.stopBy(min(l.deadline(), Now().Add(l.node.cfg.Margin)))
+	l.tell(cause)
+}
+
+// void ends the Lease, if it has not ended, and leaves it no time.
+func (l *Lease) void(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.deadline() != 0 && l.voiding != nil {
+		close(l.voiding)
 	}
-	if l.cause = cause; l.cancel != nil {
+	l.stopBy(0)
+	l.tell(cause)
+}
+
+// voided is closed by void.
+func (l *Lease) voided() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.voiding == nil {
+		l.voiding = make(chan struct{})
+		if l.deadline() == 0 {
+			close(l.voiding)
+		}
+	}
+	return l.voiding
+}
+
+func (l *Lease) deadline() Instant {
+	until := l.until.Load()
+	return Instant(max(until, -until))
+}
+
+func (l *Lease) stopBy(deadline Instant) { l.until.Store(-int64(deadline)) }
+
+// tell gives the application the first cause for which the Lease ended.
+func (l *Lease) tell(cause error) {
+	if l.cause != nil {
+		return
+	}
+	l.cause = cause
+	if l.cancel != nil {
 		l.cancel(cause)
 	}
 }
@@ -238,24 +278,4 @@ func (l *Lease) askToYield() {
 		close(l.yield)
 	}
 	l.yielding = true
-}
-
-// handle runs OnLease once the shard's previous call has returned, so that a demotion and the next
-// promotion never overlap.
-func (n *Node) handle(l *Lease) {
-	previous, returned := n.handlers[l.shard], make(chan struct{})
-	n.handlers[l.shard] = returned
-	go func() {
-		if previous != nil {
-			<-previous
-		}
-		if l.Held() {
-			n.cfg.OnLease(l)
-		}
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if close(returned); n.handlers[l.shard] == returned {
-			delete(n.handlers, l.shard)
-		}
-	}()
 }

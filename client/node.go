@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +32,7 @@ type Node struct {
 	wake     Instant
 	sessions map[holder.SessionID]*session
 	waiting  map[*Op]*waiter
-	leases   map[uint64]*Lease        // By token: those that have not ended.
+	grants   map[uint64]*grant        // By token.
 	handlers map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
 	closing  bool
 	trouble  error // The latest.
@@ -53,7 +55,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, core: core, file: file, joined: make(chan struct{}),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
-		leases: map[uint64]*Lease{}, handlers: map[string]chan struct{}{},
+		grants: map[uint64]*grant{}, handlers: map[string]chan struct{}{},
 	}
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
@@ -89,26 +91,29 @@ func (n *Node) Done() <-chan struct{} { return n.life.Done() }
 // a Node.
 func (n *Node) Err() error { return context.Cause(n.life) }
 
-// Close leaves in good order, so that other nodes take over at once. It withdraws the node's
-// candidacies, ends its leases, waits for calls of OnLease to return and for open requests to
-// finish, and releases the leases. If ctx ends first, what is not yet released runs out by itself.
+// Close leaves in good order, so that other nodes need not wait for a ttl. It withdraws the node's
+// candidacies and ends its leases. Their holders then have [Config.Margin] to stop, and can cut that
+// short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
+// finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
 func (n *Node) Close(ctx context.Context) error {
 	defer n.Drop()
-	var stopping []<-chan struct{}
+	var stopping []*Lease
+	var handlers []chan struct{}
 	n.step(func(now Instant) {
 		n.closing = true
 		n.core.WithdrawAll(now)
-		for token := range n.leases {
-			n.endLease(token, ErrClosed)
+		for _, g := range n.grants {
+			stopping = append(stopping, g.retire(ErrClosed)...)
 		}
-		for _, returned := range n.handlers {
-			stopping = append(stopping, returned)
-		}
+		handlers = slices.Collect(maps.Values(n.handlers))
 	})
-	for _, returned := range stopping {
+	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
 			return fmt.Errorf("wait for OnLease to return: %w", err)
 		}
+	}
+	if err := n.awaitStopped(ctx, stopping); err != nil {
+		return fmt.Errorf("wait for the leases' holders to stop: %w", err)
 	}
 	n.step(n.core.Close)
 	if err := await(ctx, n.Done()); err != nil {

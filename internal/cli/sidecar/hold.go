@@ -124,7 +124,7 @@ func (k *keeper) lead(lease *client.Lease) {
 		dog.dismiss()
 	}
 	k.log.Info("not leading", "shard", s.Shard, "token", s.Token, "because", why)
-	if lease.Err() != nil && errors.Is(why, lease.Err()) {
+	if lease.Err() != nil && errors.Is(why, lease.Err()) && !errors.Is(why, client.ErrClosed) {
 		k.unfitUntil.Delete(s.Shard) // A lease that has only lapsed may resume, and be promoted again.
 		return
 	}

@@ -158,6 +158,8 @@ func (n *Node) refuse(now mono.Instant, op *Op) *pb.Refusal {
 		return pb.Refuse(pb.Reason_OVERLOADED, "this node already has %d calls open", n.unfinished)
 	case op.Call == nil:
 		return nil
+	case n.byToken[op.Call.GetRelease().GetToken()] != nil:
+		return pb.Refuse(pb.Reason_INVALID, "the node is acting on that token; release it through its lease")
 	case op.Shed:
 		c := classOf(op.Call)
 		if pause := n.throttles[c].delay(now, n.ready[c].len()); pause > 0 {

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// A grant is a token that the core renews, and the Leases that have been made of it: one at first,
+// and another each time that it resumes after a lapse.
+//
+// A release lets the next holder start at once, so it has one rule: a token is released only when
+// every Lease made of it has no time [Lease.Remaining]. A Lease gets there when its own holder calls
+// Release, or else when the margin has passed since it ended. Nobody can speak for another's Lease,
+// and that OnLease has returned says nothing, since it may have passed the Lease on.
+type grant struct {
+	current  *Lease   // Nil if it has ended.
+	stopping []*Lease // Those that have ended, and whose holders may still be acting.
+	// retired is nil until the token is to be released, after which no more Leases are made of it.
+	// It is closed when the core lets the token go.
+	retired chan struct{}
+}
+
+// retire ends the grant's Lease, leaving its holder the margin, and returns the Leases that the
+// release has to wait for.
+func (g *grant) retire(cause error) []*Lease {
+	if g.retired == nil {
+		g.retired = make(chan struct{})
+	}
+	if g.current != nil {
+		g.current.endWithMargin(cause)
+	}
+	g.endCurrent(cause)
+	return slices.Clone(g.stopping)
+}
+
+func (g *grant) endCurrent(cause error) {
+	if g.current != nil {
+		g.current.end(cause)
+		g.stopping = append(g.stopping, g.current)
+		g.current = nil
+	}
+	g.stopping = slices.DeleteFunc(g.stopping, func(l *Lease) bool { return l.Remaining() == 0 })
+}
+
+// awaitStopped returns nil once none of the Leases has time remaining, or once the Node has ended
+// and can release nothing.
+func (n *Node) awaitStopped(ctx context.Context, leases []*Lease) error {
+	for _, l := range leases {
+		for l.Remaining() > 0 {
+			select {
+			case <-time.After(l.Remaining()):
+			case <-l.voided():
+			case <-n.Done():
+				return nil
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) changeLease(e LeaseEvent) {
+	if e.Change == Granted {
+		n.grants[e.Token] = &grant{}
+	}
+	g := n.grants[e.Token]
+	switch e.Change {
+	case Granted, Resumed:
+		n.beginLease(g, e)
+	case Renewed:
+		n.extendLease(g, e)
+	case Yield:
+		if g.current != nil {
+			g.current.askToYield()
+		}
+	case Lapsed:
+		g.endCurrent(ErrLapsed)
+	case Released:
+		n.voidGrant(e.Token, ErrReleased)
+	case Lost:
+		n.voidGrant(e.Token, ErrStaleToken)
+	case Dropped: // Nothing is released, so each Lease keeps its deadline.
+		g.endCurrent(n.core.Err())
+		n.forgetGrant(e.Token)
+	}
+}
+
+func (n *Node) beginLease(g *grant, e LeaseEvent) {
+	if n.closing || g.retired != nil {
+		return
+	}
+	g.current = &Lease{node: n, shard: e.Shard, token: e.Token}
+	g.current.until.Store(int64(e.Deadline))
+	if !e.Awaited && n.cfg.OnLease != nil {
+		n.handle(g.current)
+	}
+}
+
+func (n *Node) extendLease(g *grant, e LeaseEvent) {
+	l := g.current
+	if l == nil || l.extend(e.Deadline) {
+		return
+	}
+	// Held has seen the old deadline pass since the core read the clock.
+	g.endCurrent(ErrLapsed)
+	n.beginLease(g, e)
+	if l.yielding {
+		g.current.askToYield()
+	}
+}
+
+// voidGrant takes all their time from the Leases of a token whose shard may go to another node.
+func (n *Node) voidGrant(token uint64, cause error) {
+	g := n.grants[token]
+	if g.current != nil {
+		g.current.void(cause)
+	}
+	for _, l := range g.stopping {
+		l.void(cause)
+	}
+	n.forgetGrant(token)
+}
+
+func (n *Node) forgetGrant(token uint64) {
+	if retired := n.grants[token].retired; retired != nil {
+		close(retired)
+	}
+	delete(n.grants, token)
+}
+
+// handle runs OnLease once the shard's previous call has returned, so that a demotion and the next
+// promotion never overlap.
+func (n *Node) handle(l *Lease) {
+	previous := n.handlers[l.shard]
+	returned := make(chan struct{})
+	n.handlers[l.shard] = returned
+	go func() {
+		if previous != nil {
+			<-previous
+		}
+		if l.Held() {
+			n.cfg.OnLease(l)
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		close(returned)
+		if n.handlers[l.shard] == returned {
+			delete(n.handlers, l.shard)
+		}
+	}()
+}

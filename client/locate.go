@@ -224,6 +224,8 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	defer c.mu.Unlock()
 	config := d.Configuration
 	switch {
+	case config == nil && len(d.Asides) > 0:
+		return sighting{err: fmt.Errorf("%s has set its data aside, and is in no cluster", address)}
 	case config == nil:
 		return sighting{err: fmt.Errorf("%s is a spare, in no cluster", address)}
 	case c.id != "" && config.ClusterId != c.id:

@@ -111,6 +111,7 @@ func (c *restoreCommand) Run(p *program) error {
 
 type recoverCommand struct {
 	File     string   `arg:"" help:"Where to write the backup."`
+	From     string   `placeholder:"NAME" help:"Which part of the directory to read: data, aside, aside-2... (default: the newest that has a state)."`
 	Disaster disaster `embed:""`
 }
 
@@ -120,7 +121,7 @@ func (c *recoverCommand) Run(p *program) error {
 	}
 	var r backup.Recovery
 	_, err := p.writeBackup(c.File, func(w io.Writer) (err error) {
-		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, w, time.Now())
+		r, err = backup.Recover(p.disk(), c.Disaster.DataDir, c.From, w, time.Now())
 		return err
 	})
 	if err != nil {
@@ -136,7 +137,10 @@ func describeRecovery(r backup.Recovery) string {
 		text += fmt.Sprintf("\nEntries from %d on were not known to be committed, and may hold writes that were never acknowledged.", r.Index-r.Unconfirmed+1)
 	}
 	if r.SetAside {
-		text += "\nIt comes from data that the server had set aside as damaged or out of date."
+		text += "\nIt comes from data that the server had set aside as damaged, out of date or a copy."
+	}
+	for _, other := range r.Others {
+		text += fmt.Sprintf("\nThe directory also has a state in %s, which may reach further: recover that too, with --from %[1]s.", other)
 	}
 	if r.LogDamage != "" {
 		text += "\nIt stops short of what this server once held, because " + r.LogDamage

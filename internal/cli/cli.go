@@ -146,6 +146,8 @@ func (p *program) advice(err error) string {
 		return "Watch without --after, to start from the present holders."
 	case refusal != nil || !errors.Is(err, operator.ErrGaveUp):
 		return ""
+	case strings.Contains(err.Error(), "has set its data aside"):
+		return "`tenure cluster status` says why, and how to bring the cluster back."
 	case strings.Contains(err.Error(), "is a spare"):
 		return "Found a cluster with `tenure cluster init`, or give a member's address as --servers."
 	case p.Certs == "":

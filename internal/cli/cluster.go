@@ -50,13 +50,24 @@ type clusterStatus struct{}
 func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err == nil {
+		if !p.JSON {
+			defer p.explainAsides(o.SurveyLive(ctx, status, surveyPatience), asidesBesideALeader)
+		}
 		return p.printStatus(status)
 	}
-	if r := pb.RefusalOf(err); r == nil || r.Reason.Transient() {
-		p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(ctx, o))
+	if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
+		return err
+	}
+	found := o.Survey(ctx, surveyPatience)
+	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
+	if slices.ContainsFunc(found, hasAsides) {
+		p.explainAsides(found, asidesWithNoLeader)
+		return errors.New("no leader answers, and servers have set their data aside")
 	}
 	return err
 }
+
+const surveyPatience = time.Second
 
 func (p *program) printStatus(s *pb.StatusResponse) error {
 	return p.print(s, statusSummary(s), serverTable(s))
@@ -121,9 +132,9 @@ func describeDownload(d *pb.Download) string {
 	return text
 }
 
-func surveyTable(ctx context.Context, o *operator.Operator) *table {
+func surveyTable(found []operator.Finding) *table {
 	t := newTable("ADDRESS", "SERVER", "CLUSTER", "CONFIG", "TERM", "COMMITTED", "STATE")
-	for _, f := range o.Survey(ctx, time.Second) {
+	for _, f := range found {
 		if f.Err != nil {
 			t.add(f.Address, "", "", "", "", "", "no answer: "+explain(f.Err))
 			continue
@@ -132,7 +143,9 @@ func surveyTable(ctx context.Context, o *operator.Operator) *table {
 		if f.Download != nil {
 			state += ", " + describeDownload(f.Download)
 		}
-		if f.Configuration == nil {
+		if hasAsides(f) {
+			state += ", with data set aside"
+		} else if f.Configuration == nil {
 			state += ", waiting for `tenure cluster init` or a reshape"
 		}
 		t.add(f.Address, f.Server.Name, f.Configuration.GetClusterId(), f.Configuration.GetNumber(), f.Term, f.CommitIndex, state)

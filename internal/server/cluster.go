@@ -99,8 +99,12 @@ func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*p
 }
 
 func (s clusterService) Reserve(ctx context.Context, r *pb.ReserveRequest) (*pb.ReserveResponse, error) {
-	err := s.prepare(ctx, "reserve", func(_ *host, replica *replica.Replica) *pb.Refusal { return replica.Reserve(r.Configuration) },
-		func() bool { return s.dir.Identity().Configuration != nil })
+	err := s.prepare(ctx, "reserve", func(_ *host, replica *replica.Replica) *pb.Refusal {
+		if refusal := membership.RefuseFounder(s.description()); refusal != nil {
+			return refusal
+		}
+		return replica.Reserve(r.Configuration)
+	}, func() bool { return s.dir.Identity().Configuration != nil })
 	return &pb.ReserveResponse{}, err
 }
 

@@ -133,11 +133,11 @@ func (h *host) fetch(from uint64) {
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Fetched(from, entries) })
 }
 
-// tidy trims the log, and deletes data that was set aside once this server votes again.
+// tidy trims the log, and deletes data that was set aside once this server votes in a cluster that holds it.
 func (h *host) tidy() {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
-	for voting := false; ; {
+	for {
 		select {
 		case <-tick.C:
 		case <-h.ctx.Done():
@@ -145,8 +145,8 @@ func (h *host) tidy() {
 		}
 		status, limit := h.status.Load(), cmp.Or(h.LogLimit, DefaultLogLimit)
 		base, err := h.log.Trim(h.store.Synced(), status.Needed, min(keptLogBytes, limit), limit)
-		if d := status.Description; err == nil && !voting && d.Server.Role == pb.Voter && !d.Configuration.Joint {
-			voting, err = true, h.dir.DropSetAside()
+		if d := status.Description; err == nil && d.Server.Role == pb.Voter && !d.Configuration.Joint {
+			err = h.dir.DropAsides()
 		}
 		if err != nil {
 			h.fail("tidy the directory", err)

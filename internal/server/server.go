@@ -177,7 +177,7 @@ func (s *server) description() *pb.Description {
 	return &pb.Description{
 		Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term,
 		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download,
-		Backup: s.dir.Backup(), Version: strconv.Itoa(wire.Version),
+		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Version: strconv.Itoa(wire.Version),
 	}
 }
 

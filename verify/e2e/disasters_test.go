@@ -3,11 +3,14 @@
 package e2e
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,4 +142,118 @@ func TestAMovedDirectoryKeepsItsIDIfTheOperatorVouches(t *testing.T) {
 	c.settles(c.servers...)
 	equal(t, m.describe().Server.Id, id)
 	equal(t, c.status().Config, uint64(1))
+}
+
+// moveToNewDisk stops the server, and leaves a copy of its directory in the place of the original.
+func (m *member) moveToNewDisk() {
+	m.kill()
+	check(m.t, os.CopyFS(m.dir+".new", os.DirFS(m.dir)))
+	check(m.t, os.RemoveAll(m.dir))
+	check(m.t, os.Rename(m.dir+".new", m.dir))
+}
+
+// startedOnCopies returns a cluster whose every server has set its data aside, and a lease from before.
+func startedOnCopies(t *testing.T) (*cluster, *client.Lease) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	_, lease := c.holder("n", time.Minute)
+	put(t, lease, "k", "precious")
+	for _, m := range c.servers {
+		m.moveToNewDisk()
+	}
+	for _, m := range c.servers {
+		m.start()
+	}
+	return c, lease
+}
+
+func TestAClusterThatWasStartedOnCopiesRefusesInitAndComesBackAsStatusSays(t *testing.T) {
+	c, lease := startedOnCopies(t)
+	c.tenure(append([]string{"cluster", "init"}, addresses(c.servers)...)...).fails("has set aside", "tenure cluster status")
+	first := &pb.Configuration{ClusterId: "new", Number: 1}
+	for _, m := range c.servers {
+		founder := m.describe().Server
+		founder.Role = pb.Voter
+		first.Servers = append(first.Servers, founder)
+	}
+	refusedWith(t, pb.Reason_INVALID)(c.servers[0].direct().Reserve(t.Context(), &pb.ReserveRequest{Configuration: first}))
+	status := c.tenure("cluster", "status", "--timeout", "3s")
+	status.fails(`s\d +aside +[0-9a-f]{16} .* is a copy`, "tenure vouch")
+	if strings.Contains(status.stderr.String(), "init") {
+		t.Errorf("status advises init: %s", &status.stderr)
+	}
+
+	// A majority is enough. The third is repaired, and only then lets go of what it set aside.
+	for _, m := range c.servers[:2] {
+		m.kill()
+		c.tenure("vouch", "--data-dir", m.dir).succeeds()
+		m.start()
+	}
+	c.settles(c.servers...)
+	c.tenure("meta", "get", "n", "k").succeeds("precious")
+	c.tenure("lease", "get", "n").succeeds(fmt.Sprintf(`n +n +%d\b`, lease.Token()))
+	if _, next := c.holder("m", time.Minute); next.Token() <= lease.Token() {
+		t.Errorf("token %d came after %d", next.Token(), lease.Token())
+	}
+	eventually(t, "the third to delete its old data", func() bool { return len(c.servers[2].describe().Asides) == 0 })
+}
+
+func TestAClusterThatWasStartedOnCopiesCanBeRecovered(t *testing.T) {
+	old, lease := startedOnCopies(t)
+	furthest := slices.MaxFunc(old.servers, func(a, b *member) int {
+		return cmp.Compare(a.describe().Asides[0].Index, b.describe().Asides[0].Index)
+	})
+	for _, m := range old.servers {
+		m.kill()
+	}
+	file := filepath.Join(old.dir, "recovered")
+	old.tenure("recover", file, "--data-dir", furthest.dir, "--old-servers-stopped").succeeds("had set aside")
+	c := restoredFrom(t, file)
+	c.tenure("meta", "get", "n", "k").succeeds("precious")
+	if incarnation := c.join(client.Config{Name: "n"}).Incarnation(); incarnation <= uint64(lease.Token()) {
+		t.Errorf("revision %d came after token %d", incarnation, lease.Token())
+	}
+}
+
+// Two servers go back to before a write and carry on, and the third, which has it, is started on a copy.
+func TestDataThatItsOwnClusterLacksStaysAside(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	keeper, others := c.servers[0], c.servers[1:]
+	for _, m := range c.servers {
+		m.kill()
+	}
+	for _, m := range others {
+		check(t, os.CopyFS(m.dir+".old", os.DirFS(m.dir)))
+	}
+	keeper.start()
+	others[0].start() // So that nothing is acknowledged without the keeper.
+	node, lease := c.holder("n", time.Minute)
+	put(t, lease, "k", "precious")
+	node.Drop()
+	keeper.moveToNewDisk()
+	for _, m := range others {
+		m.kill()
+		m.dir += ".old"
+		c.tenure("vouch", "--data-dir", m.dir).succeeds() // Falsely.
+	}
+	for _, m := range others {
+		m.start()
+	}
+	_, lease = c.holder("m", time.Minute)
+	for range 20 {
+		put(t, lease, "k", "to get further than the keeper")
+	}
+
+	keeper.start()
+	c.settles(c.servers...)
+	time.Sleep(2 * time.Second) // It looks once a second.
+	matches(t, c.tenure("cluster", "status").succeeds().stderr.String(), `s1 +aside `, "writes that\nthe cluster lacks")
+	for _, m := range c.servers {
+		m.kill()
+	}
+	file := filepath.Join(c.dir, "recovered")
+	c.tenure("recover", file, "--data-dir", keeper.dir, "--old-servers-stopped").succeeds("--from aside")
+	c.tenure("recover", file, "--data-dir", keeper.dir, "--old-servers-stopped", "--from", "aside").succeeds()
+	restoredFrom(t, file).tenure("meta", "get", "n", "k").succeeds("precious")
 }

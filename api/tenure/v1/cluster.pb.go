@@ -1331,8 +1331,10 @@ type Description struct {
 	Download     *Download        `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
 	History      []*Configuration `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// The digest of the backup that a spare was restored from. Founders must agree on it.
-	Backup        string `protobuf:"bytes,11,opt,name=backup,proto3" json:"backup,omitempty"`
-	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	Backup  string `protobuf:"bytes,11,opt,name=backup,proto3" json:"backup,omitempty"`
+	Version string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	// Oldest first.
+	Asides        []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,6 +1453,93 @@ func (x *Description) GetVersion() string {
 	return ""
 }
 
+func (x *Description) GetAsides() []*Aside {
+	if x != nil {
+		return x.Asides
+	}
+	return nil
+}
+
+// An Aside is data that a server had under an earlier id, and has set aside. It is kept until the server
+// votes in a cluster that is known to hold all of it.
+type Aside struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name within the data directory.
+	Directory string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Reason    string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Whose data it is, and the last entry that it has. Damage may hide either.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aside) Reset() {
+	*x = Aside{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aside) ProtoMessage() {}
+
+func (x *Aside) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aside.ProtoReflect.Descriptor instead.
+func (*Aside) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Aside) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *Aside) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Aside) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Aside) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Aside) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Configuration *Configuration         `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -1460,7 +1549,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1561,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1574,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1503,7 +1592,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1604,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1617,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type FoundRequest struct {
@@ -1540,7 +1629,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1641,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1654,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1583,7 +1672,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1684,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1697,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 // What a set of voters can lose, given those that are down now.
@@ -1623,7 +1712,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1724,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1853,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xb1\x04\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xdb\x04\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -1778,7 +1867,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x18.tenure.v1.ConfigurationR\ahistory\x12\x16\n" +
 	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\"\\\n" +
+	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
+	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\"\\\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SPARE\x10\x01\x12\v\n" +
@@ -1786,7 +1876,14 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\aPROVING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"P\n" +
+	"\aRETIRED\x10\x05\"\x86\x01\n" +
+	"\x05Aside\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\"P\n" +
 	"\x0eReserveRequest\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\"\x11\n" +
 	"\x0fReserveResponse\"-\n" +
@@ -1818,7 +1915,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -1841,28 +1938,29 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*BackupChunk)(nil),               // 18: tenure.v1.BackupChunk
 	(*DescribeRequest)(nil),           // 19: tenure.v1.DescribeRequest
 	(*Description)(nil),               // 20: tenure.v1.Description
-	(*ReserveRequest)(nil),            // 21: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 22: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 23: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 24: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 25: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
+	(*Aside)(nil),                     // 21: tenure.v1.Aside
+	(*ReserveRequest)(nil),            // 22: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 23: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 24: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 25: tenure.v1.FoundResponse
+	(*ReshapeResponse_Tolerance)(nil), // 26: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	26, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	27, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	26, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	27, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
 	4,  // 10: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	25, // 11: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	25, // 12: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	25, // 13: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	26, // 11: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	26, // 12: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	26, // 13: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 14: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 15: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 16: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
@@ -1871,30 +1969,31 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	3,  // 19: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
 	6,  // 20: tenure.v1.Description.download:type_name -> tenure.v1.Download
 	3,  // 21: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	3,  // 22: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 23: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	9,  // 24: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	11, // 25: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	13, // 26: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	15, // 27: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	17, // 28: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	19, // 29: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	21, // 30: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	23, // 31: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 32: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	10, // 33: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	12, // 34: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	14, // 35: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	16, // 36: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	18, // 37: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	20, // 38: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	22, // 39: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	24, // 40: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 22: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 23: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 24: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	9,  // 25: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	11, // 26: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	13, // 27: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	15, // 28: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	17, // 29: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	19, // 30: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	22, // 31: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	24, // 32: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 33: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	10, // 34: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	12, // 35: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	14, // 36: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	16, // 37: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	18, // 38: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	20, // 39: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	23, // 40: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	25, // 41: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -1908,7 +2007,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 )
 
 // Init founds a cluster on the spares at the operator's addresses, and returns once it has a leader.
@@ -47,6 +48,12 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 func planFounding(found []Finding) (config *pb.Configuration, founders []Finding, err error) {
 	if err := distinct(found); err != nil {
 		return nil, nil, err
+	}
+	// Each would refuse for itself, but by then others might have been reserved.
+	for _, f := range found {
+		if refusal := membership.RefuseFounder(f.Description); refusal != nil {
+			return nil, nil, refusal
+		}
 	}
 	if config, err = earlierConfiguration(found); err != nil {
 		return nil, nil, err

@@ -109,6 +109,14 @@ func (o *Operator) Survey(ctx context.Context, within time.Duration) []Finding {
 	return append(found, o.describe(ctx, more, within)...)
 }
 
+// SurveyLive asks the servers that the leader has heard from.
+func (o *Operator) SurveyLive(ctx context.Context, status *pb.StatusResponse, within time.Duration) []Finding {
+	live := slices.DeleteFunc(slices.Clone(status.Servers), func(s *pb.Server) bool {
+		return !slices.ContainsFunc(status.Progress, func(p *pb.Progress) bool { return p.Id == s.Id && p.Live })
+	})
+	return o.describe(ctx, Addresses(live), within)
+}
+
 // describe asks side by side, and waits for servers that are still starting.
 func (o *Operator) describe(ctx context.Context, addresses []string, within time.Duration) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, within)

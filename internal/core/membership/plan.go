@@ -101,6 +101,9 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 		return config.Server(id), nil
 	case !validID(id) || pb.ValidName("server", found.Server.Name) != nil:
 		return nil, pb.Refuse(pb.Reason_INVALID, "what answers at %s has no valid id and name", seen.Address)
+	case slices.ContainsFunc(found.Asides, func(a *pb.Aside) bool { return a.ClusterId != "" && a.ClusterId != config.ClusterId }):
+		return nil, pb.Refuse(pb.Reason_INVALID, "%s has set aside data of another cluster, which may need it back; "+
+			"`tenure cluster status --servers %[1]s` says more", seen.Address)
 	case found.Stage == pb.Description_SPARE:
 		return found.Server.ReachedAt(seen.Address), nil
 	case found.Configuration.GetClusterId() != config.ClusterId:
@@ -148,4 +151,14 @@ func ValidFounding(c *pb.Configuration) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "a cluster starts as configuration 1, with an id and %d to %d distinct voters", pb.MinVoters, pb.MaxVoters)
 	}
 	return nil
+}
+
+// RefuseFounder refuses a spare that has set data aside. Its cluster may be waiting for that data, and a
+// new one in its place would issue the same tokens again.
+func RefuseFounder(d *pb.Description) *pb.Refusal {
+	if d.Stage != pb.Description_SPARE || len(d.Asides) == 0 {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_INVALID, "server %s has set aside the data of an earlier cluster, which a new one would start without; "+
+		"`tenure cluster status` says how to bring that cluster back", d.Server.GetName())
 }

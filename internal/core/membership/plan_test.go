@@ -24,6 +24,11 @@ func member(id uint64) Sighting { return sighted(id, pb.Description_MEMBER, "our
 func spare(id uint64) Sighting  { return sighted(id, pb.Description_SPARE, "") }
 func silent(id uint64) Sighting { return Sighting{Address: server(id).Address} }
 
+func withAside(seen Sighting, cluster string) Sighting {
+	seen.Found.Asides = []*pb.Aside{{ClusterId: cluster}}
+	return seen
+}
+
 func TestPlan(t *testing.T) {
 	states := founded(1, 2, 3).reshaped(1, 2, 4)
 	repair := states[settled].repairing(1, 2, 4)
@@ -46,6 +51,8 @@ func TestPlan(t *testing.T) {
 		{"one name twice", states[settled], seen{member(1), member(2), namesake}, 0, "INVALID: s1 at s1 and s1 at s4"},
 		{"no id", states[settled], seen{member(1), member(2), spare(0)}, 0, "INVALID: what answers at s0"},
 		{"another cluster's", states[settled], seen{member(1), member(2), sighted(4, pb.Description_MEMBER, "theirs")}, 0, "INVALID: s4 belongs to another"},
+		{"a spare with another cluster's data aside", states[settled], seen{member(1), member(2), withAside(spare(4), "theirs")}, 0, "INVALID: s4 has set aside"},
+		{"a spare with this cluster's data aside", states[settled], seen{member(1), member(2), withAside(spare(4), "ours")}, 0, "BEGIN"},
 		{"a removed server that has not heard", states[done], seen{member(1), member(2), member(3)}, 0, "INVALID: s3 was removed"},
 		{"a cancelled learner that has not heard", states[settled], seen{member(1), member(2), member(4)}, 0, "OVERLOADED"},
 		{"a stale if-config", states[done], seen{member(1), member(2), spare(5)}, 1, "CONFLICT"},

@@ -274,7 +274,7 @@ func (r *Replica) proposeBatches() {
 				kib += c.kind.Weight - 1
 			}
 		}
-		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)]})
+		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Proposer: r.boot})
 		r.proposeEntry(r.raft.Propose(batch), calls)
 		l.proposed[len(l.proposed)-1].bytes = len(batch)
 		l.backlogBytes += len(batch)

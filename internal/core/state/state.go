@@ -11,6 +11,7 @@
 //	s SHARD              wire.Shard
 //	t NODE 0x00 PAGE     wire.Slate; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
+//	p TERM               the last wire.Proposal of that term
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
 package state
 
@@ -38,6 +39,7 @@ const (
 	shardPrefix    = "s"
 	slatePrefix    = "t"
 	receiptsPrefix = "r"
+	proposalPrefix = "p"
 	metaPrefix     = "m"
 )
 
@@ -47,8 +49,9 @@ type Memory struct {
 	Leases  *lease.Table
 	Members membership.State
 
-	stored *wire.Membership
-	writes []Write
+	stored    *wire.Membership
+	writes    []Write
+	proposals []*wire.Proposal
 }
 
 // An Update is what some entries did, for a Storer to write as one batch.
@@ -57,6 +60,8 @@ type Update struct {
 	Membership *wire.Membership // Nil if unchanged.
 	lease.Changes
 	Writes []Write
+	// The last of each term.
+	Proposals []*wire.Proposal
 }
 
 // A Write is a put or a delete that has been through the fence.
@@ -114,6 +119,7 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	if err := proto.Unmarshal(e.Data, &batch); err != nil {
 		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
 	}
+	m.noteProposal(proposalOf(e, &batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)
@@ -132,14 +138,16 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 // TakeUpdate returns what the entries applied since the last call have done.
 func (m *Memory) TakeUpdate() *Update {
 	u := &Update{
-		Head:    m.Leases.Head(m.Applied),
-		Changes: m.Leases.TakeChanges(),
-		Writes:  m.writes,
+		Head:      m.Leases.Head(m.Applied),
+		Changes:   m.Leases.TakeChanges(),
+		Writes:    m.writes,
+		Proposals: m.proposals,
 	}
 	if m.Members.Membership != m.stored {
 		u.Membership = m.Members.Membership
 	}
 	m.stored, m.writes = m.Members.Membership, nil
+	m.proposals = nil
 	return u
 }
 

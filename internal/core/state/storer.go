@@ -40,6 +40,9 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	}
 	s.dirty = s.dirty[:0]
 	storeChanges(w, u.Changes)
+	for _, p := range u.Proposals {
+		w.Set(proposalKey(p), wire.Encode(p))
+	}
 	if u.Membership != nil {
 		w.Set(membershipKey, wire.Encode(u.Membership))
 	}

@@ -82,14 +82,16 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
 // grant of an accept.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The number that the leader's replica drew when it started. A barrier has none.
+	Proposer      uint64 `protobuf:"fixed64,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,75 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Batch) GetProposer() uint64 {
+	if x != nil {
+		return x.Proposer
+	}
+	return 0
+}
+
+// A Proposal names a batch in a way that no other history can. An EntryID does not: servers that have
+// been rolled back together use its term and index again.
+type Proposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposer      uint64                 `protobuf:"fixed64,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proposal) Reset() {
+	*x = Proposal{}
+	mi := &file_wire_disk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proposal) ProtoMessage() {}
+
+func (x *Proposal) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
+func (*Proposal) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Proposal) GetProposer() uint64 {
+	if x != nil {
+		return x.Proposer
+	}
+	return 0
+}
+
+func (x *Proposal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Proposal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -149,7 +220,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_wire_disk_proto_msgTypes[1]
+	mi := &file_wire_disk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +232,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[1]
+	mi := &file_wire_disk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +245,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{1}
+	return file_wire_disk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -305,7 +376,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_wire_disk_proto_msgTypes[2]
+	mi := &file_wire_disk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +388,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[2]
+	mi := &file_wire_disk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +401,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{2}
+	return file_wire_disk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Expire) GetToken() uint64 {
@@ -354,7 +425,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_disk_proto_msgTypes[3]
+	mi := &file_wire_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +437,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[3]
+	mi := &file_wire_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +450,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{3}
+	return file_wire_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetNode() string {
@@ -419,7 +490,7 @@ type Unmark struct {
 
 func (x *Unmark) Reset() {
 	*x = Unmark{}
-	mi := &file_wire_disk_proto_msgTypes[4]
+	mi := &file_wire_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +502,7 @@ func (x *Unmark) String() string {
 func (*Unmark) ProtoMessage() {}
 
 func (x *Unmark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[4]
+	mi := &file_wire_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +515,7 @@ func (x *Unmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unmark.ProtoReflect.Descriptor instead.
 func (*Unmark) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{4}
+	return file_wire_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Unmark) GetNode() string {
@@ -464,7 +535,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +547,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +560,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+	return file_wire_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -508,7 +579,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +591,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +604,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -553,7 +624,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +636,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +649,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -640,7 +711,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +723,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +736,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -699,7 +770,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +782,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +795,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -775,7 +846,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +858,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +871,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -844,7 +915,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +927,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +940,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetName() string {
@@ -959,7 +1030,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1042,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1055,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shard) GetName() string {
@@ -1056,7 +1127,7 @@ type Slate struct {
 
 func (x *Slate) Reset() {
 	*x = Slate{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1139,7 @@ func (x *Slate) String() string {
 func (*Slate) ProtoMessage() {}
 
 func (x *Slate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1152,7 @@ func (x *Slate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slate.ProtoReflect.Descriptor instead.
 func (*Slate) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slate) GetNode() string {
@@ -1120,7 +1191,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1203,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1216,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1191,7 +1262,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1274,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1287,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Testimony) GetServer() uint64 {
@@ -1257,7 +1328,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1340,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1353,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1303,9 +1374,14 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"9\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"U\n" +
 	"\x05Batch\x120\n" +
-	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\"\xec\x02\n" +
+	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
+	"\bproposer\x18\x02 \x01(\x06R\bproposer\"P\n" +
+	"\bProposal\x12\x1a\n" +
+	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xec\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x12'\n" +
@@ -1413,53 +1489,54 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
-	(*Command)(nil),           // 2: tenure.wire.Command
-	(*Expire)(nil),            // 3: tenure.wire.Expire
-	(*Mark)(nil),              // 4: tenure.wire.Mark
-	(*Unmark)(nil),            // 5: tenure.wire.Unmark
-	(*RaiseRevision)(nil),     // 6: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 7: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 8: tenure.wire.Step
-	(*EntryID)(nil),           // 9: tenure.wire.EntryID
-	(*Head)(nil),              // 10: tenure.wire.Head
-	(*Membership)(nil),        // 11: tenure.wire.Membership
-	(*Node)(nil),              // 12: tenure.wire.Node
-	(*Shard)(nil),             // 13: tenure.wire.Shard
-	(*Slate)(nil),             // 14: tenure.wire.Slate
-	(*Identity)(nil),          // 15: tenure.wire.Identity
-	(*Testimony)(nil),         // 16: tenure.wire.Testimony
-	(*Node_Registration)(nil), // 17: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 18: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 19: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 20: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 21: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 22: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 23: tenure.v1.Candidacy
+	(*Proposal)(nil),          // 2: tenure.wire.Proposal
+	(*Command)(nil),           // 3: tenure.wire.Command
+	(*Expire)(nil),            // 4: tenure.wire.Expire
+	(*Mark)(nil),              // 5: tenure.wire.Mark
+	(*Unmark)(nil),            // 6: tenure.wire.Unmark
+	(*RaiseRevision)(nil),     // 7: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 8: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 9: tenure.wire.Step
+	(*EntryID)(nil),           // 10: tenure.wire.EntryID
+	(*Head)(nil),              // 11: tenure.wire.Head
+	(*Membership)(nil),        // 12: tenure.wire.Membership
+	(*Node)(nil),              // 13: tenure.wire.Node
+	(*Shard)(nil),             // 14: tenure.wire.Shard
+	(*Slate)(nil),             // 15: tenure.wire.Slate
+	(*Identity)(nil),          // 16: tenure.wire.Identity
+	(*Testimony)(nil),         // 17: tenure.wire.Testimony
+	(*Node_Registration)(nil), // 18: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 19: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 20: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 21: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 22: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 23: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 24: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
-	2,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	18, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
-	3,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
-	4,  // 3: tenure.wire.Command.mark:type_name -> tenure.wire.Mark
-	5,  // 4: tenure.wire.Command.unmark:type_name -> tenure.wire.Unmark
-	7,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	8,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	6,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
+	19, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
+	5,  // 3: tenure.wire.Command.mark:type_name -> tenure.wire.Mark
+	6,  // 4: tenure.wire.Command.unmark:type_name -> tenure.wire.Unmark
+	8,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	9,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	7,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	0,  // 8: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	19, // 9: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	20, // 10: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	9,  // 11: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	21, // 12: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	22, // 13: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	9,  // 14: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	17, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	23, // 16: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
-	21, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	16, // 18: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
+	20, // 9: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	21, // 10: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	10, // 11: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	22, // 12: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	23, // 13: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	10, // 14: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	18, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	24, // 16: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
+	22, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	17, // 18: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1472,7 +1549,7 @@ func file_wire_disk_proto_init() {
 	if File_wire_disk_proto != nil {
 		return
 	}
-	file_wire_disk_proto_msgTypes[1].OneofWrappers = []any{
+	file_wire_disk_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Call)(nil),
 		(*Command_Expire)(nil),
 		(*Command_Mark)(nil),
@@ -1487,7 +1564,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,60 @@ func (x *IdentityFile) GetLogWrites() uint64 {
 	return 0
 }
 
+// An AsideNote says why data was set aside.
+type AsideNote struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Nothing was held against it but that it is a copy, so an operator may yet vouch for it.
+	OnlyCopied    bool `protobuf:"varint,2,opt,name=only_copied,json=onlyCopied,proto3" json:"only_copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AsideNote) Reset() {
+	*x = AsideNote{}
+	mi := &file_wire_files_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsideNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsideNote) ProtoMessage() {}
+
+func (x *AsideNote) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_files_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsideNote.ProtoReflect.Descriptor instead.
+func (*AsideNote) Descriptor() ([]byte, []int) {
+	return file_wire_files_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AsideNote) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *AsideNote) GetOnlyCopied() bool {
+	if x != nil {
+		return x.OnlyCopied
+	}
+	return false
+}
+
 // A SnapshotRequest opens a connection to a source of snapshots.
 type SnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -107,7 +161,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_wire_files_proto_msgTypes[1]
+	mi := &file_wire_files_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +173,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[1]
+	mi := &file_wire_files_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +186,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_files_proto_rawDescGZIP(), []int{1}
+	return file_wire_files_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotRequest) GetMinIndex() uint64 {
@@ -167,7 +221,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_wire_files_proto_msgTypes[2]
+	mi := &file_wire_files_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +233,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[2]
+	mi := &file_wire_files_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +246,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_wire_files_proto_rawDescGZIP(), []int{2}
+	return file_wire_files_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotReply) GetCheckpoint() *Checkpoint {
@@ -223,7 +277,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_wire_files_proto_msgTypes[3]
+	mi := &file_wire_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +289,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[3]
+	mi := &file_wire_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +302,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_wire_files_proto_rawDescGZIP(), []int{3}
+	return file_wire_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Checkpoint) GetId() uint64 {
@@ -293,7 +347,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_wire_files_proto_msgTypes[4]
+	mi := &file_wire_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +359,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[4]
+	mi := &file_wire_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +372,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_wire_files_proto_rawDescGZIP(), []int{4}
+	return file_wire_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupHeader) GetClusterId() string {
@@ -352,7 +406,7 @@ type Checkpoint_File struct {
 
 func (x *Checkpoint_File) Reset() {
 	*x = Checkpoint_File{}
-	mi := &file_wire_files_proto_msgTypes[5]
+	mi := &file_wire_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +418,7 @@ func (x *Checkpoint_File) String() string {
 func (*Checkpoint_File) ProtoMessage() {}
 
 func (x *Checkpoint_File) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_files_proto_msgTypes[5]
+	mi := &file_wire_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +431,7 @@ func (x *Checkpoint_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_File.ProtoReflect.Descriptor instead.
 func (*Checkpoint_File) Descriptor() ([]byte, []int) {
-	return file_wire_files_proto_rawDescGZIP(), []int{3, 0}
+	return file_wire_files_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Checkpoint_File) GetName() string {
@@ -404,7 +458,11 @@ const file_wire_files_proto_rawDesc = "" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
 	"\aborn_ns\x18\x03 \x01(\x03R\x06bornNs\x12\x1d\n" +
 	"\n" +
-	"log_writes\x18\x04 \x01(\x04R\tlogWrites\"j\n" +
+	"log_writes\x18\x04 \x01(\x04R\tlogWrites\"D\n" +
+	"\tAsideNote\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1f\n" +
+	"\vonly_copied\x18\x02 \x01(\bR\n" +
+	"onlyCopied\"j\n" +
 	"\x0fSnapshotRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1e\n" +
 	"\n" +
@@ -443,20 +501,21 @@ func file_wire_files_proto_rawDescGZIP() []byte {
 	return file_wire_files_proto_rawDescData
 }
 
-var file_wire_files_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_files_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_files_proto_goTypes = []any{
 	(*IdentityFile)(nil),    // 0: tenure.wire.IdentityFile
-	(*SnapshotRequest)(nil), // 1: tenure.wire.SnapshotRequest
-	(*SnapshotReply)(nil),   // 2: tenure.wire.SnapshotReply
-	(*Checkpoint)(nil),      // 3: tenure.wire.Checkpoint
-	(*BackupHeader)(nil),    // 4: tenure.wire.BackupHeader
-	(*Checkpoint_File)(nil), // 5: tenure.wire.Checkpoint.File
-	(*Identity)(nil),        // 6: tenure.wire.Identity
+	(*AsideNote)(nil),       // 1: tenure.wire.AsideNote
+	(*SnapshotRequest)(nil), // 2: tenure.wire.SnapshotRequest
+	(*SnapshotReply)(nil),   // 3: tenure.wire.SnapshotReply
+	(*Checkpoint)(nil),      // 4: tenure.wire.Checkpoint
+	(*BackupHeader)(nil),    // 5: tenure.wire.BackupHeader
+	(*Checkpoint_File)(nil), // 6: tenure.wire.Checkpoint.File
+	(*Identity)(nil),        // 7: tenure.wire.Identity
 }
 var file_wire_files_proto_depIdxs = []int32{
-	6, // 0: tenure.wire.IdentityFile.identity:type_name -> tenure.wire.Identity
-	3, // 1: tenure.wire.SnapshotReply.checkpoint:type_name -> tenure.wire.Checkpoint
-	5, // 2: tenure.wire.Checkpoint.files:type_name -> tenure.wire.Checkpoint.File
+	7, // 0: tenure.wire.IdentityFile.identity:type_name -> tenure.wire.Identity
+	4, // 1: tenure.wire.SnapshotReply.checkpoint:type_name -> tenure.wire.Checkpoint
+	6, // 2: tenure.wire.Checkpoint.files:type_name -> tenure.wire.Checkpoint.File
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -476,7 +535,7 @@ func file_wire_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_files_proto_rawDesc), len(file_wire_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,7 +59,7 @@ func survivor(t testing.TB, valueSize int) *vfs.MemFS {
 func recovered(t testing.TB, fs vfs.FS) (Recovery, []byte) {
 	t.Helper()
 	var file bytes.Buffer
-	r, err := Recover(disktest.On(fs), "old", &file, takenAt)
+	r, err := Recover(disktest.On(fs), "old", "", &file, takenAt)
 	must(t, err)
 	return r, file.Bytes()
 }
@@ -99,12 +99,22 @@ func TestRecoverLeavesTheSurvivorAsItWasAndFindsDataThatWasSetAside(t *testing.T
 	if head, err := dir.Store().Head(); err != nil || head.Applied.Index != 7 {
 		t.Errorf("after a recovery the survivor's state is at %v (%v)", head, err)
 	}
-	if _, err := Recover(disktest.On(mem), "old", nil, time.Time{}); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, err := Recover(disktest.On(mem), "old", "", nil, time.Time{}); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("recovering a running server gave %v", err)
 	}
 	must(t, errors.Join(dir.SetAside("a test"), dir.Close()))
 	if second, _ := recovered(t, mem); !second.SetAside || first.SetAside || second.Digest != first.Digest {
 		t.Errorf("recovered %+v, and then %+v", first, second)
+	}
+
+	// A later state must not hide it.
+	must(t, found(t, disktest.On(mem), "old", "another-cluster").Close())
+	later, _ := recovered(t, mem)
+	if later.Keys != 0 || fmt.Sprint(later.Others) != "[aside]" {
+		t.Errorf("recovered %+v", later)
+	}
+	if again, err := Recover(disktest.On(mem), "old", "aside", new(bytes.Buffer), takenAt); err != nil || again.Digest != first.Digest {
+		t.Errorf("recovered %+v (%v)", again, err)
 	}
 }
 

@@ -28,14 +28,17 @@ type Recovery struct {
 	Unconfirmed uint64 `json:"unconfirmed,string"`
 	// The data had been set aside, so it may be older than what that server once held.
 	SetAside bool `json:"set_aside"`
+	// Which part of the directory it came from, and which others could be recovered.
+	From   string   `json:"from"`
+	Others []string `json:"others,omitempty"`
 	// Why the log could not be read to its end, if it could not.
 	LogDamage string `json:"log_damage,omitempty"`
 }
 
 // Recover writes a backup from the directory of a stopped server: its state, with its whole log
-// replayed. The server's data is left as it was.
-func Recover(d disk.Disk, dir string, w io.Writer, now time.Time) (r Recovery, err error) {
-	err = datadir.Salvage(d, dir, func(remains datadir.Remains) error {
+// replayed. The server's data is left as it was. For from, see datadir.Salvage.
+func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recovery, err error) {
+	err = datadir.Salvage(d, dir, from, func(remains datadir.Remains) error {
 		confirmed, err := replay(d, remains)
 		if errors.Is(err, errLog) {
 			r.LogDamage = err.Error()
@@ -46,7 +49,9 @@ func Recover(d disk.Disk, dir string, w io.Writer, now time.Time) (r Recovery, e
 		if err != nil {
 			return err
 		}
-		r.Term, r.Index, r.SetAside = head.Applied.GetTerm(), head.Applied.GetIndex(), remains.SetAside
+		r.Term, r.Index = head.Applied.GetTerm(), head.Applied.GetIndex()
+		r.SetAside = remains.SetAside()
+		r.From, r.Others = remains.Home, remains.Others
 		r.Unconfirmed = r.Index - min(r.Index, confirmed)
 		r.Summary, err = Write(w, remains.Store, now)
 		return err

@@ -40,27 +40,8 @@ func (d *Dir) Condemn(reason string) {
 // printable makes a reason fit a protobuf string, though it may quote a damaged file.
 func printable(reason string) string { return fmt.Sprintf("%.1000s", string([]rune(reason))) }
 
-// SetAside moves the data out of the way, and leaves a spare with a new id.
-//
-// If a state is already aside then this id never came to vote. The older data is then the last that
-// any majority counted on, so that is what stays, and this is deleted.
-func (d *Dir) SetAside(reason string) error {
-	d.Condemn(reason)
-	d.disk.Log.Warn("setting the data aside", "reason", reason, "to", d.path(asideDir))
-	return d.startAfresh(func() error {
-		if occupied, err := d.disk.Exists(d.path(asideDir, stateDir)); err != nil {
-			return err
-		} else if occupied {
-			return d.remove(d.path(dataDir))
-		}
-		if err := d.remove(d.path(asideDir)); err != nil {
-			return err
-		}
-		return d.disk.Move(d.path(dataDir), d.path(asideDir))
-	})
-}
-
-// Discard deletes the data, and leaves a spare with a new id. What was set aside earlier stays.
+// Discard deletes the data, and leaves a spare with a new id. It is for a learner whose change has ended
+// without it, which has only what a live cluster gave it. What was set aside earlier stays.
 func (d *Dir) Discard() error {
 	return d.startAfresh(func() error { return d.remove(d.path(dataDir)) })
 }
@@ -73,7 +54,11 @@ func (d *Dir) startAfresh(dispose func() error) error {
 	if err := dispose(); err != nil {
 		return fmt.Errorf("give up the data: %w", err)
 	}
+	if err := d.findAsides(); err != nil {
+		return err
+	}
 	d.verdict.Store(nil)
+	d.onlyCopied = false
 	select {
 	case <-d.damaged:
 	default:
@@ -83,6 +68,3 @@ func (d *Dir) startAfresh(dispose func() error) error {
 	}
 	return nil
 }
-
-// DropSetAside deletes what was set aside, if anything was. A server calls it once it votes again.
-func (d *Dir) DropSetAside() error { return d.remove(d.path(asideDir)) }

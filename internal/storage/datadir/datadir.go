@@ -7,7 +7,8 @@
 //	  incoming/        a state that is being installed
 //	  download/        as much of a snapshot as has arrived
 //	  condemned        why the data must not be used again
-//	aside/             an earlier data/ that was condemned, kept until this server votes again
+//	aside/  aside-2/   each an earlier data/ that was condemned, kept until a cluster is known to hold it
+//	  note             why
 //	seed/              a restored backup, for a cluster to be founded on
 //	scratch/           checkpoints, things half made and things half deleted; emptied at each start
 //
@@ -48,6 +49,7 @@ const (
 	incomingDir   = "incoming"
 	downloadDir   = "download"
 	condemnedFile = "condemned"
+	noteFile      = "note"
 )
 
 // A Dir is a data directory that this process has locked.
@@ -65,9 +67,11 @@ type Dir struct {
 	log      atomic.Pointer[raftlog.Log]
 	store    atomic.Pointer[store.Store]
 	seed     atomic.Pointer[string]
+	asides   atomic.Pointer[[]aside]
 
 	condemning sync.Mutex
 	verdict    atomic.Pointer[string]
+	onlyCopied bool // The verdict is that of the seal.
 	damaged    chan struct{}
 }
 
@@ -80,8 +84,9 @@ func Open(d disk.Disk, path string) (*Dir, error) {
 	}
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) {
-		// Only in memory: until it is set aside, a directory that is a copy can still be vouched for.
+		// Only in memory: a directory that is a copy can still be vouched for.
 		dir.verdict.Store(new(err.Error()))
+		dir.onlyCopied = errors.Is(err, errCopied)
 		// Pebble repeats its complaints as it closes.
 		_ = dir.closeData()
 	} else if err != nil {
@@ -120,6 +125,7 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 	}
 	dir := &Dir{disk: d, root: path, lock: lock, damaged: make(chan struct{}, 1)}
 	dir.identity.Store(new(wire.Identity))
+	dir.asides.Store(new([]aside))
 	return dir, nil
 }
 
@@ -144,6 +150,9 @@ func (d *Dir) start() error {
 	if err := d.findSeed(); err != nil {
 		return err
 	}
+	if err := d.findAsides(); err != nil {
+		return err
+	}
 	if exists, err := d.disk.Exists(d.path(dataDir)); err != nil {
 		return err
 	} else if !exists {
@@ -165,7 +174,7 @@ func (d *Dir) emptyScratch() error {
 
 // openData opens data/, and checks each of its parts against the others.
 func (d *Dir) openData() error {
-	file, err := d.readIdentity()
+	file, err := d.readIdentity(dataDir)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -36,6 +37,9 @@ func value(index uint64) []byte { return bytes.Repeat([]byte{byte(index)}, 300) 
 
 func writeState(from, to, term uint64) func(state.Writer) error {
 	return func(w state.Writer) error {
+		if err := state.Found(w, &pb.Configuration{ClusterId: "ours", Number: 1}); err != nil {
+			return err
+		}
 		for i := from; i <= to; i++ {
 			w.Set(fmt.Appendf(nil, "k%04d", i), value(i))
 		}
@@ -197,7 +201,7 @@ func TestFoundBuildsOnTheSeedAndThenDropsIt(t *testing.T) {
 	}
 }
 
-func TestAVerdictOutlivesTheProcessAndTheFirstDataSetAsideIsKept(t *testing.T) {
+func TestAVerdictOutlivesTheProcess(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	dir := member(t, d, "dir")
 	first := dir.Identity().Id
@@ -212,16 +216,8 @@ func TestAVerdictOutlivesTheProcessAndTheFirstDataSetAsideIsKept(t *testing.T) {
 	}
 	must(t, dir.SetAside(dir.Condemned()))
 	expect(t, dir, summary{})
-	must(t, dir.Install(stage(t, dir, 20, 1)))
-	must(t, dir.SetAside("again"))
-	aside := new(wire.IdentityFile)
-	must(t, d.ReadMessage("dir/aside/identity", aside))
-	if aside.Identity.Id != first || dir.Identity().Id == first {
-		t.Errorf("%x is aside and %x in use; the voter was %x", aside.Identity.Id, dir.Identity().Id, first)
-	}
-	must(t, dir.DropSetAside())
-	if left, _ := d.Exists("dir/aside"); left {
-		t.Error("the old data is still there")
+	if dir.Identity().Id == first {
+		t.Error("the spare has the voter's id")
 	}
 }
 
@@ -234,7 +230,7 @@ func TestTheSealTellsACopyFromTheOriginal(t *testing.T) {
 		return dir.Condemned()
 	}
 	dir := member(t, d, original)
-	if file, err := dir.readIdentity(); err == nil && file.BornNs == 0 {
+	if file, err := dir.readIdentity(dataDir); err == nil && file.BornNs == 0 {
 		t.Skip("this file system records no birth times")
 	}
 	must(t, dir.Close())

@@ -38,7 +38,7 @@ func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
 			func() error { err := dir.Close(); dir = open(t, d, "dir"); return err },
 			setAsideStep: func() error { return dir.SetAside("a test") },
 			func() error { return dir.Install(stage(t, dir, 30, 3)) },
-			func() error { return dir.DropSetAside() },
+			func() error { return dir.DropAsides() },
 			func() error { return dir.Discard() },
 		} {
 			must(t, step())

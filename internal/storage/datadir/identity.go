@@ -47,6 +47,8 @@ func (written seal) matches(now seal) bool {
 	return written == now
 }
 
+var errCopied = errors.New("the directory is a copy, and may have forgotten what it promised")
+
 func (d *Dir) checkSeal(file *wire.IdentityFile) error {
 	f, err := d.disk.FS.Open(d.path(dataDir, identityFile))
 	if err != nil {
@@ -58,7 +60,7 @@ func (d *Dir) checkSeal(file *wire.IdentityFile) error {
 		return err
 	}
 	if !(seal{file.Inode, file.BornNs}).matches(now) {
-		return disk.Corruptf("the directory is a copy, and may have forgotten what it promised")
+		return disk.Corruptf("%w", errCopied)
 	}
 	return nil
 }
@@ -97,9 +99,9 @@ func (d *Dir) writeIdentity(dir string, file *wire.IdentityFile) error {
 	})
 }
 
-func (d *Dir) readIdentity() (*wire.IdentityFile, error) {
+func (d *Dir) readIdentity(home string) (*wire.IdentityFile, error) {
 	file := new(wire.IdentityFile)
-	if err := d.disk.ReadMessage(d.path(dataDir, identityFile), file); err != nil {
+	if err := d.disk.ReadMessage(d.path(home, identityFile), file); err != nil {
 		return nil, err
 	}
 	if file.Identity.GetId() == 0 {
@@ -128,27 +130,6 @@ func (d *Dir) becomeSpare() error {
 		return err
 	}
 	return d.openData()
-}
-
-// Vouch is an operator's word that a directory was moved while its server was stopped, and that the
-// original will never run again. It seals the directory where it now is, so it is good for that one
-// move. It excuses nothing else: damage is still found, and other servers still testify.
-func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
-	dir, err := claimExisting(d, path)
-	if err != nil {
-		return nil, err
-	}
-	defer dir.lock.Close()
-	file, err := dir.readIdentity()
-	if err != nil {
-		return nil, err
-	}
-	if aside, err := d.Exists(dir.path(asideDir)); err != nil {
-		return nil, err
-	} else if aside && dir.checkSeal(file) == nil {
-		return nil, fmt.Errorf("it is too late to vouch for %s: a server has started on it and given up the old id. Start it again, and it will rejoin under its new one", path)
-	}
-	return file.Identity, dir.writeIdentity(dir.path(dataDir), file)
 }
 
 // claimExisting is claim, for commands that must not make a data directory out of a mistyped path.

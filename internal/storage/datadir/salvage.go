@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,45 +19,67 @@ type Remains struct {
 	// LogDir is the log itself, which may only be read, and LogWrites what it is known to have synced.
 	LogDir    string
 	LogWrites uint64
-	// SetAside says that the server has no state under its present id, and this is its earlier one's.
-	SetAside bool
+	// Home is the name of the directory that they are in, and Others those of the rest that have a state.
+	Home   string
+	Others []string
 }
 
-// Salvage locks a directory and lends its Remains to use.
-func Salvage(d disk.Disk, path string, use func(Remains) error) error {
+// SetAside reports whether the remains are of an earlier id than the server's last.
+func (r Remains) SetAside() bool { return r.Home != dataDir }
+
+// Salvage locks a directory and lends the Remains in one of its homes to use: data, or an aside. If home
+// is empty it takes the newest that has a state.
+func Salvage(d disk.Disk, path, home string, use func(Remains) error) error {
 	dir, err := claimExisting(d, path)
 	if err != nil {
 		return err
 	}
 	defer dir.lock.Close()
-	home, state, err := dir.newestState()
+	homes, err := dir.homes()
+	switch {
+	case err != nil:
+		return err
+	case len(homes) == 0:
+		return fmt.Errorf("%s holds no state: its server was never a member of a cluster", path)
+	case home == "":
+		home = homes[len(homes)-1]
+	case !slices.Contains(homes, home):
+		return fmt.Errorf("%s has no state in %q, only in %q", path, home, homes)
+	}
+	state, err := dir.stateIn(home)
 	if err != nil {
 		return err
 	}
 	copied := dir.scratch()
 	defer d.FS.RemoveAll(copied) // If this fails, the next start does it.
-	if err := dir.copyStore(dir.path(home, state), copied); err != nil {
+	if err := dir.copyStore(state, copied); err != nil {
 		return err
 	}
 	s, err := store.Open(d, copied)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s, of %q: %w", home, homes, err)
 	}
 	// The identity is only a witness here, so a damaged one is no reason to stop.
 	identity := new(wire.IdentityFile)
 	_ = d.ReadMessage(dir.path(home, identityFile), identity)
-	return errors.Join(use(Remains{s, dir.path(home, logDir), identity.LogWrites, home == asideDir}), s.Close())
+	others := slices.DeleteFunc(homes, func(other string) bool { return other == home })
+	return errors.Join(use(Remains{s, dir.path(home, logDir), identity.LogWrites, home, others}), s.Close())
 }
 
-func (d *Dir) newestState() (home, state string, err error) {
-	for _, home := range []string{dataDir, asideDir} {
-		for _, state := range []string{incomingDir, stateDir} {
-			if exists, err := d.disk.Exists(d.path(home, state)); exists || err != nil {
-				return home, state, err
-			}
+// homes returns the names of the directories that have a state, oldest first.
+func (d *Dir) homes() (homes []string, err error) {
+	asides, err := d.asideNames()
+	if err != nil {
+		return nil, err
+	}
+	for _, home := range append(asides, dataDir) {
+		if state, err := d.stateIn(home); err != nil {
+			return nil, err
+		} else if state != "" {
+			homes = append(homes, home)
 		}
 	}
-	return "", "", fmt.Errorf("%s holds no state: its server was never a member of a cluster", d.root)
+	return homes, nil
 }
 
 // copyStore links the files that Pebble never changes, and copies the few small ones that it does.

@@ -46,7 +46,11 @@ func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err 
 		return err
 	}
 	defer dir.lock.Close()
-	for _, name := range []string{dataDir, asideDir, seedDir} {
+	asides, err := dir.asideNames()
+	if err != nil {
+		return err
+	}
+	for _, name := range append(asides, dataDir, seedDir) {
 		if exists, err := d.Exists(dir.path(name)); err != nil {
 			return err
 		} else if exists {

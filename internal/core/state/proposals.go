@@ -1,0 +1,58 @@
+package state
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/wire"
+)
+
+// Includes reports whether a state has applied a proposal, and so everything that came before it in its
+// proposer's log. That can be told long after the log was trimmed, because a state keeps the last proposal
+// of every term, for about 50 bytes an election.
+func Includes(r Reader, p *wire.Proposal) (bool, error) {
+	last := new(wire.Proposal)
+	err := get(r, proposalKey(p), last)
+	return last.Proposer == p.Proposer && last.Index >= p.Index, err
+}
+
+// LastProposal returns the last that a state has applied, or nil.
+func LastProposal(r Reader) (last *wire.Proposal, err error) {
+	err = scan(r, proposalPrefix, "", func(p *wire.Proposal) bool {
+		if p.Index > last.GetIndex() {
+			last = p
+		}
+		return true
+	})
+	return last, err
+}
+
+// ProposalIn returns nil for an entry that is only Raft's, or a step of a reshape.
+func ProposalIn(e *raftpb.Entry) *wire.Proposal {
+	var batch wire.Batch
+	if e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.Data, &batch) != nil {
+		return nil
+	}
+	return proposalOf(e, &batch)
+}
+
+func proposalOf(e *raftpb.Entry, batch *wire.Batch) *wire.Proposal {
+	if batch.Proposer == 0 {
+		return nil
+	}
+	return &wire.Proposal{Proposer: batch.Proposer, Term: e.GetTerm(), Index: e.GetIndex()}
+}
+
+func (m *Memory) noteProposal(p *wire.Proposal) {
+	switch n := len(m.proposals); {
+	case p == nil:
+	case n > 0 && m.proposals[n-1].Term == p.Term:
+		m.proposals[n-1] = p
+	default:
+		m.proposals = append(m.proposals, p)
+	}
+}
+
+func proposalKey(p *wire.Proposal) []byte { return fmt.Appendf(nil, "%s%d", proposalPrefix, p.Term) }

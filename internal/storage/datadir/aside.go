@@ -1,0 +1,248 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
+	"tenure/internal/storage/store"
+)
+
+// An aside is data that may no longer vote, and may yet be the only copy of what was acknowledged. Nothing
+// deletes one but DropAsides, and nothing changes one but Vouch.
+type aside struct {
+	*pb.Aside
+	// Its last proposal, committed or not: any of them may have been acknowledged.
+	last *wire.Proposal
+	// Without this, last is no bound on what could be got out of it.
+	surveyed bool
+}
+
+// heldBy reports whether a cluster's state is known to include all that a recovery could read here. To be
+// in the same cluster is not enough, nor to be further on: a majority may have been rolled back.
+func (a aside) heldBy(r state.Reader) (bool, error) {
+	switch {
+	case !a.surveyed:
+		return false, nil
+	case a.last != nil:
+		return state.Includes(r, a.last)
+	}
+	// It is as its cluster was founded, perhaps on a backup.
+	cluster, err := state.ClusterID(r)
+	return cluster == a.ClusterId, err
+}
+
+// Asides describes what has been set aside, oldest first.
+func (d *Dir) Asides() (all []*pb.Aside) {
+	for _, a := range *d.asides.Load() {
+		all = append(all, a.Aside)
+	}
+	return all
+}
+
+// SetAside moves the data out of the way, beside whatever was set aside before, and leaves a spare with a
+// new id.
+func (d *Dir) SetAside(reason string) error {
+	d.Condemn(reason)
+	return d.startAfresh(func() error {
+		if empty, err := d.holdsNothing(); err != nil {
+			return err
+		} else if empty {
+			return d.remove(d.path(dataDir))
+		}
+		name, err := d.nextAsideName()
+		if err != nil {
+			return err
+		}
+		d.disk.Log.Warn("setting the data aside", "reason", reason, "to", d.path(name))
+		note := &wire.AsideNote{Reason: printable(reason), OnlyCopied: d.onlyCopied}
+		if err := d.disk.WriteMessage(d.path(dataDir, noteFile), note); err != nil {
+			return err
+		}
+		return d.disk.Move(d.path(dataDir), d.path(name))
+	})
+}
+
+// DropAsides deletes those that the state is known to hold. A server calls it while it votes, from one
+// goroutine, and as a use of the store.
+func (d *Dir) DropAsides() error {
+	var kept []aside
+	for _, a := range *d.asides.Load() {
+		if held, err := a.heldBy(d.Store()); err != nil {
+			return err
+		} else if !held {
+			kept = append(kept, a)
+			continue
+		}
+		d.disk.Log.Info("deleting data that was set aside, since the cluster holds all of it", "from", d.path(a.Directory))
+		if err := d.remove(d.path(a.Directory)); err != nil {
+			return err
+		}
+	}
+	d.asides.Store(&kept)
+	return nil
+}
+
+// holdsNothing reports whether data/, which is not open, is known to have neither a state nor an entry.
+func (d *Dir) holdsNothing() (bool, error) {
+	if exists, err := d.disk.Exists(d.path(dataDir)); !exists {
+		return true, err
+	}
+	if path, err := d.stateIn(dataDir); path != "" || err != nil {
+		return false, err
+	}
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(dataDir, logDir))
+	if err != nil {
+		return false, unlessDamage(err)
+	}
+	_, last := log.Bounds()
+	return last.Index == 0, unlessDamage(log.Close())
+}
+
+// stateIn returns the path of the newest state in data/ or in an aside, or "" if there is none.
+func (d *Dir) stateIn(home string) (string, error) {
+	for _, name := range []string{incomingDir, stateDir} {
+		if exists, err := d.disk.Exists(d.path(home, name)); exists || err != nil {
+			return d.path(home, name), err
+		}
+	}
+	return "", nil
+}
+
+// asideNumber is 1 for aside, 2 for aside-2 and so on, and 0 for any other name.
+func asideNumber(name string) int {
+	if name == asideDir {
+		return 1
+	}
+	suffix, ours := strings.CutPrefix(name, asideDir+"-")
+	if number, err := strconv.Atoi(suffix); ours && err == nil && number > 1 {
+		return number
+	}
+	return 0
+}
+
+// asideNames returns them oldest first.
+func (d *Dir) asideNames() ([]string, error) {
+	names, err := d.disk.FS.List(d.root)
+	names = slices.DeleteFunc(names, func(name string) bool { return asideNumber(name) == 0 })
+	slices.SortFunc(names, func(a, b string) int { return asideNumber(a) - asideNumber(b) })
+	return names, err
+}
+
+func (d *Dir) nextAsideName() (string, error) {
+	names, err := d.asideNames()
+	if len(names) == 0 {
+		return asideDir, err
+	}
+	return fmt.Sprint(asideDir, "-", asideNumber(names[len(names)-1])+1), err
+}
+
+func (d *Dir) findAsides() error {
+	names, err := d.asideNames()
+	if err != nil {
+		return err
+	}
+	var found []aside
+	for _, name := range names {
+		found = append(found, d.survey(name))
+	}
+	d.asides.Store(&found)
+	return nil
+}
+
+func (d *Dir) readNote(name string) *wire.AsideNote {
+	note := new(wire.AsideNote)
+	if err := d.disk.ReadMessage(d.path(name, noteFile), note); err != nil {
+		return &wire.AsideNote{Reason: "the reason has been lost"}
+	}
+	return note
+}
+
+// survey finds how far an aside reaches. It cannot fail, since no aside may keep a server from starting.
+// What is damaged is beyond a recovery too, but a part that the system refused to read may hold anything.
+func (d *Dir) survey(name string) aside {
+	a := aside{Aside: &pb.Aside{Directory: name, Reason: d.readNote(name).Reason}}
+	if file, err := d.readIdentity(name); err == nil {
+		a.ClusterId = file.Identity.Configuration.GetClusterId()
+	}
+	stateErr := d.surveyState(&a)
+	logErr := d.surveyLog(&a)
+	if err := errors.Join(unlessDamage(stateErr), unlessDamage(logErr)); err != nil {
+		d.disk.Log.Warn("cannot read data that was set aside, so it will be kept", "in", d.path(name), "error", err)
+		return a
+	}
+	a.surveyed = stateErr == nil || a.last != nil
+	return a
+}
+
+func (d *Dir) surveyState(a *aside) error {
+	path, err := d.stateIn(a.Directory)
+	if err != nil {
+		return err
+	} else if path == "" {
+		return disk.Corruptf("there is no state")
+	}
+	s, err := store.OpenReadOnly(d.disk, path)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	head, err := s.Head()
+	if err != nil {
+		return err
+	}
+	last, err := state.LastProposal(s)
+	if err != nil {
+		return err
+	}
+	cluster, err := state.ClusterID(s)
+	if err != nil {
+		return err
+	}
+	a.last = last
+	a.ClusterId = cluster
+	a.Term, a.Index = head.Applied.GetTerm(), head.Applied.GetIndex()
+	return nil
+}
+
+// surveyLog looks for a proposal after the state's, from the end, and past any entries that are damaged.
+func (d *Dir) surveyLog(a *aside) error {
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(a.Directory, logDir))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	applied := a.Index
+	base, end := log.Bounds()
+	if end.Index > applied {
+		a.Term, a.Index = end.Term, end.Index
+	}
+	for index := end.Index; index > max(base.Index, applied); index-- {
+		entries, err := log.Read(index, 0)
+		if unlessDamage(err) != nil {
+			return err
+		}
+		if len(entries) == 0 {
+			continue
+		}
+		if proposal := state.ProposalIn(entries[0]); proposal != nil {
+			a.last = proposal
+			break
+		}
+	}
+	return nil
+}
+
+func unlessDamage(err error) error {
+	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt) {
+		return nil
+	}
+	return err
+}

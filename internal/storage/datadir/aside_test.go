@@ -1,0 +1,214 @@
+package datadir
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+	"tenure/internal/storage/disk/disktest"
+	"tenure/internal/storage/store"
+)
+
+// live gives a spare a cluster and a history, of which it applies so many entries. Each pair of characters
+// is an entry's term and proposer: "2a 2a 3b". A dash stands for Raft's own empty entry.
+func live(t *testing.T, dir *Dir, cluster, history string, applied int) {
+	t.Helper()
+	config := &pb.Configuration{ClusterId: cluster, Number: 1}
+	must(t, dir.Found(func(w state.Writer) error { return state.Found(w, config) }))
+	must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: config}))
+	var entries []*raftpb.Entry
+	for i, word := range strings.Fields(history) {
+		e := &raftpb.Entry{Index: new(uint64(i + 2)), Term: new(uint64(word[0] - '0'))}
+		if word[1] != '-' {
+			e.Data = wire.Encode(&wire.Batch{Proposer: uint64(word[1])})
+		}
+		entries = append(entries, e)
+	}
+	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(9))}, entries, true))
+	must(t, dir.Store().Update(func(w state.Writer) error { return state.Replay(w, entries[:min(applied, len(entries))]) }))
+}
+
+const all = 99
+
+func expectAsides(t *testing.T, dir *Dir, want string) {
+	t.Helper()
+	var described []string
+	for _, a := range dir.Asides() {
+		described = append(described, a.Directory)
+	}
+	onDisk, err := dir.asideNames()
+	must(t, err)
+	if strings.Join(described, " ") != want || strings.Join(onDisk, " ") != want {
+		t.Errorf("%q are on disk and %q described, want %q", onDisk, described, want)
+	}
+}
+
+func TestAnAsideIsDeletedOnlyOnceAClusterIsKnownToHoldIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		aside            string
+		cluster, history string
+		want             string
+	}{
+		"the same history":                       {"2- 2a 2a", "ours", "2- 2a 2a", ""},
+		"the history, many terms on":             {"2- 2a 2a", "ours", "2- 2a 2a 2a 3- 3b 4- 4c", ""},
+		"all but an empty entry":                 {"2- 2a 2a 3-", "ours", "2- 2a 2a 4-", ""},
+		"as it was founded":                      {"2-", "ours", "3-", ""},
+		"another cluster":                        {"2- 2a 2a", "theirs", "2- 2b 2b 2b", "aside"},
+		"another cluster, as it was founded":     {"2-", "theirs", "2- 2b", "aside"},
+		"behind":                                 {"2- 2a 2a", "ours", "2- 2a", "aside"},
+		"rolled back, and now further on":        {"2- 2a 2a", "ours", "2- 2a 3- 3b 3b", "aside"},
+		"rolled back, and through the same term": {"2- 2a 3- 3b", "ours", "2- 2a 3- 3c 3c", "aside"},
+	} {
+		// It makes no difference how much of its log the aside had applied, or which part has been lost.
+		for _, form := range []struct {
+			applied int
+			lost    string
+		}{{0, ""}, {2, ""}, {all, ""}, {all, logDir}, {all, identityFile}} {
+			t.Run(fmt.Sprint(name, form), func(t *testing.T) {
+				d := disktest.On(vfs.NewMem())
+				dir := open(t, d, "dir")
+				live(t, dir, "ours", c.aside, form.applied)
+				must(t, dir.SetAside("a test"))
+				must(t, dir.Close())
+				if form.lost != "" {
+					must(t, d.FS.RemoveAll("dir/aside/"+form.lost))
+				}
+				dir = open(t, d, "dir")
+				defer dir.Close()
+				live(t, dir, c.cluster, c.history, all)
+				must(t, dir.DropAsides())
+				expectAsides(t, dir, c.want)
+			})
+		}
+	}
+}
+
+func TestAnAsideThatCannotBeReadIsKept(t *testing.T) {
+	for name, hide := range map[string]func(fs vfs.FS) vfs.FS{
+		"no state and no log": func(fs vfs.FS) vfs.FS {
+			must(t, fs.RemoveAll("dir/aside/state"))
+			must(t, fs.RemoveAll("dir/aside/log"))
+			return fs
+		},
+		"a log that the system refuses to read": func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if strings.HasPrefix(op.Path, "dir/aside/log") {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			dir := open(t, disktest.On(fs), "dir")
+			live(t, dir, "ours", "2a 2a", 1)
+			must(t, dir.SetAside("a test"))
+			must(t, dir.Close())
+			dir = open(t, disktest.On(hide(fs)), "dir")
+			defer dir.Close()
+			live(t, dir, "ours", "2a", all)
+			must(t, dir.DropAsides())
+			expectAsides(t, dir, "aside")
+		})
+	}
+}
+
+func TestNothingElseThatBefallsADirectoryDeletesAnAside(t *testing.T) {
+	d := disktest.On(vfs.NewMem())
+	dir := open(t, d, "dir")
+	live(t, dir, "ours", "2a", all)
+	must(t, dir.SetAside("first"))
+	must(t, dir.SetAside("a spare has nothing to keep"))
+	live(t, dir, "ours", "2a 2a", all)
+	must(t, dir.Discard())
+	expectAsides(t, dir, "aside")
+
+	// The second has lost its state, and the third has more than either.
+	live(t, dir, "ours", "2a 2a", all)
+	must(t, dir.Close())
+	must(t, d.FS.RemoveAll("dir/data/state"))
+	dir = open(t, d, "dir")
+	must(t, dir.SetAside(dir.Condemned()))
+	live(t, dir, "ours", "2a 2a 2a", all)
+	must(t, dir.SetAside("third"))
+	expectAsides(t, dir, "aside aside-2 aside-3")
+	if a := dir.Asides()[2]; a.Reason != "third" || a.ClusterId != "ours" || a.Term != 2 || a.Index != 4 {
+		t.Errorf("the third is described as %v", a)
+	}
+
+	live(t, dir, "ours", "2a 2a", all)
+	must(t, dir.DropAsides())
+	expectAsides(t, dir, "aside-3")
+	must(t, dir.Close())
+	must(t, d.FS.RemoveAll("dir/data"))
+	if err := Seed(d, "dir", func(*store.Store) (string, error) { return "digest", nil }); err == nil {
+		t.Error("a backup was restored beside it")
+	}
+}
+
+// startedOnACopy returns a directory whose server has found it to be a copy, and the id that it gave up.
+func startedOnACopy(t *testing.T, d disk.Disk) (dir *Dir, id uint64) {
+	dir = member(t, d, "dir")
+	must(t, dir.Close())
+	copied := &wire.IdentityFile{Identity: dir.Identity(), Inode: 1, BornNs: 1}
+	must(t, d.WriteMessage("dir/data/identity", copied))
+	dir = open(t, d, "dir")
+	must(t, dir.SetAside(dir.Condemned()))
+	return dir, copied.Identity.Id
+}
+
+func TestACopyCanBeVouchedForAfterItWasSetAsideWhereverThatCrashes(t *testing.T) {
+	var id uint64
+	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
+		var dir *Dir
+		dir, id = startedOnACopy(t, d)
+		must(t, dir.Close())
+		acknowledge()
+		_, err := Vouch(d, "dir")
+		must(t, err)
+		acknowledge()
+	})
+	for _, c := range crashes {
+		if c.Acknowledged == 0 {
+			continue
+		} else if c.Acknowledged == 1 {
+			_, _ = Vouch(c.Disk, "dir") // It may find that the first one had done all that matters.
+		}
+		dir := open(t, c.Disk, "dir")
+		if got, err := summarize(t, dir); got != (summary{id, 5, 1, 10, 1, 42}) {
+			t.Fatalf("%s: the directory holds %+v (%v)", c.Name, got, err)
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestNoVouchBringsBackWhatWasCondemnedOrHasBeenSucceeded(t *testing.T) {
+	for want, then := range map[string]func(*Dir){
+		"has joined a cluster": func(dir *Dir) {
+			must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: &pb.Configuration{Number: 2}}))
+		},
+		"holds data of its own": func(dir *Dir) { must(t, dir.Install(stage(t, dir, 20, 1))) },
+		"not set aside for being a copy": func(dir *Dir) {
+			must(t, dir.Install(stage(t, dir, 20, 1)))
+			must(t, dir.SetAside("it has forgotten a vote"))
+		},
+	} {
+		d := disktest.On(vfs.NewMem())
+		dir, _ := startedOnACopy(t, d)
+		then(dir)
+		must(t, dir.Close())
+		if _, err := Vouch(d, "dir"); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

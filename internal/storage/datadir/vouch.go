@@ -1,0 +1,75 @@
+package datadir
+
+import (
+	"fmt"
+
+	"tenure/internal/core/wire"
+	"tenure/internal/storage/disk"
+)
+
+// Vouch is an operator's word that a directory was moved while its server was stopped, and that the
+// original will never run again. It seals the directory where it now is, so it is good for that one
+// move. It excuses nothing else: damage is still found, and other servers still testify.
+//
+// If a server has already started on the copy and set it aside, Vouch brings it back, provided that the
+// new id is still a spare's. That id has promised nothing, so to the cluster the old one was only down.
+func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
+	dir, err := claimExisting(d, path)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.lock.Close()
+	asides, err := dir.asideNames()
+	if err != nil {
+		return nil, err
+	} else if len(asides) == 0 {
+		return dir.reseal(dataDir)
+	}
+	newest := asides[len(asides)-1]
+	// There is no data/ if an earlier Vouch was interrupted.
+	if exists, err := d.Exists(dir.path(dataDir)); err != nil {
+		return nil, err
+	} else if !exists {
+		return dir.reinstate(newest)
+	}
+	switch file, err := dir.readIdentity(dataDir); {
+	case err != nil:
+		return nil, err
+	case file.Identity.Configuration == nil:
+		return dir.reinstate(newest)
+	case dir.checkSeal(file) == nil:
+		return nil, fmt.Errorf("there is nothing to vouch for in %s: its server has joined a cluster since it last set data aside. Start it as usual", path)
+	}
+	return dir.reseal(dataDir)
+}
+
+func (d *Dir) reseal(home string) (*wire.Identity, error) {
+	file, err := d.readIdentity(home)
+	if err != nil {
+		return nil, err
+	}
+	return file.Identity, d.writeIdentity(d.path(home), file)
+}
+
+// reinstate puts what was set aside in the place of a spare's data. Each step may be repeated.
+func (d *Dir) reinstate(name string) (*wire.Identity, error) {
+	if note := d.readNote(name); !note.OnlyCopied {
+		return nil, fmt.Errorf("%s was not set aside for being a copy, and cannot be vouched for (%s). `tenure recover` can still read it", d.path(name), note.Reason)
+	}
+	if empty, err := d.holdsNothing(); err != nil {
+		return nil, err
+	} else if !empty {
+		return nil, fmt.Errorf("%s holds data of its own, which %s would replace", d.path(dataDir), name)
+	}
+	identity, err := d.reseal(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.emptyScratch(); err != nil {
+		return nil, err
+	}
+	if err := d.remove(d.path(dataDir)); err != nil {
+		return nil, err
+	}
+	return identity, d.disk.Move(d.path(name), d.path(dataDir))
+}

@@ -113,6 +113,18 @@ promote() {
 	pg_ctl promote --silent
 }
 
+# may_lead succeeds from just before a promotion until the demotion after it, and for a primary of any other making.
+may_lead() { grep -q synchronous_standby_names role.conf || { [ ! -e data/standby.signal ] && running; }; }
+
+# hold runs this twice a second on a standby too, which it must neither disturb nor wait for.
+demote() { ! may_lead || exclusively abdicate; }
+
+abdicate() {
+	may_lead || return 0
+	halt fast
+	write role.conf </dev/null
+}
+
 stop() {
 	pg_ctl stop --silent --mode immediate --timeout 1 2>/dev/null || ! running || {
 		local postmaster
@@ -143,7 +155,7 @@ run() {
 	tenure hold $shard --node "$NODE" --address "$ADDRESS" --state-file servers.json \
 		--position "'$self' position" --check "'$self' is_primary $ADDRESS" \
 		--promote "'$self' exclusively promote" --promote-time 10s \
-		--demote "'$self' exclusively halt fast" --demote-time 2s \
+		--demote "'$self' demote" --demote-time 2s \
 		--stop "'$self' stop" --stop-time 1500ms &
 	local hold=$!
 	trap 'kill $hold' TERM INT

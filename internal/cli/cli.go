@@ -42,6 +42,8 @@ type program struct {
 	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`
+	Promoter     promoter        `cmd:"" hidden:""`
+	Scribe       scribe          `cmd:"" hidden:""`
 	Backup       backupCommand   `cmd:"" help:"Write a verified backup of a running cluster's metadata."`
 	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`

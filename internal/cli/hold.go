@@ -30,7 +30,7 @@ type holdCommand struct {
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
 	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads. Three failures in a row give the shard up."`
-	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead, whether or not it did."`
+	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
 	Stop     string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
@@ -52,23 +52,21 @@ func (c *holdCommand) Validate() error {
 }
 
 func (c *holdCommand) Run(ctx context.Context, p *program) error {
-	cluster, err := p.cluster()
-	if err != nil {
-		return err
-	}
-	self, err := ownProgram()
-	if err != nil {
-		return err
-	}
-	log, closeLog := p.hookLog()
+	host, closeLog := p.sidecarHost()
 	defer closeLog()
-	cluster.StateFile, cluster.ID, cluster.Log = c.StateFile, c.ClusterID, log
 	o := sidecar.Options{
-		Node:        client.Config{Cluster: cluster, Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
-		Hooks:       sidecar.Hooks{Position: c.Position, Promote: c.Promote, Check: c.Check, Demote: c.Demote, Stop: c.Stop},
-		PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime,
-		Watchdog: func() *exec.Cmd {
-			return &exec.Cmd{Path: self, Args: []string{"tenure", "watchdog", fmt.Sprint("--json=", p.JSON)}}
+		Host: host,
+		Hooks: sidecar.Hooks{
+			Position: c.Position, Promote: c.Promote, Check: c.Check, Demote: c.Demote, Stop: c.Stop,
+			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime,
+		},
+		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
+		Cluster: func() (client.Cluster, error) {
+			cluster, err := p.cluster()
+			cluster.StateFile = c.StateFile
+			cluster.ID = c.ClusterID
+			cluster.Log = host.Log
+			return cluster, err
 		},
 	}
 	for _, shard := range c.Shards {
@@ -77,27 +75,63 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	return sidecar.Run(ctx, o)
 }
 
-// ownProgram names the very file that is running, even after an upgrade has put another at its path.
-func ownProgram() (string, error) {
-	if runtime.GOOS == "linux" {
-		return "/proc/self/exe", nil
+// sidecarHost has a log that can neither block, suspend nor kill a process that has a database to stop.
+func (p *program) sidecarHost() (host sidecar.Host, closeLog func()) {
+	withstand(syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGTTOU) // A terminal lets a background job write only if it ignores this.
+	host.Log, closeLog = logqueue.New(p.logger(p.JSON, slog.LevelInfo))
+	host.Command = func(role sidecar.Role) *exec.Cmd {
+		// On Linux, the very file that is running, even after an upgrade has put another at its path.
+		cmd := &exec.Cmd{Path: "/proc/self/exe", Args: []string{"tenure", string(role), fmt.Sprint("--json=", p.JSON)}}
+		if runtime.GOOS != "linux" {
+			cmd.Path, cmd.Err = os.Executable()
+		}
+		return cmd
 	}
-	return os.Executable()
+	return host, closeLog
 }
 
-// hookLog can neither block nor kill a process that has a database to stop.
-func (p *program) hookLog() (log *slog.Logger, close func()) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	return logqueue.New(p.logger(p.JSON, slog.LevelInfo))
+// withstand is signal.Ignore, except that hooks do not inherit it.
+func withstand(signals ...os.Signal) { signal.Notify(make(chan os.Signal, 1), signals...) }
+
+// A service manager signals every process at once, and those that `tenure hold` starts must be the last to go.
+var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
+
+// extraFile is the first of the ExtraFiles that this process was started with. Hooks do not inherit it.
+func extraFile() *os.File {
+	const fd = 3
+	syscall.CloseOnExec(fd)
+	return os.NewFile(fd, "report")
 }
 
 // watchdog is what `tenure hold` runs beside each lease.
 type watchdog struct{}
 
 func (watchdog) Run(p *program) error {
-	// A service manager signals every process at once, and this one must be the last to go.
-	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	log, closeLog := p.hookLog()
+	withstand(stopSignals...)
+	host, closeLog := p.sidecarHost()
 	defer closeLog()
-	return sidecar.Watch(p.stdin, p.stdout, log)
+	return sidecar.Watch(host, p.stdin, extraFile(), p.stdout)
+}
+
+// promoter is what it runs the promote hook under.
+type promoter struct{}
+
+func (promoter) Run(ctx context.Context, p *program) error {
+	withstand(stopSignals...)
+	withstand(syscall.SIGPIPE)
+	sidecar.Promote(ctx, p.stdin, extraFile(), p.stdout)
+	return nil
+}
+
+// scribe logs the output of what a hook has left running.
+type scribe struct {
+	Hook string `arg:""`
+}
+
+func (s scribe) Run(p *program) error {
+	withstand(stopSignals...)
+	host, closeLog := p.sidecarHost()
+	defer closeLog()
+	return sidecar.Log(p.stdin, s.Hook, host.Log)
 }

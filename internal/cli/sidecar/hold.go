@@ -6,174 +6,143 @@
 //	    renewal sent              Demote starts        Stop starts          deadline
 //	... ─────┼─────────────────────────┼─── DemoteTime ───┼──── StopTime ────┼──▶ others may be granted it
 //
-// That schedule is kept by a process, and a process can be killed or frozen. So for as long as the
-// database may be leading, a second process, the watchdog, has the time at which Stop must start. If
-// the first dies, or fails to move that time on, the watchdog runs Stop. If both are frozen or killed
-// while the database runs on, only the database's own use of the token protects the data.
+// Four rules make that enough.
+//
+//   - The schedule is kept twice, because a process can be killed or frozen. For as long as the database
+//     may be leading, a second process has the time at which Stop must start (watchdog.go).
+//   - A demotion proves nothing while a promotion may still take effect, so a lease is released only after
+//     a demotion that began later than that (promotion.go, and keeper.doubtUntil).
+//   - Without the lease the database is demoted again and again, in case something that we cannot see
+//     has promoted it (keeper.keepWatch).
+//   - No hook's fate depends on the log (output.go).
+//
+// If we and the watchdog are both frozen or killed while the database runs on, only the database's own use
+// of the token protects the data.
 package sidecar
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"sync"
+	"syscall"
 	"time"
 
 	"tenure/client"
-	"tenure/internal/core/mono"
 )
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
-// for a lease. One that runs out of time is killed, with its process group.
+// for a lease. One that runs out of time is killed, with what it has started.
 type Hooks struct {
 	// Position prints how far the replica has got, as a decimal number. Optional.
 	Position string
-	// Promote makes the database lead. It may be run again with the same token, after a Demote.
+	// Promote makes the database lead. It may be run again with the same token, after a Demote. What it
+	// leaves running is killed unless it succeeds.
 	Promote string
 	// Check succeeds while the database is fit to go on leading. Optional.
 	Check string
-	// Demote succeeds once the database does not lead, whether or not it did.
+	// Demote succeeds once the database does not lead. It does nothing to one that already does not.
 	Demote string
-	// Stop does the same by force, when Demote has failed or there is no time for it.
+	// Stop does the same by force, when Demote has failed, has no time, or might miss a promotion.
 	Stop string
+
+	// The longest that those hooks take.
+	PromoteTime, DemoteTime, StopTime time.Duration
+}
+
+// A Role is a job that is given a process of its own, so that it gets done whatever becomes of ours.
+type Role string
+
+// The roles, each with the function that its process runs.
+const (
+	Watchdog Role = "watchdog" // Watch
+	Promoter Role = "promoter" // Promote
+	Scribe   Role = "scribe"   // Log
+)
+
+// A Host is the program that this package runs in.
+type Host struct {
+	// Log must never block.
+	Log *slog.Logger
+	// Command returns a command that runs the program again, in a role.
+	Command func(Role) *exec.Cmd
+}
+
+// command gives the process a session of its own. A signal to our group, such as Ctrl-Z, must miss it.
+func (h Host) command(role Role) *exec.Cmd {
+	cmd := h.Command(role)
+	cmd.Stderr = os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd
 }
 
 // Options say what to hold, and how.
 type Options struct {
-	// Node must have a TTL and a Cluster.Log. Run fills in its margin and callbacks.
-	Node        client.Config
-	Candidacies []client.Candidacy
+	Host
 	Hooks
-	// The longest that those hooks take.
-	PromoteTime, DemoteTime, StopTime time.Duration
-	// Watchdog returns a command that runs Watch.
-	Watchdog func() *exec.Cmd
-}
-
-const (
-	// A database has to fail several checks in a row, so that one slow answer does not cause a failover.
-	checkEvery, checkTime, checkTries = 500 * time.Millisecond, 2 * time.Second, 3
-	// A database that has failed declines its shard for this long, so that failure does not spin.
-	restTime = time.Second
-)
-
-type keeper struct {
-	Options
-	log *slog.Logger
-
-	// unfitUntil has, by shard, a client.Instant before which a canvass is declined.
-	unfitUntil sync.Map
+	// Node must have a TTL. Run fills in its cluster, margin and callbacks.
+	Node client.Config
+	// Cluster is called once the database has been demoted, which a bad certificate must not prevent.
+	Cluster     func() (client.Cluster, error)
+	Candidacies []client.Candidacy
 }
 
 // Run stands for the shards until ctx ends, and then demotes and releases whatever it holds.
 func Run(ctx context.Context, o Options) error {
-	k := &keeper{Options: o, log: o.Node.Cluster.Log}
-	// After a reboot the database may have come up leading, with no watchdog left to say otherwise.
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
-		if err := k.demote(ctx, subject{Shard: c.Shard}, o.DemoteTime); err != nil {
-			return err
-		}
+		keepers[c.Shard] = &keeper{db: database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, host: o.Host}}
 	}
-	o.Node.Margin, o.Node.OnLease, o.Node.Position = o.DemoteTime+o.StopTime, k.lead, k.position
-	node, err := client.Join(ctx, o.Node)
-	if err != nil {
+	var starting, watching sync.WaitGroup
+	for _, k := range keepers {
+		starting.Add(1)
+		watching.Go(func() { k.keepWatch(ctx, starting.Done) })
+	}
+	starting.Wait()
+
+	o.Node.Margin = o.DemoteTime + o.StopTime
+	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
+	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
+		if ctx.Err() != nil {
+			return 0, errLeaving
+		}
+		return keepers[shard].position(canvass)
+	}
+	node, err := join(ctx, o)
+	if err == nil {
+		err = stand(ctx, node, o)
+	}
+	leave()
+	watching.Wait() // Close releases, so it has to come after this. Until then the leases are renewed.
+	if node == nil {
 		return err
-	}
-	if err = node.Stand(ctx, o.Candidacies...); err == nil {
-		k.log.Info("standing", "node", node.Name(), "shards", len(o.Candidacies))
-		select {
-		case <-ctx.Done():
-		case <-node.Done():
-		}
 	}
 	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
 	defer cancel()
 	return errors.Join(err, node.Close(closing))
 }
 
-func (k *keeper) position(ctx context.Context, shard string) (position uint64, err error) {
-	if until, ok := k.unfitUntil.Load(shard); ok && client.Now() < until.(client.Instant) {
-		return 0, errors.New("unfit for now")
+func join(ctx context.Context, o Options) (node *client.Node, err error) {
+	o.Node.Cluster, err = o.Cluster()
+	if err != nil {
+		return nil, err
 	}
-	if k.Position == "" {
-		return 0, nil
-	}
-	if position, err = (subject{Shard: shard}).number(ctx, k.Position); err != nil {
-		k.log.Warn("declining: the position hook failed", "shard", shard, "error", err)
-	}
-	return position, err
+	return client.Join(ctx, o.Node)
 }
 
-var (
-	errYield    = errors.New("an operator is moving the shard or draining the node")
-	errWatchdog = errors.New("the watchdog has ended")
-)
-
-// lead sees one lease through. It does not return, or release, while the database may be leading.
-func (k *keeper) lead(lease *client.Lease) {
-	s := subject{lease.Shard(), lease.Token()}
-	k.unfitUntil.Store(s.Shard, mono.Never)
-	dog, why := k.startWatchdog(s, lease)
-	if why == nil {
-		why = k.serve(s, lease, dog)
-		k.log.Info("stepping down", "shard", s.Shard, "token", s.Token, "because", why)
-		_ = k.demote(context.Background(), s, min(k.DemoteTime, lease.Remaining()-k.StopTime)) // Only its context can make it fail.
-		dog.dismiss()
-	}
-	k.log.Info("not leading", "shard", s.Shard, "token", s.Token, "because", why)
-	if lease.Err() != nil && errors.Is(why, lease.Err()) && !errors.Is(why, client.ErrClosed) {
-		k.unfitUntil.Delete(s.Shard) // A lease that has only lapsed may resume, and be promoted again.
-		return
-	}
-	k.unfitUntil.Store(s.Shard, client.Now().Add(restTime))
-	_ = lease.Release(context.Background()) // If this fails, the lease runs out.
-}
-
-// serve promotes the database, and returns when it has to be demoted, with the reason.
-func (k *keeper) serve(s subject, lease *client.Lease, dog *watchdog) error {
-	ctx, cancel := context.WithCancelCause(lease.Context())
-	defer cancel(nil)
-	go func() {
-		select {
-		case <-lease.Yield():
-			cancel(errYield)
-		case <-dog.exited:
-			cancel(errWatchdog)
-		case <-ctx.Done():
-		}
-	}()
-	if err := k.promote(ctx, s, lease, dog); err != nil {
-		return cmp.Or(context.Cause(ctx), fmt.Errorf("the promote hook: %w", err))
-	}
-	k.log.Info("leading", "shard", s.Shard, "token", s.Token)
-	for failures := 0; pause(ctx, checkEvery) == nil; {
-		if err := s.run(ctx, k.Check, checkTime); err == nil {
-			failures = 0
-		} else if failures++; failures == checkTries {
-			return fmt.Errorf("the check hook: %w", err)
-		}
-	}
-	return context.Cause(ctx)
-}
-
-// promote lets the hook begin only once the watchdog could kill it. Otherwise, were we frozen just
-// now, it could promote the database after the watchdog had stopped it.
-func (k *keeper) promote(ctx context.Context, s subject, lease *client.Lease, dog *watchdog) error {
-	ctx, cancel := context.WithTimeout(ctx, k.PromoteTime)
-	defer cancel()
-	defer dog.tell(order{Promoting: new(0)})
-	return s.runGated(ctx, k.Promote, func(group int) error { return cmp.Or(dog.tell(order{Promoting: &group}), lease.Err()) })
-}
-
-// demote returns once the database does not lead, or else when ctx ends.
-func (k *keeper) demote(ctx context.Context, s subject, patience time.Duration) error {
-	err := s.run(ctx, k.Demote, patience)
-	if err == nil || ctx.Err() != nil {
+// stand returns when it is time to leave.
+func stand(ctx context.Context, node *client.Node, o Options) error {
+	if err := node.Stand(ctx, o.Candidacies...); err != nil {
 		return err
 	}
-	k.log.Warn("stopping the database: it was not demoted", "shard", s.Shard, "error", err)
-	return s.insist(ctx, k.log, k.Stop, k.StopTime)
+	o.Log.Info("standing", "node", node.Name(), "shards", len(o.Candidacies))
+	select {
+	case <-ctx.Done():
+	case <-node.Done():
+	}
+	return nil
 }

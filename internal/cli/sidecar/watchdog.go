@@ -1,13 +1,10 @@
 package sidecar
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
-	"syscall"
 	"time"
 
 	"tenure/client"
@@ -20,60 +17,111 @@ const (
 	MinHookTime = 2 * feedEvery
 	// The watchdog polls the lease's clock, because timers stand still while the machine is suspended.
 	watchEvery = 10 * time.Millisecond
+	// Stop waits this long for a promotion to be killed. If that takes longer, a demotion follows it.
+	abortTime = 50 * time.Millisecond
 )
 
 // A charge is the first line of JSON on the watchdog's input. Orders follow.
 type charge struct {
-	subject
-	Stop     string
-	StopTime time.Duration
+	Database database
 	StopAt   client.Instant
+	// Promoter is the id of the process whose report the watchdog has been given.
+	Promoter int
+	// DoubtUntil is the keeper's, from before this promotion.
+	DoubtUntil client.Instant
 }
 
 type order struct {
 	// StopAt, if set, is a later time for the stop hook.
 	StopAt client.Instant
-	// Promoting, if set, is the process group of the promote hook, or zero once that has ended.
-	Promoting *int
 	// Dismissed means that the database does not lead.
 	Dismissed bool
 }
 
 // Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
 // comes or its input ends.
-func Watch(input io.Reader, ready io.Writer, log *slog.Logger) error {
+func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
 	if err := lines.Decode(&c); err != nil {
 		return fmt.Errorf("read the watchdog's charge: %w", err)
 	}
-	orders := make(chan order)
-	go func() {
-		defer close(orders)
-		for o := (order{}); lines.Decode(&o) == nil; o = (order{}) {
-			orders <- o
-		}
-	}()
+	db := c.Database
+	db.host = host
+	promotion := followPromotion(c.Promoter, report)
+	orders := readOrders(lines)
 	fmt.Fprintln(ready)
-	promoting := 0
-	for open, tick := true, time.Tick(watchEvery); open && client.Now() < c.StopAt; {
-		var o order
-		select {
-		case o, open = <-orders:
-		case <-tick:
-		}
-		if o.Dismissed {
+
+	if orders.dismissedBefore(c.StopAt) {
+		return nil
+	}
+	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
+	promotion.abort(abortTime)
+	doubtUntil := c.DoubtUntil
+	if !promotion.answered() {
+		doubtUntil = client.Now().Add(db.PromoteTime)
+	}
+	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
+	safe := func() bool { return promotion.over.happened() && client.Now() >= doubtUntil }
+	last := safe()
+	db.stop()
+	for wait := abortTime; !last; wait = checkEvery {
+		if orders.relieved(db, wait) {
 			return nil
 		}
-		if c.StopAt = max(c.StopAt, o.StopAt); o.Promoting != nil {
-			promoting = *o.Promoting
+		last = safe()
+		db.under(0).keepDown()
+	}
+	return nil // The database does not lead, and nothing that was begun can make it.
+}
+
+// orders are those on the watchdog's input.
+type orders chan order
+
+func readOrders(lines *json.Decoder) orders {
+	s := make(orders)
+	go func() {
+		defer close(s)
+		for o := (order{}); lines.Decode(&o) == nil; o = (order{}) {
+			s <- o
+		}
+	}()
+	return s
+}
+
+// dismissedBefore returns false when the orders end, or the latest time that they have given comes.
+func (s orders) dismissedBefore(stopAt client.Instant) bool {
+	for tick := time.Tick(watchEvery); client.Now() < stopAt; {
+		select {
+		case o, open := <-s:
+			if !open || o.Dismissed {
+				return open
+			}
+			stopAt = max(stopAt, o.StopAt)
+		case <-tick:
 		}
 	}
-	if promoting != 0 {
-		_ = killGroup(promoting) // It may have ended.
+	return false
+}
+
+// relieved waits a while, and reports whether the database is somebody else's business again: the keeper's,
+// if that has thawed, or its successor's, if it has died.
+func (s orders) relieved(db database, wait time.Duration) bool {
+	timeout := time.After(wait)
+	for {
+		select {
+		case o, open := <-s:
+			if !open {
+				<-timeout
+				return db.postIsTaken()
+			}
+			if o.Dismissed {
+				return true
+			}
+		case <-timeout:
+			return false
+		}
 	}
-	log.Error("stopping the database: tenure hold has died, or has not demoted it in time", "shard", c.Shard, "token", c.Token)
-	return c.insist(context.Background(), log, c.Stop, c.StopTime)
 }
 
 // A watchdog is the other end of Watch.
@@ -85,28 +133,30 @@ type watchdog struct {
 }
 
 // startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
-func (k *keeper) startWatchdog(s subject, lease *client.Lease) (*watchdog, error) {
+func (db database) startWatchdog(lease *client.Lease, p *promoter, doubtUntil client.Instant) (*watchdog, error) {
 	theirs, ours, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	cmd, ready := k.Watchdog(), make(readiness, 1)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = theirs, ready, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // A signal to our group, such as Ctrl-Z, must miss it.
+	ready := make(readiness, 1)
+	cmd := db.host.command(Watchdog)
+	cmd.Stdin = theirs
+	cmd.Stdout = ready
+	cmd.ExtraFiles = []*os.File{p.secondReport}
 	if err := cmd.Start(); err != nil {
 		ours.Close()
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
-	dog := &watchdog{input: ours, process: cmd.Process, patience: k.StopTime, exited: make(chan struct{})}
+	dog := &watchdog{input: ours, process: cmd.Process, patience: db.StopTime, exited: make(chan struct{})}
 	go func() {
 		_ = cmd.Wait() // It says for itself what went wrong.
 		ours.Close()
 		close(dog.exited)
 	}()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
-	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - k.StopTime) }
-	err = dog.tell(charge{s, k.Stop, k.StopTime, stopAt()})
+	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - db.StopTime) }
+	err = dog.tell(charge{Database: db, StopAt: stopAt(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {
 		for err := err; err == nil; err = dog.tell(order{StopAt: stopAt()}) {
 			time.Sleep(feedEvery)

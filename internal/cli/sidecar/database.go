@@ -1,0 +1,149 @@
+package sidecar
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// A database has to fail several checks in a row, so that one slow answer does not cause a failover.
+	checkEvery, checkTime, checkTries = 500 * time.Millisecond, 2 * time.Second, 3
+	// retryEvery is how soon a stop hook that has failed is run again.
+	retryEvery = 200 * time.Millisecond
+)
+
+// A database is one node's replica of one shard, as its hooks reach it. The token is zero if there is no lease.
+type database struct {
+	Hooks
+	Node, Shard string
+	Token       uint64
+	host        Host
+}
+
+func (db database) under(token uint64) database {
+	db.Token = token
+	return db
+}
+
+func (db database) log() *slog.Logger {
+	if db.Token == 0 {
+		return db.host.Log.With("shard", db.Shard)
+	}
+	return db.host.Log.With("shard", db.Shard, "token", db.Token)
+}
+
+func (db database) position(ctx context.Context) (uint64, error) {
+	if db.Position == "" {
+		return 0, nil
+	}
+	var printed bytes.Buffer
+	cmd := db.shell(db.Position)
+	cmd.Stdout = &printed
+	cmd.WaitDelay = 100 * time.Millisecond
+	if err := db.run(ctx, "position", cmd); err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(strings.TrimSpace(printed.String()), 10, 64)
+}
+
+func (db database) check(ctx context.Context) error {
+	if db.Check == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	return db.run(ctx, "check", db.shell(db.Check))
+}
+
+// demote returns once the database does not lead.
+func (db database) demote(patience time.Duration) {
+	if err := db.attempt("demote", db.Demote, patience); err != nil {
+		db.log().Warn("stopping the database: it was not demoted", "error", err)
+		db.stop()
+	}
+}
+
+// keepDown is demote for a database that is thought not to lead. One slow answer does not get that stopped.
+func (db database) keepDown() {
+	for range checkTries - 1 {
+		if db.attempt("demote", db.Demote, db.DemoteTime) == nil {
+			return
+		}
+	}
+	db.demote(db.DemoteTime)
+}
+
+// stop runs the stop hook until it succeeds. There is nothing harder to fall back on, so an attempt that is
+// only slow gets twice as long the next time.
+func (db database) stop() {
+	for patience := db.StopTime; ; time.Sleep(retryEvery) {
+		began := time.Now()
+		err := db.attempt("stop", db.Stop, patience)
+		if err == nil {
+			return
+		}
+		patience = max(patience, 2*time.Since(began))
+		db.log().Error("the stop hook failed, and the database may still be leading", "error", err)
+	}
+}
+
+// attempt runs a hook that nothing but its own lateness may interrupt.
+func (db database) attempt(name, hook string, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return db.run(ctx, name, db.shell(hook))
+}
+
+// shell gives the hook a session of its own, where no terminal can signal it, stop it or be asked for a password.
+func (db database) shell(hook string) *exec.Cmd {
+	cmd := exec.Command("/bin/sh", "-c", hook)
+	cmd.Env = append(os.Environ(), "TENURE_SHARD="+db.Shard)
+	if db.Token != 0 {
+		cmd.Env = append(cmd.Env, fmt.Sprint("TENURE_TOKEN=", db.Token))
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd
+}
+
+// run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
+// or has become another user's, may never do.
+func (db database) run(ctx context.Context, name string, cmd *exec.Cmd) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	exited, err := db.host.start(cmd, db.Shard+" "+name)
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-exited:
+		return err
+	case <-ctx.Done():
+		killHook(cmd.Process.Pid)
+		return ctx.Err()
+	}
+}
+
+// killHook kills a hook's process group, and those of its descendants that have left it. The group is only
+// stopped at first, because orphans could not be told from other processes.
+func killHook(pid int) {
+	_ = syscall.Kill(-pid, syscall.SIGSTOP) // It may have ended.
+	killDescendants(pid)
+	_ = syscall.Kill(-pid, syscall.SIGKILL)
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

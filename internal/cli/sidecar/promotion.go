@@ -1,0 +1,256 @@
+package sidecar
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"tenure/client"
+)
+
+// killEvery is how often the promoter looks for processes that were born while it was killing their parents.
+const killEvery = 10 * time.Millisecond
+
+// An outcome is how a promotion ended. The zero value is that nobody knows.
+type outcome struct {
+	// Answered means that the hook ended by itself, or never began. If it did not, it may have handed work to a
+	// process that is none of ours, and that work may take effect at any time until PromoteTime has passed.
+	Answered bool
+	// Error is empty if an answer was success.
+	Error string
+}
+
+// Promote is the promoter's process. It runs the promote hook for the database that its input names, aborts
+// that if its input or ctx ends, and writes the outcome to each report.
+//
+// It exists to be the ancestor of the promotion and of nothing else. The kernel gives it every orphan, so no
+// process gets away by a new group, a new session or a double fork, and it knows for certain when the last has
+// gone. It returns only when none of them can promote the database any more.
+func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
+	report := func(o outcome) {
+		for _, to := range reports {
+			_ = json.NewEncoder(to).Encode(o) // Its reader may have died.
+		}
+	}
+	db, hook, err := begin(ctx, input)
+	if err != nil {
+		report(outcome{Answered: true, Error: err.Error()})
+		return
+	}
+	timeUp := time.After(db.PromoteTime)
+	exited, childless := reap(hook)
+	ended := awaitHook(ctx, input, exited)
+	report(ended)
+
+	if ended.Error == "" {
+		// What it has left running may be the database, and so must live. But it may also be the rest of the promotion.
+		select {
+		case <-childless:
+		case <-timeUp:
+		}
+		return
+	}
+	_ = syscall.Kill(-hook, syscall.SIGKILL) // It may have ended.
+	for {
+		killDescendants(os.Getpid())
+		select {
+		case <-childless:
+			return
+		case <-time.After(killEvery):
+		}
+	}
+}
+
+func begin(ctx context.Context, input io.Reader) (db database, hook int, err error) {
+	if err := json.NewDecoder(input).Decode(&db); err != nil {
+		return db, 0, err
+	}
+	if err := ctx.Err(); err != nil {
+		return db, 0, err
+	}
+	if err := adoptOrphans(); err != nil {
+		return db, 0, fmt.Errorf("become a subreaper: %w", err)
+	}
+	cmd := db.shell(db.Promote)
+	cmd.Stdout = os.Stderr
+	cmd.Stderr = os.Stderr
+	if err := cmd.Start(); err != nil {
+		return db, 0, err
+	}
+	return db, cmd.Process.Pid, nil
+}
+
+func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitStatus) outcome {
+	abandoned := make(chan struct{})
+	go func() {
+		_, _ = io.Copy(io.Discard, input) // However it ends, nobody is waiting for us.
+		close(abandoned)
+	}()
+	var status syscall.WaitStatus
+	select {
+	case status = <-exited:
+	case <-ctx.Done():
+		return outcome{Error: "aborted"}
+	case <-abandoned:
+		return outcome{Error: "abandoned"}
+	}
+	switch {
+	case status.Signaled():
+		return outcome{Error: fmt.Sprint("signal: ", status.Signal())}
+	case status.ExitStatus() != 0:
+		return outcome{Answered: true, Error: fmt.Sprint("exit status ", status.ExitStatus())}
+	}
+	return outcome{Answered: true}
+}
+
+// reap buries this process's children, the adopted too. It says how one of them ended, and when none is left.
+func reap(pid int) (exited chan syscall.WaitStatus, childless chan struct{}) {
+	exited = make(chan syscall.WaitStatus, 1)
+	childless = make(chan struct{})
+	go func() {
+		defer close(childless)
+		for {
+			var status syscall.WaitStatus
+			child, err := syscall.Wait4(-1, &status, 0, nil)
+			switch {
+			case err == syscall.ECHILD:
+				return
+			case child == pid:
+				exited <- status
+				pid = 0 // The number is free for another.
+			}
+		}
+	}()
+	return exited, childless
+}
+
+// A promotion is the other end of Promote. We and the watchdog each have one, so either can see it to its end.
+type promotion struct {
+	pid      int
+	outcome  outcome // Set before reported is closed.
+	reported event
+	// over is when the promoter has exited, and the processes of the promotion are no longer a danger.
+	over event
+}
+
+func followPromotion(pid int, report io.ReadCloser) *promotion {
+	p := &promotion{pid: pid, reported: make(event), over: make(event)}
+	go func() {
+		defer report.Close()
+		if json.NewDecoder(report).Decode(&p.outcome) != nil {
+			p.outcome = outcome{Error: "the promoter has died"}
+		}
+		close(p.reported)
+		_, _ = io.Copy(io.Discard, report) // It ends with the promoter.
+		close(p.over)
+	}()
+	return p
+}
+
+func (p *promotion) answered() bool  { return p.reported.happened() && p.outcome.Answered }
+func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error == "" }
+
+// abort has the promotion killed unless it has succeeded, and waits a while for that to be done.
+func (p *promotion) abort(patience time.Duration) {
+	if p.over.happened() {
+		return
+	}
+	_ = syscall.Kill(p.pid, syscall.SIGTERM) // It may have just ended.
+	_ = syscall.Kill(p.pid, syscall.SIGCONT) // It may be frozen.
+	if !p.succeeded() {
+		p.over.await(patience)
+	}
+}
+
+// An event is a channel that is closed when it happens.
+type event chan struct{}
+
+func (e event) happened() bool {
+	select {
+	case <-e:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e event) await(patience time.Duration) bool {
+	select {
+	case <-e:
+	case <-time.After(patience):
+	}
+	return e.happened()
+}
+
+// A promoter is a promotion that has been made ready, with the means to begin it.
+type promoter struct {
+	*promotion
+	db    database
+	input io.WriteCloser
+	// secondReport is for the watchdog.
+	secondReport *os.File
+	// deadline is when the PromoteTime of a hook that has begun is up.
+	deadline client.Instant
+}
+
+func (db database) startPromoter() (*promoter, error) {
+	output, err := db.host.scribe(db.Shard + " promote")
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	report, theirFirst, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer theirFirst.Close()
+	secondReport, theirSecond, err := os.Pipe()
+	if err != nil {
+		report.Close()
+		return nil, err
+	}
+	defer theirSecond.Close()
+
+	cmd := db.host.command(Promoter)
+	cmd.Stdout = theirFirst
+	cmd.Stderr = output
+	cmd.ExtraFiles = []*os.File{theirSecond}
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		report.Close()
+		secondReport.Close()
+		return nil, err
+	}
+	go cmd.Wait()
+	return &promoter{promotion: followPromotion(cmd.Process.Pid, report), db: db, input: input, secondReport: secondReport}, nil
+}
+
+// promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts
+// that short, not even an operator: to kill a client such as ssh does not take back what it has asked for.
+func (p *promoter) promote(lease context.Context) error {
+	p.deadline = client.Now().Add(p.db.PromoteTime)
+	_ = json.NewEncoder(p.input).Encode(p.db) // If it has died, its report says so.
+	select {
+	case <-lease.Done():
+		return context.Cause(lease)
+	case <-time.After(p.db.PromoteTime):
+		return fmt.Errorf("the promote hook has taken %v", p.db.PromoteTime)
+	case <-p.reported:
+	}
+	if p.outcome.Error != "" {
+		return fmt.Errorf("the promote hook: %s", p.outcome.Error)
+	}
+	return nil
+}
+
+func (p *promoter) close() {
+	p.input.Close()
+	p.secondReport.Close()
+}

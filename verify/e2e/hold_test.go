@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,10 +15,37 @@ import (
 	"testing"
 )
 
+// hold has a script run `tenure hold`, which is its arguments, in the cluster's directory. Much of what that
+// starts is meant to outlive it, so whatever still works in the directory is killed when the test ends.
+func (c *cluster) hold(script, node string, flags ...string) *process {
+	cmd := exec.Command("sh", append([]string{"-c", script, "sh", must(os.Executable()),
+		"hold", "orders", "--node", node, "--ttl=4s", "--demote-time=1s", "--stop-time=1s"}, flags...)...)
+	cmd.Dir = c.dir
+	cmd.Env = []string{asTenure + "=1", "PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0",
+		"TENURE_SERVERS=" + strings.Join(addresses(c.servers), ",")}
+	p := start(c.t, cmd)
+	c.t.Cleanup(func() { killAllIn(c.t, c.dir) })
+	return p
+}
+
+// killAllIn kills every process that works in a directory of the test's, or below it.
+func killAllIn(t *testing.T, dir string) {
+	eventually(t, "the processes in "+dir+" to die", func() (gone bool) {
+		gone = true
+		for _, link := range must(filepath.Glob("/proc/[0-9]*/cwd")) {
+			if cwd, _ := os.Readlink(link); strings.HasPrefix(cwd, dir) {
+				syscall.Kill(must(strconv.Atoi(strings.Split(link, "/")[2])), syscall.SIGKILL)
+				gone = false
+			}
+		}
+		return gone
+	})
+}
+
 // holding runs `tenure hold` for a database that does nothing but record its hooks in one file.
 func (c *cluster) holding(node string, position int, flags ...string) *process {
 	record := func(hook string) string { return fmt.Sprintf("echo %s %s $TENURE_TOKEN >>%s/hooks", node, hook, c.dir) }
-	p := c.tenure(append([]string{"hold", "orders", "--node", node, "--ttl=4s", "--demote-time=1s", "--stop-time=1s",
+	p := c.hold(`exec "$@"`, node, append([]string{
 		"--position", fmt.Sprint("echo ", position), "--check", fmt.Sprintf("! test -e %s/%s-sick", c.dir, node),
 		"--promote", record("promote"), "--demote", record("demote"), "--stop", record("stop"),
 	}, flags...)...)
@@ -109,6 +137,8 @@ func TestAFrozenHoldsPromoteHookDoesNotOutliveItsLease(t *testing.T) {
 	c.holding("b", 0).prints("msg=leading")
 	equal(t, c.hooks(), []string{"a stop", "b promote"})
 	for _, command := range descendants(a.cmd.Process.Pid) {
-		equal(t, command, "") // Only the dead are left, which a frozen parent cannot bury.
+		if strings.Contains(command, "sleep 60") { // The hook's shell, or its child.
+			t.Errorf("%q is still running", command)
+		}
 	}
 }

@@ -93,18 +93,7 @@ func (d *database) start(n *postgres) {
 }
 
 // crash kills every process of a node. They are those that work in its directory.
-func (d *database) crash(n *postgres) {
-	eventually(d.t, n.name+" to die", func() (gone bool) {
-		gone = true
-		for _, link := range must(filepath.Glob("/proc/[0-9]*/cwd")) {
-			if dir, _ := os.Readlink(link); strings.HasPrefix(dir, filepath.Join(d.dir, n.name)) {
-				syscall.Kill(must(strconv.Atoi(strings.Split(link, "/")[2])), syscall.SIGKILL)
-				gone = false
-			}
-		}
-		return gone
-	})
-}
+func (d *database) crash(n *postgres) { killAllIn(d.t, filepath.Join(d.dir, n.name)) }
 
 // cutOff leaves a node able to talk only to itself and to the application. Every connection but the
 // application's comes from 127.0.0.1. Connections are remembered because a socket that has been closed

@@ -1,0 +1,296 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A pair is two nodes, a and b, of the database in testdata/db. The tests try to make both lead.
+type pair struct{ *cluster }
+
+func newPair(t *testing.T) pair {
+	p := pair{newCluster(t).founded()}
+	check(t, os.Symlink(must(filepath.Abs("testdata/db")), p.path("db")))
+	return p
+}
+
+func (p pair) path(name string) string { return filepath.Join(p.dir, name) }
+func (p pair) touch(name string)       { check(p.t, os.WriteFile(p.path(name), nil, 0o600)) }
+
+func (p pair) has(name string) bool {
+	_, err := os.Stat(p.path(name))
+	return err == nil
+}
+
+func (p pair) comes(name string) {
+	p.t.Helper()
+	eventually(p.t, name+" to exist", func() bool { return p.has(name) })
+}
+
+func (p pair) goes(name string) {
+	p.t.Helper()
+	eventually(p.t, name+" to go", func() bool { return !p.has(name) })
+}
+
+func (p pair) node(name string, flags ...string) *process {
+	return p.nodeUnder(`exec "$@"`, name, flags...)
+}
+
+// nodeUnder has hooks that do nothing unless they can first say so.
+func (p pair) nodeUnder(script, name string, flags ...string) *process {
+	demote := "echo stopping && ./db demote " + name
+	return p.hold(script, name, append([]string{"--promote", "./db promote " + name, "--demote", demote, "--stop", demote}, flags...)...)
+}
+
+// successor starts b, which is chosen as soon as a lets go.
+func (p pair) successor() { p.node("b", "--position", "echo 1").prints("standing") }
+
+// daemon starts a process that promotes a when it is asked to.
+func (p pair) daemon(tenths string) {
+	cmd := exec.Command("./db", "serve", tenths)
+	cmd.Dir = p.dir
+	start(p.t, cmd)
+}
+
+// processesEnd waits until each process that a file lists has finished or been killed.
+func (p pair) processesEnd(list string) {
+	p.t.Helper()
+	for _, pid := range strings.Fields(string(must(os.ReadFile(p.path(list))))) {
+		eventually(p.t, "process "+pid+" of "+list+" to end", func() bool {
+			command, _ := os.ReadFile("/proc/" + pid + "/cmdline") // A zombie's is empty.
+			return len(command) == 0
+		})
+	}
+}
+
+func (p pair) neverBothLed() {
+	p.t.Helper()
+	if p.has("both") {
+		p.t.Error("both databases led")
+	}
+}
+
+// Faults that befall a.
+func moved(p pair, _ *process)      { p.tenure("lease", "move", "orders", "b") }
+func terminated(_ pair, a *process) { a.signal(syscall.SIGTERM) }
+func hungUp(_ pair, a *process)     { a.signal(syscall.SIGHUP) }
+func killed(_ pair, a *process)     { a.signal(syscall.SIGKILL) }
+func frozen(_ pair, a *process)     { a.freeze() }
+func leftAlone(pair, *process)      {}
+
+func killedBelow(prefix string) func(pair, *process) {
+	return func(_ pair, a *process) { a.signalBelow(syscall.SIGKILL, prefix) }
+}
+
+func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
+	t.Parallel()
+	const (
+		// These two take three seconds, and the rest take until b leads.
+		newGroup   = "timeout 60 ./db slowly 30"
+		handedOver = "./db ask"
+		doubleFork = "(env -i setsid ./db slowly 6000 &)"
+		hangs      = doubleFork + "; sleep 600"
+	)
+	for name, test := range map[string]struct {
+		promote, promoteTime string
+		fault                func(pair, *process)
+	}{
+		"it has left its group, and the shard is moved":   {newGroup, "1m", moved},
+		"it has left its group, and the watchdog dies":    {newGroup, "1m", killedBelow("tenure watchdog")},
+		"it has left its group, and the promoter dies":    {newGroup, "12s", killedBelow("tenure promoter")},
+		"a daemon has it, and the shard is moved":         {handedOver, "1m", moved},
+		"a daemon has it, and hold is asked to stop":      {handedOver, "1m", terminated},
+		"a daemon has it, and the hook is killed":         {"exec " + handedOver, "12s", killedBelow("/bin/sh ./db ask")},
+		"the hook succeeds early, and the shard is moved": {"(setsid ./db slowly 30 &)", "1m", moved},
+		"it has forked twice, and the hook fails":         {doubleFork + "; sleep 2; false", "1m", leftAlone},
+		"it has forked twice, and the hook is late":       {hangs, "3s", leftAlone},
+		"it has forked twice, and hold is killed":         {hangs, "1m", killed},
+		"it has forked twice, and hold is frozen":         {hangs, "1m", frozen},
+		"it has forked twice, and hold and watchdog are killed": {hangs, "1m", func(p pair, a *process) {
+			frozen(p, a)
+			a.signalBelow(syscall.SIGKILL, "tenure watchdog")
+			killed(p, a)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.daemon("30")
+			a := p.node("a", "--promote", test.promote, "--promote-time", test.promoteTime)
+			p.comes("promotions")
+			p.successor()
+			test.fault(p, a)
+			p.comes("b.leads")
+			p.processesEnd("promotions")
+			p.neverBothLed()
+		})
+	}
+}
+
+// Nothing can prevent these promotions, because the lease is gone when they take effect.
+func TestHoldUndoesAPromotionThatItCouldNotSee(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		promote string
+		fault   func(pair, *process)
+	}{
+		"the hook did not wait for it": {"touch asked", moved},
+		"hold has been killed":         {"./db ask", killed},
+		"hold is frozen":               {"./db ask", frozen},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.daemon("6000")
+			a := p.node("a", "--promote", test.promote)
+			p.comes("promotions")
+			p.successor()
+			test.fault(p, a)
+			p.comes("promoted")
+			p.goes("a.leads")
+		})
+	}
+}
+
+func TestAWatchdogThatKeepsWatchMakesWayForTheNextHold(t *testing.T) {
+	p := newPair(t)
+	first := p.node("a", "--promote", "./db ask", "--promote-time=10m")
+	p.comes("asked")
+	killed(p, first)
+	p.node("a")
+	await(t, "the watchdog to close its output", first.Exited())
+	p.comes("a.leads")
+}
+
+func TestADatabaseThatAHookStartsOutlivesItsLeaseAndHold(t *testing.T) {
+	t.Parallel()
+	const once = "[ -e started ] || { touch started; setsid ./db chatter & }"
+	for _, hook := range []string{"--promote", "--demote"} {
+		t.Run(hook, func(t *testing.T) {
+			p := newPair(t)
+			a := p.nodeUnder(`exec "$@" >/dev/null 2>&1`, "a", "--promote", "true", hook, once, "--promote-time=3s",
+				"--check", "touch checked")
+			p.comes("checked")
+			answers := func() {
+				t.Helper()
+				p.touch("poke")
+				p.goes("poke")
+			}
+			a.freeze()
+			answers()
+			a.thaw()
+			terminated(p, a)
+			a.succeeds()
+			answers()
+		})
+	}
+}
+
+func TestHoldStopsADatabaseWhateverBecomesOfItsLog(t *testing.T) {
+	t.Parallel()
+	// Each makes a file named log, and returns what spoils it.
+	pipe := func(p pair) *os.File {
+		check(p.t, syscall.Mkfifo(p.path("log"), 0o600))
+		both := must(os.OpenFile(p.path("log"), os.O_RDWR, 0))
+		p.t.Cleanup(func() { both.Close() })
+		return both
+	}
+	logs := map[string]func(pair) (spoil func()){
+		"its reader has died": func(p pair) func() {
+			reader := pipe(p)
+			return func() { reader.Close() }
+		},
+		"its reader has stalled": func(p pair) func() {
+			reader := pipe(p)
+			return func() { fill(reader) }
+		},
+		"its disk is full": func(p pair) func() {
+			check(p.t, os.Symlink("/dev/full", p.path("log")))
+			return func() {}
+		},
+	}
+	for log, prepare := range logs {
+		for name, fault := range map[string]func(pair, *process){"terminated": terminated, "hung up": hungUp, "frozen": frozen} {
+			t.Run(log+" and hold is "+name, func(t *testing.T) {
+				p := newPair(t)
+				spoil := prepare(p)
+				a := p.nodeUnder(`exec "$@" >log 2>&1`, "a")
+				p.comes("a.leads")
+				p.successor()
+				spoil()
+				fault(p, a)
+				p.comes("b.leads")
+				p.neverBothLed()
+			})
+		}
+	}
+}
+
+// fill leaves a pipe with no room for one more byte.
+func fill(pipe *os.File) {
+	must(pipe.SyscallConn()).Control(func(fd uintptr) {
+		for err := error(nil); err == nil; {
+			_, err = syscall.Write(int(fd), []byte{'\n'})
+		}
+	})
+}
+
+// With tostop, a terminal suspends any process of a background group that writes to it.
+func TestHoldIsNotSuspendedByItsTerminal(t *testing.T) {
+	t.Parallel()
+	for name, job := range map[string]string{"foreground": `exec "$@"`, "background": `set -m; "$@" & wait`} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			master := must(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))
+			t.Cleanup(func() { master.Close() })
+			check(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
+			terminal := fmt.Sprint("/dev/pts/", must(unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)))
+			p.nodeUnder(fmt.Sprintf(`exec setsid -w -c sh -c 'stty tostop; %s' sh "$@" <%s >%[2]s 2>&1`, job, terminal), "a")
+			p.comes("a.leads")
+			p.successor()
+			moved(p, nil)
+			p.comes("b.leads")
+			p.neverBothLed()
+		})
+	}
+}
+
+func TestHoldDemotesADatabaseThatWasLeftLeading(t *testing.T) {
+	t.Parallel()
+	const stuck = `[ $TENURE_SHARD = orders ] && ./db demote a`
+	for name, script := range map[string]string{
+		"although it cannot start":            `"$@" --certs missing`,
+		"although another shard's hooks fail": `tenure=$1; shift 2; "$tenure" hold carts "$@"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.touch("a.leads")
+			p.nodeUnder(script, "a", "--demote", stuck, "--stop", stuck)
+			p.goes("a.leads")
+		})
+	}
+}
+
+func TestHoldKeepsTheLeaseUntilAStopHookWorks(t *testing.T) {
+	p := newPair(t)
+	// The demotion hangs in a group of its own, from which it would hit a later reign.
+	a := p.node("a", "--demote", `[ ! -e a.leads ] || timeout 600 sh -c 'echo $$ >demotion; sleep 600'`, "--stop", "[ -e mended ] && ./db demote a")
+	p.comes("a.leads")
+	p.successor()
+	terminated(p, a)
+	a.prints("the stop hook failed")
+	time.Sleep(10 * time.Second) // A ttl in which hold might give up, and another for the lease to end.
+	p.processesEnd("demotion")
+	p.touch("mended")
+	p.comes("b.leads")
+	a.succeeds()
+	p.neverBothLed()
+}

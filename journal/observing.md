@@ -1,10 +1,10 @@
 # Watching a server without slowing it
 
-**Counting.** The loop answers about 70,000 calls a second, and each has a wait to record. The Prometheus library's histogram cost 38-40 ns a
-reply (`BenchmarkReplied`, on a busy shared VM). Ours has buckets that double, so it finds one with a division and a count of bits, and costs
-15-16 ns, nearly all of it two atomic adds. That is a thousandth of a core. Plain counters that the loop copies out with its status would be
-cheaper still, but the log's writer and the sessions count too, and one mechanism is easier to read than two. Everything else is read at the
-scrape, from the status that the loop already publishes.
+**Counting.** The loop answers about 70,000 calls a second, and each has a wait to record. We first wrote our own histogram, which found its
+bucket with a division and a count of bits, because it was more than twice as fast as the Prometheus library's: 13 ns a reply against 33
+(`BenchmarkReplied`, at 2327fa7). That was the wrong figure to look at. The difference comes to 1.4 ms in each second, a seven-hundredth of a
+core, so the library's took its place, with the same buckets. Everything else is read at the scrape, from the status that the loop already
+publishes.
 
 The wait that is recorded starts when the loop takes a call in. A starved loop therefore looks better than it is; the lab measures from the node.
 

@@ -32,21 +32,26 @@ type Reading struct {
 // Metrics are those of one server. They are safe for concurrent use.
 type Metrics struct {
 	read     func() Reading
-	waits    [pb.Classes]histogram
-	syncs    histogram
+	waits    [pb.Classes]prometheus.Histogram
+	syncs    prometheus.Histogram
 	refusals []atomic.Uint64 // By reason.
 }
 
 // New returns metrics that call read once for each scrape.
 func New(read func() Reading) *Metrics {
-	return &Metrics{read: read, refusals: make([]atomic.Uint64, len(pb.Reason_name))}
+	m := &Metrics{read: read, refusals: make([]atomic.Uint64, len(pb.Reason_name))}
+	for class, name := range classNames {
+		m.waits[class] = newHistogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", prometheus.Labels{"class": name})
+	}
+	m.syncs = newHistogram("log_sync_seconds", "Time to write and sync a batch of log entries.", nil)
+	return m
 }
 
 // Replied counts the answers among the replies.
 func (m *Metrics) Replied(replies []replica.Reply) {
 	for i := range replies {
 		if r := &replies[i]; r.Answer != nil {
-			m.waits[r.Kind.Class].observe(r.Waited)
+			m.waits[r.Kind.Class].Observe(r.Waited.Seconds())
 			if refusal := r.Answer.GetRefusal(); refusal != nil {
 				m.Refused(refusal)
 			}
@@ -63,7 +68,7 @@ func (m *Metrics) Refused(refusal *pb.Refusal) {
 }
 
 // Synced counts one write and sync of the log.
-func (m *Metrics) Synced(took time.Duration) { m.syncs.observe(took) }
+func (m *Metrics) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
 
 // Handler serves the metrics, with those of the process and the Go runtime.
 func (m *Metrics) Handler() http.Handler {
@@ -81,10 +86,10 @@ var classNames = [pb.Classes]string{pb.Renewals: "renewals", pb.Grants: "grants"
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
 	s, reading := scrape(to), c.read()
-	for class, name := range classNames {
-		s.histogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", &c.waits[class], "class", name)
+	for _, waits := range c.waits {
+		waits.Collect(to)
 	}
-	s.histogram("log_sync_seconds", "Time to write and sync a batch of log entries.", &c.syncs)
+	c.syncs.Collect(to)
 	for reason := 1; reason < len(c.refusals); reason++ {
 		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())
 	}

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 )
@@ -90,19 +88,9 @@ func BenchmarkReplied(b *testing.B) {
 	for i := range replies {
 		replies[i] = replica.Reply{Answer: &pb.Answer{}, Waited: time.Duration(i*i) * time.Microsecond}
 	}
-	run := func(name string, count func([]replica.Reply)) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				count(replies)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(replies)), "ns/reply")
-		})
+	m := New(nil)
+	for b.Loop() {
+		m.Replied(replies)
 	}
-	run("ours", New(nil).Replied)
-	library := prometheus.NewHistogram(prometheus.HistogramOpts{Buckets: prometheus.ExponentialBuckets(firstBound.Seconds(), 2, bounds)})
-	run("library", func(replies []replica.Reply) {
-		for i := range replies {
-			library.Observe(replies[i].Waited.Seconds())
-		}
-	})
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(replies)), "ns/reply")
 }

@@ -1,158 +1,130 @@
 package report
 
 import (
-	"fmt"
+	"bytes"
+	"html/template"
+	"image/color"
 	"math"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 
 	"tenure/verify/history"
 	"tenure/verify/judge"
 )
 
-// The plot's size, in the units of its SVG. page.html leaves room around it for the labels.
-const (
-	plotWidth  = 1000
-	plotHeight = 170
-	// markerGap keeps the numbers of events that fire together from covering each other.
-	markerGap = 19
-	// colours is how many page.html defines.
-	colours = 10
-)
+const chartWidth, chartHeight, legendWidth = 820, 170, 70 // In points.
+
+// A chart shows some series over the timed period.
+type chart struct {
+	Title, Caption string
+	logarithmic    bool
+	series         []series
+}
 
 // A series is one value for each step of the timed period. NaN leaves a gap, and +Inf goes to the top.
 type series struct {
 	name   string
 	step   time.Duration
 	values []float64
-	filled bool
 }
 
-// A chart is laid out and ready for page.html to draw.
-type chart struct {
-	Title, Caption string
-	Lines          []line
-	Across, Up     []tick
-	Markers        []marker
-}
-
-type line struct {
-	Name, Path string
-	Colour     int
-	Filled     bool
-}
-
-type tick struct {
-	At    float64
-	Label string
-}
-
-// A marker is an event: a line at X, its number at LabelX, and a band for as long as it lasted.
-type marker struct {
-	X, LabelX, Width float64
-	Number           int
-	Text             string
-}
-
-// A scale, given the range of the data, returns round values that span it and a way to map a value to
-// a fraction of that span.
-type scale func(low, high float64) (ticks []float64, fraction func(float64) float64)
-
-func linearScale(_, high float64) (ticks []float64, fraction func(float64) float64) {
-	step := roundStep(high / 4)
-	for i := 0.0; i <= math.Ceil(high/step); i++ {
-		ticks = append(ticks, i*step)
+// SVG draws the chart, with a numbered line for each event.
+func (c chart) SVG(r *judge.Result) (template.HTML, error) {
+	p := plot.New()
+	p.X.Min, p.X.Max = 0, max(r.Ended-r.Began, time.Second).Seconds()
+	p.Y.Min, p.Y.Max = c.extent()
+	if c.logarithmic {
+		p.Y.Scale = plot.LogScale{}
+		p.Y.Tick.Marker = plot.LogTicks{Prec: -1}
 	}
-	return ticks, func(v float64) float64 { return v / ticks[len(ticks)-1] }
-}
-
-func logScale(low, high float64) (ticks []float64, fraction func(float64) float64) {
-	bottom, top := math.Floor(math.Log10(max(low, 0.01))), math.Floor(math.Log10(high))+1
-	for power := bottom; power <= top; power++ {
-		ticks = append(ticks, math.Pow(10, power))
+	grid := plotter.NewGrid()
+	grid.Vertical.Color = nil
+	grid.Horizontal.Color = color.Gray{Y: 225}
+	p.Add(grid)
+	p.Add(events(r, p.Y)...)
+	for i, s := range c.series {
+		style := draw.LineStyle{Color: plotutil.DarkColors[(i+2)%len(plotutil.DarkColors)], Width: 1.2}
+		for _, points := range s.steps(p.Y) {
+			p.Add(&plotter.Line{XYs: points, LineStyle: style})
+		}
+		p.Legend.Add(s.name, &plotter.Line{LineStyle: style})
 	}
-	return ticks, func(v float64) float64 { return (math.Log10(v) - bottom) / (top - bottom) }
+	p.Legend.Top = true
+	p.Legend.XOffs = legendWidth
+
+	canvas := vgsvg.New(chartWidth, chartHeight)
+	p.Draw(draw.Crop(draw.New(canvas), 0, -legendWidth, 0, 0))
+	var file bytes.Buffer
+	if _, err := canvas.WriteTo(&file); err != nil {
+		return "", err
+	}
+	_, element, _ := strings.Cut(file.String(), "<svg") // A page has no use for the XML declaration.
+	return template.HTML("<svg" + element), nil
 }
 
-// roundStep returns the first of 1, 2, 5, 10, ..., at any power of ten, that is no less than least.
-func roundStep(least float64) float64 {
-	power := math.Pow(10, math.Floor(math.Log10(least)))
-	for _, factor := range []float64{1, 2, 5} {
-		if factor*power >= least {
-			return factor * power
+// extent returns a range that holds every finite value, and 1.
+func (c chart) extent() (low, high float64) {
+	low, high = 1, 1
+	for _, s := range c.series {
+		for _, v := range s.values {
+			if !math.IsNaN(v) && !math.IsInf(v, 0) {
+				low = min(low, v)
+				high = max(high, v)
+			}
 		}
 	}
-	return 10 * power
+	if c.logarithmic {
+		return max(low/2, 0.01), 2 * high
+	}
+	return 0, 1.1 * high
 }
 
-func draw(r *judge.Result, title, caption string, scale scale, all ...series) chart {
-	c, length := chart{Title: title, Caption: caption}, max(r.Ended-r.Began, time.Second)
-	x := func(t time.Duration) float64 { return finite(plotWidth * float64(min(t, length)) / float64(length)) }
-	ticks, fraction := scale(extent(all))
-	y := func(v float64) float64 { return finite(plotHeight * (1 - min(max(fraction(v), 0), 1))) }
+// steps returns each unbroken part of the series as steps, since a value stands for a stretch of time.
+func (s series) steps(y plot.Axis) (parts []plotter.XYs) {
+	for i, v := range s.values {
+		if math.IsNaN(v) {
+			continue
+		}
+		if i == 0 || math.IsNaN(s.values[i-1]) {
+			parts = append(parts, nil)
+		}
+		from := float64(i) * s.step.Seconds()
+		v = min(max(v, y.Min), y.Max)
+		last := &parts[len(parts)-1]
+		*last = append(*last, plotter.XY{X: from, Y: v}, plotter.XY{X: from + s.step.Seconds(), Y: v})
+	}
+	return parts
+}
 
-	for _, v := range ticks {
-		c.Up = append(c.Up, tick{y(v), number(v)})
-	}
-	step := time.Duration(roundStep(float64(length) / 12))
-	for t := time.Duration(0); t <= length; t += step {
-		c.Across = append(c.Across, tick{x(t), number(t.Seconds()) + " s"})
-	}
-	for i, s := range all {
-		c.Lines = append(c.Lines, line{Name: s.name, Path: s.path(x, y), Colour: i % colours, Filled: s.filled})
-	}
+// events marks when each fired, with its number in the timeline. Those that fired together share a mark.
+func events(r *judge.Result, y plot.Axis) (marks []plot.Plotter) {
+	together := (r.Ended - r.Began) / 50
+	labels := plotter.XYLabels{}
 	for i, e := range r.Events {
 		if e.Fired == history.Never {
 			continue
 		}
-		m := marker{X: x(e.Fired - r.Began), Number: i + 1, Text: eventText(e)}
-		m.LabelX = m.X
-		for _, other := range c.Markers {
-			if math.Abs(other.LabelX-m.LabelX) < markerGap {
-				m.LabelX = other.LabelX + markerGap
-			}
+		x := (e.Fired - r.Began).Seconds()
+		marks = append(marks, &plotter.Line{
+			XYs:       plotter.XYs{{X: x, Y: y.Min}, {X: x, Y: y.Max}},
+			LineStyle: draw.LineStyle{Color: color.Gray{Y: 150}, Width: 0.5, Dashes: plotutil.Dashes(2)},
+		})
+		near := slices.IndexFunc(labels.XYs, func(at plotter.XY) bool { return math.Abs(at.X-x) < together.Seconds() })
+		if near >= 0 {
+			labels.Labels[near] += "," + strconv.Itoa(i+1)
+			continue
 		}
-		if e.Ended != history.Never {
-			m.Width = finite(x(e.Ended-r.Began) - m.X)
-		}
-		c.Markers = append(c.Markers, m)
+		labels.XYs = append(labels.XYs, plotter.XY{X: x, Y: y.Max})
+		labels.Labels = append(labels.Labels, strconv.Itoa(i+1))
 	}
-	return c
-}
-
-// extent returns a range that holds every finite value, and 1.
-func extent(all []series) (low, high float64) {
-	low, high = 1, 1
-	for _, s := range all {
-		for _, v := range s.values {
-			if !math.IsNaN(v) && !math.IsInf(v, 0) {
-				low, high = min(low, v), max(high, v)
-			}
-		}
-	}
-	return low, high
-}
-
-// path draws the series as steps, since each value stands for a stretch of time.
-func (s series) path(x func(time.Duration) float64, y func(float64) float64) string {
-	var b strings.Builder
-	drawing := s.filled
-	if s.filled {
-		fmt.Fprintf(&b, "M0 %d", plotHeight)
-	}
-	for i, v := range s.values {
-		switch from := time.Duration(i) * s.step; {
-		case math.IsNaN(v):
-			drawing = false
-		case drawing:
-			fmt.Fprintf(&b, "V%.1fH%.1f", y(v), x(from+s.step))
-		default:
-			fmt.Fprintf(&b, "M%.1f %.1fH%.1f", x(from), y(v), x(from+s.step))
-			drawing = true
-		}
-	}
-	if s.filled {
-		fmt.Fprintf(&b, "V%d", plotHeight)
-	}
-	return b.String()
+	numbers, _ := plotter.NewLabels(labels) // It refuses only points that are not finite.
+	return append(marks, numbers)
 }

@@ -92,7 +92,7 @@ func charts(r *judge.Result) []chart {
 	served := func(name string, kind history.Kind) series {
 		return bySecond(name, func(s judge.Second) float64 { return float64(s.Served[kind]) })
 	}
-	unled := series{name: "shards", step: judge.UnledStep, filled: true}
+	unled := series{name: "shards", step: judge.UnledStep}
 	for _, n := range r.Unled {
 		unled.values = append(unled.values, float64(n))
 	}
@@ -100,12 +100,16 @@ func charts(r *judge.Result) []chart {
 	for _, s := range r.Servers {
 		cores = append(cores, series{name: s.Name, step: time.Second, values: s.CoresBySecond})
 	}
+	renewals := waits(func(s judge.Second) judge.Waits { return s.Renew })
+	writes := waits(func(s judge.Second) judge.Waits { return s.Write })
+	throughput := []series{
+		served("renewals", history.Renew), served("writes", history.Write), served("heartbeats", history.Heartbeat), served("reads", history.Read),
+	}
 	return []chart{
-		draw(r, "Renewal waits", "ms, by the second in which they fell due", logScale, waits(func(s judge.Second) judge.Waits { return s.Renew })...),
-		draw(r, "Unled shards", "with an up replica and no up holder, at any time in each tenth of a second", linearScale, unled),
-		draw(r, "Throughput", "successes a second", linearScale, served("renewals", history.Renew), served("writes", history.Write),
-			served("heartbeats", history.Heartbeat), served("reads", history.Read)),
-		draw(r, "Write waits", "ms, by the second in which they fell due", logScale, waits(func(s judge.Second) judge.Waits { return s.Write })...),
-		draw(r, "Server CPU", "cores", linearScale, cores...),
+		{Title: "Renewal waits", Caption: "ms, by the second in which they fell due", series: renewals, logarithmic: true},
+		{Title: "Unled shards", Caption: "with an up replica and no up holder, at any time in each tenth of a second", series: []series{unled}},
+		{Title: "Throughput", Caption: "successes a second", series: throughput},
+		{Title: "Write waits", Caption: "ms, by the second in which they fell due", series: writes, logarithmic: true},
+		{Title: "Server CPU", Caption: "cores", series: cores},
 	}
 }

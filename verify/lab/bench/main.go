@@ -129,7 +129,7 @@ func (r row) summarize() error {
 		}
 	}
 	if r.name == "scaling" {
-		return os.WriteFile(filepath.Join(*out, "scaling.svg"), plot(r.figures, medians), 0o644)
+		return plotScaling(filepath.Join(*out, "scaling.svg"), r.figures, medians)
 	}
 	return nil
 }

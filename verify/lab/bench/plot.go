@@ -2,52 +2,55 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"slices"
+	"os"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/plotutil"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 )
 
-// The size of a panel, and of the margin around its axes.
-const panelWidth, panelHeight, margin = 230, 180, 36
+const panelWidth, panelHeight, gap = 200, 150, 14 // In points.
 
-// plot draws a panel for each figure and series. Axes start at zero, so a cost in proportion to its load
-// would follow the dotted line from the origin through the first point.
-func plot(figures []string, medians map[[2]string]float64) []byte {
-	var b bytes.Buffer
-	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="11" text-anchor="middle">`+"\n",
-		panelWidth*len(allSeries), panelHeight*len(figures))
-	fmt.Fprintln(&b, `<rect width="100%" height="100%" fill="white"/>`)
+// plotScaling writes an SVG with a panel for each figure and series.
+func plotScaling(path string, figures []string, medians map[[2]string]float64) error {
+	tiles := draw.Tiles{Rows: len(figures), Cols: len(allSeries), PadX: gap, PadY: gap}
+	canvas := vgsvg.New(vg.Length(panelWidth*tiles.Cols), vg.Length(panelHeight*tiles.Rows))
 	for row, figure := range figures {
 		for column, s := range allSeries {
-			var costs []float64
-			for _, v := range s.values {
-				costs = append(costs, medians[[2]string{s.point(v).name, figure}])
+			var costs plotter.XYs
+			for _, load := range s.values {
+				if cost := medians[[2]string{s.point(load).name, figure}]; cost > 0 { // Otherwise it has not been run.
+					costs = append(costs, plotter.XY{X: float64(load), Y: cost})
+				}
 			}
-			fmt.Fprintf(&b, `<g transform="translate(%d %d)">`+"\n", column*panelWidth+margin, (row+1)*panelHeight-margin)
-			panel(&b, figure+" by "+s.field, s.values, costs)
-			fmt.Fprintln(&b, "</g>")
+			p, err := panel(figure+" by "+s.field, costs)
+			if err != nil {
+				return fmt.Errorf("plot %s by %s: %w", figure, s.field, err)
+			}
+			p.Draw(tiles.At(draw.New(canvas), column, row))
 		}
 	}
-	fmt.Fprintln(&b, "</svg>")
-	return b.Bytes()
+	var svg bytes.Buffer
+	_, err := canvas.WriteTo(&svg)
+	return errors.Join(err, os.WriteFile(path, svg.Bytes(), 0o644))
 }
 
-func panel(b *bytes.Buffer, title string, loads []int, costs []float64) {
-	const width, height = panelWidth - 2*margin, panelHeight - 2*margin
-	fmt.Fprintf(b, `<text x="%d" y="%d" font-weight="bold">%s</text>`+"\n", width/2, -height-22, title)
-	fmt.Fprintf(b, `<path d="M0 %dV0H%d" fill="none" stroke="gray"/>`+"\n", -height, width)
-	var line string
-	for i, cost := range costs {
-		if cost == 0 { // It has not been run.
-			continue
-		}
-		x, y := width*float64(loads[i])/float64(slices.Max(loads)), -height*cost/slices.Max(costs)
-		if line == "" {
-			reach := min(width/x, height/-y)
-			fmt.Fprintf(b, `<path d="M0 0L%.1f %.1f" stroke="gray" stroke-dasharray="2"/>`+"\n", x*reach, y*reach)
-		}
-		line += fmt.Sprintf("%.1f,%.1f ", x, y)
-		fmt.Fprintf(b, `<circle cx="%.1f" cy="%.1f" r="3" fill="teal"/>`, x, y)
-		fmt.Fprintf(b, `<text x="%.1f" y="%.1f">%.4g</text><text x="%.1f" y="14">%d</text>`+"\n", x, y-7, cost, x, loads[i])
+// panel has axes that start at zero, so a cost in proportion to its load would follow the dotted line
+// from the origin through the first point.
+func panel(title string, costs plotter.XYs) (*plot.Plot, error) {
+	p := plot.New()
+	p.Title.Text = title
+	p.X.Min, p.Y.Min = 0, 0
+	if len(costs) == 0 {
+		return p, nil
 	}
-	fmt.Fprintf(b, `<polyline points="%s" fill="none" stroke="teal"/>`+"\n", line)
+	proportion := plotter.NewFunction(func(load float64) float64 { return load * costs[0].Y / costs[0].X })
+	proportion.Dashes = plotutil.Dashes(2)
+	p.Add(proportion)
+	return p, plotutil.AddLinePoints(p, costs)
 }

@@ -64,7 +64,7 @@ func (s *Server) Probe(call *pb.Call) {
 func (n *Node) WriteOnce(s *Server, call *pb.Call, plain bool) {
 	w, i := n.w, len(n.w.ops)
 	w.recordCall(history.Op{Node: n.number, Sent: w.now}, call, nil)
-	s.call(call, plain, func(a *pb.Answer) { w.ops[i].Outcome, w.ops[i].Ended = outcomeOf(a), w.now })
+	s.call(call, plain, func(a *pb.Answer) { w.ops[i].Outcome, w.ops[i].Ended = history.OutcomeOf(a), w.now })
 }
 
 // wrote takes a write as it commits.
@@ -84,7 +84,7 @@ func (w *World) checkEffects() {
 }
 
 func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
-	op.Outcome = outcomeOf(a)
+	op.Outcome = history.OutcomeOf(a)
 	shard := func(name string) int32 { return numberOf(&w.shards, name) }
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
@@ -130,20 +130,6 @@ func (a *answers) addVersion(v version) {
 	if v.revision != 0 {
 		a.versions = append(a.versions, v)
 	}
-}
-
-func outcomeOf(a *pb.Answer) history.Outcome {
-	switch reason := a.GetRefusal().GetReason(); {
-	case a == nil || reason == pb.Reason_OUTCOME_UNKNOWN:
-		return history.Unknown
-	case a.GetRefusal() == nil || reason == pb.Reason_NOT_FOUND:
-		return history.OK
-	case reason == pb.Reason_STALE_TOKEN:
-		return history.Stale
-	case reason == pb.Reason_HELD:
-		return history.Held
-	}
-	return history.Refused
 }
 
 // Judge checks every answer so far, given the ttl of all leases, and returns how many there were. Values

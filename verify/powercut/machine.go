@@ -1,0 +1,224 @@
+package powercut
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tenure/internal/server"
+	"tenure/internal/storage/disk"
+)
+
+const (
+	dataDir            = "/tenure"
+	grpcPort, raftPort = "7400", "7401"
+)
+
+// A machine has a disk, and runs one server process at a time.
+type machine struct {
+	run  *run
+	name string
+	// slowBy is added to each sync, in nanoseconds.
+	slowBy atomic.Int64
+
+	mu       sync.Mutex
+	volume   *volume
+	process  *process // The newest, which may be dead.
+	scrapped bool
+}
+
+// A process is one call of server.Run.
+type process struct {
+	machine  *machine
+	volume   *volume
+	endpoint *endpoint
+	// terminated is SIGTERM, and died is its end, however that came.
+	terminated, died context.Context
+	terminate, die   context.CancelFunc
+	// A sync has failed, so it has reason to stop.
+	diskFailed atomic.Bool
+
+	speech
+}
+
+func (p *process) dead() bool     { return p.died.Err() != nil }
+func (p *process) String() string { return p.machine.name }
+
+func (m *machine) address() string { return net.JoinHostPort(m.name, grpcPort) }
+func (m *machine) String() string  { return m.name }
+
+// start starts a process, unless one is running.
+func (m *machine) start() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.scrapped || m.process != nil && !m.process.dead() {
+		return
+	}
+	p := &process{machine: m, volume: m.volume}
+	p.died, p.die = context.WithCancel(context.Background())
+	p.terminated, p.terminate = context.WithCancel(p.died)
+	p.endpoint = m.run.network.join(m.name, p)
+	m.process = p
+	m.run.count(Starts)
+	go p.serve()
+}
+
+func (p *process) serve() {
+	m, r := p.machine, p.machine.run
+	files := p.volume.mount()
+	files.before = p.beforeChange
+	files.dead = p.dead
+	err := server.Run(p.terminated, server.Options{
+		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint,
+		Disk:     disk.Disk{FS: files, FlushEvery: r.flushEvery, Fatal: p.exit},
+		LogLimit: r.logLimit, SnapshotRate: r.snapshotRate, Linger: r.linger,
+		Log: slog.New(lastWords{r.log.Handler(), p}).With("on", m.name),
+	})
+	p.ended(err)
+}
+
+// exit is os.Exit.
+func (p *process) exit(err error) {
+	p.ended(err)
+	select {}
+}
+
+func (p *process) ended(err error) {
+	switch {
+	case p.dead():
+		return
+	case p.diskFailed.Load() && errors.Is(err, syscall.EIO):
+	case err != nil, p.terminated.Err() == nil:
+		p.machine.run.violate(keepsRunning, "%s ended with the error %v", p, err)
+	}
+	p.kill()
+}
+
+func (p *process) beforeChange(c change) error {
+	r := p.machine.run
+	if c.call == syncCall {
+		time.Sleep(rand.N(r.syncTime()+1) + time.Duration(p.machine.slowBy.Load()))
+	}
+	if p.dead() {
+		return nil
+	}
+	return r.beforeChange(p, c)
+}
+
+// kill is SIGKILL. The kernel keeps what was written, unsynced as it is, and closes the connections.
+func (p *process) kill() {
+	p.die()
+	p.endpoint.reset()
+}
+
+func (m *machine) running() *process {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.process
+}
+
+// cutPower leaves so much of what was unsynced on each machine's disk. Every process dies before any disk
+// is looked at, so none can tell of a sync that its disk does not keep.
+func cutPower(percent int, machines ...*machine) {
+	for _, m := range machines {
+		m.running().die()
+	}
+	for _, m := range machines {
+		m.replaceVolume(func(v *volume) *volume { return v.afterPowerCut(percent) })
+	}
+}
+
+// replaceVolume leaves the machine switched off.
+func (m *machine) replaceVolume(with func(*volume) *volume) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.process.die()
+	m.volume = with(m.volume)
+}
+
+// image copies the disk's blocks while it is in use.
+func (m *machine) image() *volume {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.volume.afterPowerCut(0)
+}
+
+// stop is SIGTERM, and waits for the process to end.
+func (m *machine) stop() {
+	p := m.running()
+	p.terminate()
+	select {
+	case <-p.died.Done():
+	case <-time.After(patience):
+		m.run.violate(progress, "%s has not stopped, %v after it was asked to", m, patience)
+	}
+}
+
+// scrap switches the machine off for good.
+func (m *machine) scrap() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.scrapped = true
+	m.process.kill()
+}
+
+func (m *machine) isScrapped() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.scrapped
+}
+
+// lastWords keeps a dead process out of the trace.
+type lastWords struct {
+	slog.Handler
+	process *process
+}
+
+func (h lastWords) Enabled(ctx context.Context, level slog.Level) bool {
+	return !h.process.dead() && h.Handler.Enabled(ctx, level)
+}
+
+func (h lastWords) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return lastWords{h.Handler.WithAttrs(attrs), h.process}
+}
+
+// newMachine starts a server on an empty disk.
+func (r *run) newMachine() *machine {
+	r.mu.Lock()
+	m := &machine{run: r, name: fmt.Sprint("s", len(r.everyMachine)+1), volume: newVolume()}
+	m.start()
+	r.everyMachine = append(r.everyMachine, m)
+	r.mu.Unlock()
+	go r.watchID(m)
+	return m
+}
+
+// machines returns those that have not been scrapped.
+func (r *run) machines() (machines []*machine) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.everyMachine {
+		if !m.isScrapped() {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+func (r *run) machine(name string) *machine {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.everyMachine {
+		if m.name == name {
+			return m
+		}
+	}
+	panic("there is no machine " + name)
+}

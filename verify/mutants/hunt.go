@@ -1,0 +1,80 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"tenure/verify/sim"
+)
+
+// A hunt by power cuts plays four seeds at a time on each of these.
+const powercutCores = 4
+
+// failNamedTests requires that each test fails by itself.
+func failNamedTests(b *bug) (how string, err error) {
+	how = "fails"
+	for pkg, tests := range b.tests {
+		how += " " + strings.ReplaceAll(strings.Join(tests, " "), storyTest, "")
+		err = errors.Join(err, b.withProgram(pkg, []string{"test", "-c", "-vet=off"}, func(program string) (err error) {
+			for _, test := range tests {
+				err = errors.Join(err, fail(program, pkg, test))
+			}
+			return err
+		}))
+	}
+	return how, err
+}
+
+// fail does not take a timeout for a failure, since a busy machine could cause one.
+func fail(program, pkg, test string) error {
+	cmd := exec.Command(program, "-test.timeout=2m", "-test.run=^"+strings.ReplaceAll(test, "/", "$/^")+"$")
+	cmd.Dir = pkg
+	if out, _ := cmd.Output(); !bytes.Contains(out, []byte("--- FAIL: "+test+" ")) {
+		return fmt.Errorf("%s does not fail", test)
+	}
+	return nil
+}
+
+var failure = regexp.MustCompile(`(?m)^seed (\d+): at [\d.]+ s, ([^:]+):`)
+
+// search returns the first failure that a program prints. It starts from seed 1, so the seed is also about how many it took.
+func search(b *bug, pkg string, args ...string) (seed uint64, promise string, err error) {
+	err = b.withProgram(pkg, []string{"build"}, func(program string) error {
+		cmd := exec.Command(program, args...)
+		cmd.Dir = filepath.Dir(program) // Whatever it leaves is deleted with it.
+		out, err := cmd.Output()
+		found := failure.FindSubmatch(out)
+		if found == nil {
+			return errors.Join(errors.New("no seed broke a promise"), err)
+		}
+		promise = string(found[2])
+		seed, err = strconv.ParseUint(string(found[1]), 10, 64)
+		return err
+	})
+	return seed, promise, err
+}
+
+func simulate(b *bug) (how string, err error) {
+	seed, promise, err := search(b, "cmd/tenure-lab", "sim", "--seed=1", fmt.Sprint("--runs=", *simSeeds))
+	if err != nil {
+		return "", err
+	}
+	if _, err := sim.Run(seed, nil, false); err != nil {
+		return "", fmt.Errorf("seed %d fails without the bug too: %w", seed, err)
+	}
+	return fmt.Sprintf("simulated seed %d breaks %q", seed, promise), nil
+}
+
+// cutPower cannot replay the seed without the bug. That the same search passes without it is for `make powercut` to show.
+func cutPower(b *bug) (how string, err error) {
+	parallel := 4 * min(powercutCores, runtime.GOMAXPROCS(0))
+	seed, promise, err := search(b, "verify/powercut/search", fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
+	return fmt.Sprintf("power cuts of seed %d break %q", seed, promise), err
+}

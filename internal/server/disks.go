@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
@@ -144,7 +145,7 @@ func (h *host) tidy() {
 			return
 		}
 		status, limit := h.status.Load(), cmp.Or(h.LogLimit, DefaultLogLimit)
-		base, err := h.log.Trim(h.store.Synced(), status.Needed, min(keptLogBytes, limit), limit)
+		base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: status.Needed, Keep: min(keptLogBytes, limit), Limit: limit})
 		if d := status.Description; err == nil && d.Server.Role == pb.Voter && !d.Configuration.Joint {
 			err = h.dir.DropAsides()
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
@@ -27,8 +28,6 @@ const (
 	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
 	publishEvery = 20 * time.Millisecond
-	// A stopping server stays at least the first for its sessions to move, and at most the second.
-	minStopTime, maxStopTime = 300 * time.Millisecond, 2 * time.Second
 	// When this many events wait, those who post more wait too.
 	maxEvents = 256
 )
@@ -226,7 +225,7 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
 	}
-	if waited := now.Sub(min(stoppingSince, now)); waited > maxStopTime || waited > minStopTime && h.replica.Idle() {
+	if stoppingSince != mono.Never && hosting.MayStop(now.Sub(stoppingSince), h.replica.Idle()) {
 		h.finish(&ending{})
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -168,7 +169,7 @@ func TestInstallKeepsTheLogOnlyIfItHoldsTheSnapshotsEntry(t *testing.T) {
 func TestInstallRefusesASnapshotThatIsOlderThanTheLogOrDamaged(t *testing.T) {
 	dir := member(t, disktest.On(vfs.NewMem()), "dir")
 	defer dir.Close()
-	_, err := dir.Log().Trim(5, 5, 0, 0)
+	_, err := dir.Log().Trim(hosting.Retention{Flushed: 5, Needed: 5})
 	must(t, err)
 	refused := func(staged string) {
 		if err := dir.Install(staged); !errors.Is(err, ErrUnusable) || errors.Is(err, disk.ErrCorrupt) {

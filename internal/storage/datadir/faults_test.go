@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -31,7 +32,10 @@ func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
 			func() error { appendEntries(t, dir, 2, 2, 1); return nil },
 			func() error { appendEntries(t, dir, 3, 3, 1); return nil },
 			func() error { return errors.Join(dir.Store().Update(writeState(2, 2, 1)), dir.Store().Flush()) },
-			func() error { _, err := dir.Log().Trim(dir.Store().Synced(), 9, 0, 0); return err },
+			func() error {
+				_, err := dir.Log().Trim(hosting.Retention{Flushed: dir.Store().Synced(), Needed: 9})
+				return err
+			},
 			func() error { return dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Retired: true}) },
 			func() error { return dir.Install(stage(t, dir, 3, 1)) },
 			func() error { return dir.Install(stage(t, dir, 20, 2)) },
@@ -83,7 +87,7 @@ func worked(t *testing.T) (*vfs.MemFS, summary) {
 	dir := open(t, disktest.On(mem), "dir")
 	appendEntries(t, dir, 11, 20, 1)
 	must(t, errors.Join(dir.Store().Update(writeState(6, 12, 1)), dir.Store().Flush()))
-	_, err := dir.Log().Trim(7, 7, 0, 0)
+	_, err := dir.Log().Trim(hosting.Retention{Flushed: 7, Needed: 7})
 	must(t, err)
 	must(t, dir.Store().Update(writeState(13, 15, 1)))
 	want, err := summarize(t, dir)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -58,7 +59,7 @@ func BenchmarkUnevenTraffic(b *testing.B) {
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	behind.Go(func() {
 		for ; !done.Load(); time.Sleep(time.Second) {
-			base, err := l.Trim(last.Load(), last.Load(), 64<<20, 0)
+			base, err := l.Trim(hosting.Retention{Flushed: last.Load(), Needed: last.Load(), Keep: 64 << 20})
 			if err == nil {
 				_, err = l.Read(base.Index+1, 1<<20)
 			}

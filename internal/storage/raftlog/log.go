@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 )
@@ -111,7 +112,7 @@ func (l *Log) Close() error { return l.db.Close() }
 func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
 	t := l.written()
 	if hard != nil {
-		t.hard = hardState{hard.GetTerm(), hard.GetVote(), hard.GetCommit()}
+		t.hard = hardStateOf(hard)
 	}
 	b := l.db.NewBatchWithSize(batchSize(entries))
 	defer b.Close()
@@ -173,7 +174,6 @@ func (l *Log) commit(b *pebble.Batch, t tail, sync bool) error {
 }
 
 // Reset durably empties the log, and makes a snapshot's last entry its base and its commit index.
-// The term and vote stay, unless the snapshot proves that a later term has begun.
 func (l *Log) Reset(to *wire.EntryID) error {
 	l.cutting.Lock()
 	defer l.cutting.Unlock()
@@ -184,10 +184,7 @@ func (l *Log) Reset(to *wire.EntryID) error {
 		return err
 	}
 	t.last = position{index: to.Index, term: to.Term}
-	if t.hard.term < to.Term {
-		t.hard = hardState{term: to.Term}
-	}
-	t.hard.commit = to.Index
+	t.hard = hardStateOf(hosting.AfterSnapshot(l.HardState(), to))
 	if err := putEntry(b, t.last, &raftpb.Entry{}); err != nil {
 		return err
 	}
@@ -197,20 +194,17 @@ func (l *Log) Reset(to *wire.EntryID) error {
 	return l.cut(t.last)
 }
 
-// Trim cuts entries from the front of the log, and returns its base. It cuts nothing after synced,
-// which is what the state would not need again after a crash, and leaves at least keepBytes. Within
-// those bounds it keeps the entries after needed, or else the newest limitBytes if they are more than
-// that. It does not trouble the disk for less than an eighth of keepBytes.
-func (l *Log) Trim(synced, needed uint64, keepBytes, limitBytes int64) (*wire.EntryID, error) {
+// Trim cuts from the front of the log the synced entries that a retention in bytes does not keep, and
+// returns its base. It does not trouble the disk for less than an eighth of Keep.
+func (l *Log) Trim(retention hosting.Retention) (*wire.EntryID, error) {
 	l.cutting.Lock()
 	defer l.cutting.Unlock()
 	l.mu.Lock()
 	base, t := l.base, l.synced
 	l.mu.Unlock()
 
-	firstKept, err := l.search(base.index+1, min(synced, t.last.index)+1, func(p position) bool {
-		after, with := t.last.end-p.end, t.last.end-p.start
-		return after < keepBytes || p.index > needed && with <= limitBytes
+	firstKept, err := l.search(base.index+1, t.last.index+1, func(p position) bool {
+		return retention.Keeps(p.index, p.end-p.start, t.last.end-p.end)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("trim the log: %w", err)
@@ -219,7 +213,7 @@ func (l *Log) Trim(synced, needed uint64, keepBytes, limitBytes int64) (*wire.En
 	if err != nil {
 		return nil, fmt.Errorf("trim the log: %w", err)
 	}
-	if next.end-base.end <= keepBytes/8 {
+	if next.end-base.end <= retention.Keep/8 {
 		return base.id(), nil
 	}
 	return next.id(), l.cut(next)

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -92,7 +93,7 @@ func step(t *testing.T, random *rand.Rand, l *Log, m model) (_ model, durable bo
 	term, vote, commit, from := m.hard.GetTerm(), m.hard.GetVote(), m.hard.GetCommit(), m.last()+1
 	switch random.IntN(12) {
 	case 0:
-		base, err := l.Trim(commit, commit, 0, 0)
+		base, err := l.Trim(hosting.Retention{Flushed: commit, Needed: commit})
 		must(t, err)
 		return m.cutAt(base), false
 	case 1:
@@ -167,7 +168,7 @@ func TestLoadFindsEachTermAndTheUnappliedEntries(t *testing.T) {
 	l := create(t, disktest.On(vfs.NewMem()))
 	defer l.Close()
 	must(t, l.Append(hard(9, 2, 300), slices.Concat(run(1, 100, 1, 100), run(101, 101, 4, 100), run(102, 400, 9, 100)), true))
-	_, err := l.Trim(50, 50, 0, 0)
+	_, err := l.Trim(hosting.Retention{Flushed: 50, Needed: 50})
 	must(t, err)
 	c, err := l.Load(398)
 	must(t, err)
@@ -203,7 +204,7 @@ func TestTrimObeysEachBound(t *testing.T) {
 	} {
 		l := create(t, disktest.On(vfs.NewMem()))
 		must(t, l.Append(nil, run(1, 100, 3, entry-entryHeaderSize), true))
-		base, err := l.Trim(c.synced, c.needed, c.keep, c.limit)
+		base, err := l.Trim(hosting.Retention{Flushed: c.synced, Needed: c.needed, Keep: c.keep, Limit: c.limit})
 		must(t, err)
 		if base.Index != c.want || l.Size() != int64(100-c.want)*entry {
 			t.Errorf("%s: cut at %d leaving %d bytes, want at %d", c.why, base.Index, l.Size(), c.want)
@@ -236,7 +237,7 @@ func TestReadersAndTheTrimmerRunBesideTheWriter(t *testing.T) {
 	var others sync.WaitGroup
 	others.Go(func() {
 		for !done.Load() {
-			if _, err := l.Trim(math.MaxInt64, math.MaxInt64, 20_000, 0); err != nil {
+			if _, err := l.Trim(hosting.Retention{Flushed: math.MaxInt64, Needed: math.MaxInt64, Keep: 20_000}); err != nil {
 				t.Error(err)
 			}
 		}

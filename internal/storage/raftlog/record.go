@@ -79,6 +79,10 @@ func decodeEntry(index uint64, value []byte) (*raftpb.Entry, error) {
 
 type hardState struct{ term, vote, commit uint64 }
 
+func hardStateOf(h *raftpb.HardState) hardState {
+	return hardState{h.GetTerm(), h.GetVote(), h.GetCommit()}
+}
+
 func (h hardState) encode() []byte {
 	value := binary.BigEndian.AppendUint64(make([]byte, 0, tailSize), h.term)
 	value = binary.BigEndian.AppendUint64(value, h.vote)

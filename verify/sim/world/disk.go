@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -68,11 +69,8 @@ func (d *Disk) install(s *store) {
 	if d.term(s.applied.Index) == s.applied.Term {
 		return
 	}
-	hard := &raftpb.HardState{Term: new(s.applied.Term), Commit: new(s.applied.Index)}
-	if d.Hard.GetTerm() >= s.applied.Term {
-		hard.Term, hard.Vote = d.Hard.Term, d.Hard.Vote
-	}
-	d.Hard, d.Base, d.Entries = hard, s.applied, nil
+	d.Hard = hosting.AfterSnapshot(d.Hard, s.applied)
+	d.Base, d.Entries = s.applied, nil
 }
 
 // load reads what a replica starts from.

@@ -8,6 +8,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -232,8 +233,11 @@ func (h *host) trim() {
 		return
 	}
 	h.disk.state, h.flushedAt = h.store.clone(), h.w.now
-	allBut := func(n uint64) uint64 { return h.disk.Last() - min(n, h.disk.Last()) }
-	through := min(h.store.applied.Index, allBut(h.w.KeepEntries), max(h.Status().Needed, allBut(h.w.LimitEntries)))
+	retention := hosting.Retention{Flushed: h.disk.state.applied.Index, Needed: h.Status().Needed, Keep: int64(h.w.KeepEntries), Limit: int64(h.w.LimitEntries)}
+	through := h.disk.Base.Index
+	for next := through + 1; next <= h.disk.Last() && !retention.Keeps(next, 1, int64(h.disk.Last()-next)); next++ {
+		through = next
+	}
 	if through > h.disk.Base.Index {
 		h.disk.trim(through)
 		h.replica.Trimmed(h.disk.Base)

@@ -1,7 +1,8 @@
-# Everything here needs only Go, except `acceptance`, which installs Debian packages.
+# Everything here needs only Go, except `acceptance` and `audit`, which install Debian packages.
 export CGO_ENABLED := 0
+INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers bench test sim mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers bench test sim powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -25,14 +26,20 @@ SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
 
-# Plants real bugs, one at a time, and fails unless the simulator finds each and every scripted story
-# fails without its guard.
+# Real servers on disks that lose power. Two seeds to a core run at once, and each takes half a minute.
+CUTS ?= 64
+powercut:
+	go run ./verify/powercut/search -runs $(CUTS)
+
+# Plants real bugs, one to a build, and fails unless the simulator, the power cuts or the tests that it names find each.
 mutants:
 	go run ./verify/mutants
 
-# An independent check of every promise, in two and a half minutes. It needs ip, nft and user namespaces.
+# An independent check of every promise, in two and a half minutes. It needs user namespaces, and root
+# if ip or nft is missing.
 SEED ?= 1
 audit: build
+	command -v ip && command -v nft || $(INSTALL) iproute2 nftables
 	go run ./verify/audit -seed $(SEED)
 
 # Each workload of reshaping/ and fleet/, by the command in its opening comment: a quarter of an hour, as
@@ -51,8 +58,7 @@ PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 pro
 	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd
 
 acceptance: tools
-	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || \
-		{ apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends $(PACKAGES); }
+	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(PACKAGES)
 	go test -tags acceptance -count 1 -timeout 5m -run Acceptance -v ./verify/e2e
 
 lint: tools

@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
 	"tenure/verify/sim/world"
 )
@@ -122,7 +123,7 @@ func (r *run) stop(s *world.Server, how func()) bool {
 	how()
 	return r.lift(r.outage(), func() {
 		s.Start()
-		r.lift(pick(r, 100*ms, world.MaxStopTime), s.Start) // One that was asked to stop may still have been handing over.
+		r.lift(pick(r, 100*ms, hosting.MaxStopTime), s.Start) // One that was asked to stop may still have been handing over.
 	})
 }
 

@@ -44,7 +44,7 @@ type host struct {
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
 	choresAt, flushedAt Time
-	stopBy              Time // Zero unless it is stopping.
+	stopAskedAt         Time // Zero unless it is stopping.
 }
 
 func (s *Server) boot(disk replica.Disk) {
@@ -116,7 +116,7 @@ func (h *host) tick() {
 		h.publish()
 		h.trim()
 	}
-	if h.stopBy != 0 && (h.replica.Idle() || h.w.now >= h.stopBy) {
+	if h.stopAskedAt != 0 && hosting.MayStop(h.w.now-h.stopAskedAt, h.replica.Idle()) {
 		h.close()
 		h.logf("has stopped")
 		h.exit()
@@ -265,7 +265,7 @@ func (h *host) close() {
 func (h *host) end(end *replica.End) {
 	h.logf("gives up the id %x: %s", h.ID(), end.Reason)
 	h.w.ended(h.Server, end)
-	stopping := h.stopBy != 0
+	stopping := h.stopAskedAt != 0
 	h.halt()
 	if h.format(); !stopping {
 		h.boot(h.disk.load())

@@ -2,7 +2,6 @@ package world
 
 import (
 	"slices"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
@@ -10,9 +9,6 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
-
-// MaxStopTime is how long a server takes at most when asked to stop, handed over or not.
-const MaxStopTime = 2 * time.Second
 
 // A Server is a machine with a disk, on which a replica may be running. Its name is also its address.
 type Server struct {
@@ -98,7 +94,7 @@ func (s *Server) ID() uint64 { return s.disk.Identity.Id }
 func (s *Server) Up() bool   { return s.host != nil }
 
 // Stopping reports whether the server has been asked to stop, and has not yet.
-func (s *Server) Stopping() bool { return s.Up() && s.host.stopBy != 0 }
+func (s *Server) Stopping() bool { return s.Up() && s.host.stopAskedAt != 0 }
 
 // InOffice reports whether the server believes that it leads.
 func (s *Server) InOffice() bool { return s.Up() && s.host.replica.InOffice() != 0 }
@@ -156,7 +152,7 @@ func (s *Server) Terminate() {
 		s.logf("is asked to stop")
 		h.after(0, func() {
 			h.replica.Stop()
-			h.stopBy = s.w.now + MaxStopTime
+			h.stopAskedAt = s.w.now
 			h.publish()
 		})
 	}

@@ -49,7 +49,7 @@ func (h *host) chunkArrived() {
 	case d.left > 0:
 		h.fetchChunk()
 		return
-	case h.stopBy == 0 && h.replica.Wants(h.Clock(), d.state.applied.Index):
+	case h.stopAskedAt == 0 && h.replica.Wants(h.Clock(), d.state.applied.Index):
 		h.install(d.state)
 		return
 	}

@@ -20,7 +20,7 @@ type pair struct{ *cluster }
 
 func newPair(t *testing.T) pair {
 	p := pair{newCluster(t).founded()}
-	check(t, os.Symlink(must(filepath.Abs("testdata/db")), p.path("db")))
+	check(t, exec.Command("cp", "testdata/db", p.dir).Run())
 	return p
 }
 
@@ -80,55 +80,60 @@ func (p pair) neverBothLed() {
 	}
 }
 
-// Faults that befall a.
+// A fault befalls a.
+type fault func(p pair, a *process)
+
 func moved(p pair, _ *process)      { p.tenure("lease", "move", "orders", "b") }
 func terminated(_ pair, a *process) { a.signal(syscall.SIGTERM) }
 func hungUp(_ pair, a *process)     { a.signal(syscall.SIGHUP) }
 func killed(_ pair, a *process)     { a.signal(syscall.SIGKILL) }
 func frozen(_ pair, a *process)     { a.freeze() }
-func leftAlone(pair, *process)      {}
 
-func killedBelow(prefix string) func(pair, *process) {
+func killedBelow(prefix string) fault {
 	return func(_ pair, a *process) { a.signalBelow(syscall.SIGKILL, prefix) }
 }
 
 func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 	t.Parallel()
 	const (
-		// These two take three seconds, and the rest take until b leads.
+		// These take three seconds.
 		newGroup   = "timeout 60 ./db slowly 30"
-		handedOver = "./db ask"
+		handedOver = "exec ./db ask"
+		background = "(setsid ./db slowly 30 &)"
+		// These take until b leads.
 		doubleFork = "(env -i setsid ./db slowly 6000 &)"
 		hangs      = doubleFork + "; sleep 600"
+		// The test would give up before such a lease had run out, so it has to be released.
+		released = "--ttl=60s "
 	)
+	promoterKilled := killedBelow("tenure promoter")
 	for name, test := range map[string]struct {
-		promote, promoteTime string
-		fault                func(pair, *process)
+		promote, flags string
+		faults         []fault
 	}{
-		"it has left its group, and the shard is moved":   {newGroup, "1m", moved},
-		"it has left its group, and the watchdog dies":    {newGroup, "1m", killedBelow("tenure watchdog")},
-		"it has left its group, and the promoter dies":    {newGroup, "12s", killedBelow("tenure promoter")},
-		"a daemon has it, and the shard is moved":         {handedOver, "1m", moved},
-		"a daemon has it, and hold is asked to stop":      {handedOver, "1m", terminated},
-		"a daemon has it, and the hook is killed":         {"exec " + handedOver, "12s", killedBelow("/bin/sh ./db ask")},
-		"the hook succeeds early, and the shard is moved": {"(setsid ./db slowly 30 &)", "1m", moved},
-		"it has forked twice, and the hook fails":         {doubleFork + "; sleep 2; false", "1m", leftAlone},
-		"it has forked twice, and the hook is late":       {hangs, "3s", leftAlone},
-		"it has forked twice, and hold is killed":         {hangs, "1m", killed},
-		"it has forked twice, and hold is frozen":         {hangs, "1m", frozen},
-		"it has forked twice, and hold and watchdog are killed": {hangs, "1m", func(p pair, a *process) {
-			frozen(p, a)
-			a.signalBelow(syscall.SIGKILL, "tenure watchdog")
-			killed(p, a)
-		}},
+		"it has left its group, and the shard is moved":  {newGroup, released, []fault{moved}},
+		"it has left its group, and the watchdog dies":   {newGroup, released, []fault{killedBelow("tenure watchdog")}},
+		"it has left its group, and the promoter dies":   {newGroup, released + "--promote-time=12s", []fault{promoterKilled}},
+		"a daemon has it, and the shard is moved":        {handedOver, released, []fault{moved}},
+		"a daemon has it, and hold is asked to stop":     {handedOver, released, []fault{terminated}},
+		"a daemon has it, and the hook is killed":        {handedOver, released + "--promote-time=12s", []fault{killedBelow("/bin/sh ./db ask")}},
+		"the hook is done first, and the shard is moved": {background, released, []fault{moved}},
+		"the hook is done first, and the promoter dies":  {background, released + "--promote-time=12s", []fault{promoterKilled, moved}},
+		"it has forked twice, and the hook fails":        {doubleFork + "; sleep 2; false", released, nil},
+		"it has forked twice, and the hook is late":      {hangs, released + "--promote-time=3s", nil},
+		"it has forked twice, and hold is killed":        {hangs, "", []fault{killed}},
+		"it has forked twice, and hold is frozen":        {hangs, "", []fault{frozen}},
+		"it has forked twice, and hold and watchdog die": {hangs, "", []fault{frozen, killedBelow("tenure watchdog"), killed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			p.daemon("30")
-			a := p.node("a", "--promote", test.promote, "--promote-time", test.promoteTime)
+			a := p.node("a", append(strings.Fields(test.flags), "--promote", test.promote)...)
 			p.comes("promotions")
 			p.successor()
-			test.fault(p, a)
+			for _, fault := range test.faults {
+				fault(p, a)
+			}
 			p.comes("b.leads")
 			p.processesEnd("promotions")
 			p.neverBothLed()
@@ -136,12 +141,28 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 	}
 }
 
+// So it is under sudo. Here hold lacks the capability to signal other users, and the hook becomes one.
+func TestHoldWaitsForAPromotionThatItMayNotKill(t *testing.T) {
+	if exec.Command("setpriv", "--bounding-set=-kill", "setpriv", "--reuid=65534", "true").Run() != nil {
+		t.Skip("this needs root, and setpriv")
+	}
+	p := newPair(t)
+	check(t, os.Chmod(p.dir, 0o777))
+	p.nodeUnder(`exec setpriv --bounding-set=-kill "$@"`, "a", "--ttl=60s", "--promote-time=1s",
+		"--promote", "setpriv --reuid=65534 ./db slowly 50")
+	p.comes("promotions")
+	p.successor()
+	p.comes("b.leads")
+	p.comes("promoted")
+	p.neverBothLed()
+}
+
 // Nothing can prevent these promotions, because the lease is gone when they take effect.
 func TestHoldUndoesAPromotionThatItCouldNotSee(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		promote string
-		fault   func(pair, *process)
+		fault   fault
 	}{
 		"the hook did not wait for it": {"touch asked", moved},
 		"hold has been killed":         {"./db ask", killed},
@@ -218,7 +239,7 @@ func TestHoldStopsADatabaseWhateverBecomesOfItsLog(t *testing.T) {
 		},
 	}
 	for log, prepare := range logs {
-		for name, fault := range map[string]func(pair, *process){"terminated": terminated, "hung up": hungUp, "frozen": frozen} {
+		for name, fault := range map[string]fault{"terminated": terminated, "hung up": hungUp, "frozen": frozen} {
 			t.Run(log+" and hold is "+name, func(t *testing.T) {
 				p := newPair(t)
 				spoil := prepare(p)
@@ -282,12 +303,12 @@ func TestHoldDemotesADatabaseThatWasLeftLeading(t *testing.T) {
 func TestHoldKeepsTheLeaseUntilAStopHookWorks(t *testing.T) {
 	p := newPair(t)
 	// The demotion hangs in a group of its own, from which it would hit a later reign.
-	a := p.node("a", "--demote", `[ ! -e a.leads ] || timeout 600 sh -c 'echo $$ >demotion; sleep 600'`, "--stop", "[ -e mended ] && ./db demote a")
+	a := p.node("a", "--ttl=8s", "--demote", `[ ! -e a.leads ] || timeout 600 sh -c 'echo $$ >demotion; sleep 600'`, "--stop", "[ -e mended ] && ./db demote a")
 	p.comes("a.leads")
 	p.successor()
 	terminated(p, a)
 	a.prints("the stop hook failed")
-	time.Sleep(10 * time.Second) // A ttl in which hold might give up, and another for the lease to end.
+	time.Sleep(17 * time.Second) // A ttl in which hold might give up, and another for the lease to end.
 	p.processesEnd("demotion")
 	p.touch("mended")
 	p.comes("b.leads")

@@ -29,24 +29,6 @@ type keeper struct {
 	doubtUntil client.Instant
 }
 
-// resolveDoubt waits out the promotions that we have lost sight of, for as long as it can wait.
-func (k *keeper) resolveDoubt(canWait func() bool) {
-	for k.doubtUntil != 0 && canWait() {
-		k.keepDown()
-		if k.doubtUntil != 0 {
-			time.Sleep(checkEvery)
-		}
-	}
-}
-
-func (k *keeper) keepDown() {
-	began := client.Now()
-	k.db.keepDown()
-	if began >= k.doubtUntil {
-		k.doubtUntil = 0
-	}
-}
-
 // keepWatch demotes the database whenever it has no lease. It calls started after the first time, and
 // returns once ctx has ended, the database does not lead, and nothing that we began can make it.
 func (k *keeper) keepWatch(ctx context.Context, started func()) {
@@ -64,6 +46,24 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 	k.turn.Lock()
 	defer k.turn.Unlock()
 	k.resolveDoubt(func() bool { return true })
+}
+
+// resolveDoubt waits out the promotions that we have lost sight of, for as long as it can wait.
+func (k *keeper) resolveDoubt(canWait func() bool) {
+	for k.doubtUntil != 0 && canWait() {
+		k.keepDown()
+		if k.doubtUntil != 0 {
+			time.Sleep(checkEvery)
+		}
+	}
+}
+
+func (k *keeper) keepDown() {
+	began := client.Now()
+	k.db.keepDown()
+	if began >= k.doubtUntil {
+		k.doubtUntil = 0
+	}
 }
 
 func (k *keeper) position(ctx context.Context) (uint64, error) {
@@ -146,27 +146,27 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	return why
 }
 
-// stepDown returns once the database does not lead, and no promotion can change that or the lease has ended.
+// stepDown returns once the database does not lead, and either no promotion can change that or the lease has ended.
 func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 	timeToSpare := func() time.Duration { return min(db.DemoteTime, lease.Remaining()-db.StopTime) }
 	p.abort(timeToSpare())
-	over := p.over.happened() // A demotion counts only if it begins after this.
+	over := p.over.happened() // Only a demotion that begins after this is the last word.
 	if p.answered() {
 		db.demote(timeToSpare())
 	} else {
-		k.doubtUntil = p.deadline
 		db.stop() // Demote would find nothing to do, and leave the database to finish what it was asked.
 	}
-	if !over || k.doubtUntil != 0 {
-		db.log().Info("making sure that no promotion can still take effect, for up to --promote-time")
+	if !over {
+		db.log().Info("waiting for the processes that the promote hook has left")
 	}
-	for !over {
-		if p.succeeded() && !lease.Held() {
-			k.doubtUntil = p.deadline // Otherwise the watchdog would soon stop a database that only follows.
-			return
-		}
+	// Were we to wait for those of a success without the lease, the watchdog would stop a database that only follows.
+	for !over && (lease.Held() || !p.succeeded()) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()
+	}
+	if !over || p.outOfSight() {
+		k.doubtUntil = p.deadline
+		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))
 	}
 	k.resolveDoubt(lease.Held)
 }

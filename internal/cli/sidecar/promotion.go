@@ -24,6 +24,9 @@ type outcome struct {
 	Error string
 }
 
+// A farewell follows the outcome, and tells a promoter that has done its job from one that was killed.
+type farewell struct{}
+
 // Promote is the promoter's process. It runs the promote hook for the database that its input names, aborts
 // that if its input or ctx ends, and writes the outcome to each report.
 //
@@ -31,11 +34,12 @@ type outcome struct {
 // process gets away by a new group, a new session or a double fork, and it knows for certain when the last has
 // gone. It returns only when none of them can promote the database any more.
 func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
-	report := func(o outcome) {
+	report := func(message any) {
 		for _, to := range reports {
-			_ = json.NewEncoder(to).Encode(o) // Its reader may have died.
+			_ = json.NewEncoder(to).Encode(message) // Its reader may have died.
 		}
 	}
+	defer report(farewell{})
 	db, hook, err := begin(ctx, input)
 	if err != nil {
 		report(outcome{Answered: true, Error: err.Error()})
@@ -133,19 +137,20 @@ type promotion struct {
 	pid      int
 	outcome  outcome // Set before reported is closed.
 	reported event
-	// over is when the promoter has exited, and the processes of the promotion are no longer a danger.
-	over event
+	orphaned bool // Set before over is closed, if the promoter has died and left the promotion to itself.
+	over     event
 }
 
 func followPromotion(pid int, report io.ReadCloser) *promotion {
 	p := &promotion{pid: pid, reported: make(event), over: make(event)}
 	go func() {
 		defer report.Close()
-		if json.NewDecoder(report).Decode(&p.outcome) != nil {
+		lines := json.NewDecoder(report)
+		if lines.Decode(&p.outcome) != nil {
 			p.outcome = outcome{Error: "the promoter has died"}
 		}
 		close(p.reported)
-		_, _ = io.Copy(io.Discard, report) // It ends with the promoter.
+		p.orphaned = lines.Decode(&farewell{}) != nil
 		close(p.over)
 	}()
 	return p
@@ -153,6 +158,9 @@ func followPromotion(pid int, report io.ReadCloser) *promotion {
 
 func (p *promotion) answered() bool  { return p.reported.happened() && p.outcome.Answered }
 func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error == "" }
+
+// outOfSight reports whether the promotion may have work under way that its being over says nothing about.
+func (p *promotion) outOfSight() bool { return !p.answered() || p.over.happened() && p.orphaned }
 
 // abort has the promotion killed unless it has succeeded, and waits a while for that to be done.
 func (p *promotion) abort(patience time.Duration) {

@@ -17,7 +17,7 @@ const (
 	MinHookTime = 2 * feedEvery
 	// The watchdog polls the lease's clock, because timers stand still while the machine is suspended.
 	watchEvery = 10 * time.Millisecond
-	// Stop waits this long for a promotion to be killed. If that takes longer, a demotion follows it.
+	// Stop waits this long for a promotion to be killed. If that takes longer, it is followed by demotions.
 	abortTime = 50 * time.Millisecond
 )
 
@@ -39,7 +39,7 @@ type order struct {
 }
 
 // Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
-// comes or its input ends.
+// comes or its input ends, and then keeps it down for as long as a promotion may still take effect.
 func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
@@ -57,20 +57,20 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) er
 	}
 	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
 	promotion.abort(abortTime)
-	doubtUntil := c.DoubtUntil
-	if !promotion.answered() {
-		doubtUntil = client.Now().Add(db.PromoteTime)
-	}
+	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
-	safe := func() bool { return promotion.over.happened() && client.Now() >= doubtUntil }
+	safe := func() bool {
+		now := client.Now()
+		return now >= c.DoubtUntil && promotion.over.happened() && (now >= promoteBy || !promotion.outOfSight())
+	}
 	last := safe()
 	db.stop()
-	for wait := abortTime; !last; wait = checkEvery {
-		if orders.relieved(db, wait) {
-			return nil
-		}
+	for !last {
 		last = safe()
 		db.under(0).keepDown()
+		if !last && orders.relieved(db) {
+			return nil
+		}
 	}
 	return nil // The database does not lead, and nothing that was begun can make it.
 }
@@ -104,10 +104,10 @@ func (s orders) dismissedBefore(stopAt client.Instant) bool {
 	return false
 }
 
-// relieved waits a while, and reports whether the database is somebody else's business again: the keeper's,
-// if that has thawed, or its successor's, if it has died.
-func (s orders) relieved(db database, wait time.Duration) bool {
-	timeout := time.After(wait)
+// relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
+// the keeper's, if that has thawed, or its successor's, if it has died.
+func (s orders) relieved(db database) bool {
+	timeout := time.After(checkEvery)
 	for {
 		select {
 		case o, open := <-s:

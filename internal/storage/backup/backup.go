@@ -61,7 +61,9 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	header := &wire.BackupHeader{Revision: head.Revision, TakenAtUnix: now.Unix()}
+	// Or a restored cluster whose clock has been refused could write a backup that such a clock would pass.
+	takenAt := max(now.Unix(), head.BackupTakenAtUnix)
+	header := &wire.BackupHeader{Revision: head.Revision, TakenAtUnix: takenAt}
 	if header.ClusterId, err = state.ClusterID(from); err != nil {
 		return Summary{}, err
 	}

@@ -165,6 +165,9 @@ func TestAClockThatIsEarlierThanTheBackupIsRefusedAtTheRestoreAndByTheLeader(t *
 	if err := m.Leases.TakeOffice(0).RaiseRevision(early); err == nil {
 		t.Error("the leader trusted its clock")
 	}
+	if again, err := Write(new(bytes.Buffer), dir.Store(), early); err != nil || again.TakenAt.Before(takenAt) {
+		t.Errorf("a backup of the restored cluster is dated %v (%v)", again.TakenAt, err)
+	}
 }
 
 func TestARestoreThatCrashesLeavesTheWholeSeedOrCanBeRunAgain(t *testing.T) {

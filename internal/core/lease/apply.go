@@ -102,7 +102,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation u
 			return earlier.Incarnation
 		}
 	}
-	t.freeze(now, n, func(s *Shard) time.Duration { return mono.AtLeast(s.ttl) })
+	t.freeze(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
 
 	registrations := n.Registrations
@@ -120,12 +120,17 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation u
 
 // freeze starts this server's countdown of the node's leases, which are about to become unrenewable.
 // The leader keeps the deadlines that it has: they are exact.
-func (t *Table) freeze(now mono.Instant, n *Node, remaining func(*Shard) time.Duration) {
+func (t *Table) freeze(now mono.Instant, n *Node, remaining time.Duration) {
 	for _, id := range n.Held {
 		if s := t.Shard(id); t.office == nil && !t.frozen(s) {
-			s.deadline = now.Add(remaining(s))
+			s.deadline = now.Add(s.timeLeft(remaining))
 		}
 	}
+}
+
+// timeLeft is how long a lease can last that will not be renewed, given how long the longest of its node's can.
+func (s *Shard) timeLeft(longest time.Duration) time.Duration {
+	return min(longest, mono.AtLeast(s.ttl))
 }
 
 func (t *Table) mark(now mono.Instant, m *wire.Mark) {
@@ -135,7 +140,7 @@ func (t *Table) mark(now mono.Instant, m *wire.Mark) {
 	if refusal != nil || n.marked() || slices.ContainsFunc(n.Held, uncovered) {
 		return
 	}
-	t.freeze(now, n, func(*Shard) time.Duration { return time.Duration(m.RemainingNs) })
+	t.freeze(now, n, time.Duration(m.RemainingNs))
 	t.editNode(n).MarkRemainingNs = max(m.RemainingNs, 1)
 }
 

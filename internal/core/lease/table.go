@@ -159,7 +159,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	// How long we were down is unknown, so a frozen lease's count starts again.
 	s.extend(0)
 	if n.marked() && s.incarnation == n.Incarnation {
-		s.deadline = mono.Instant(n.MarkRemainingNs)
+		s.deadline = mono.Instant(s.timeLeft(time.Duration(n.MarkRemainingNs)))
 	}
 	return true
 }

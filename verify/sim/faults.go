@@ -103,7 +103,7 @@ func (r *run) aim(phase world.Phase, at *world.Server) {
 
 // outage draws how long a fault lasts: a blip, an election or two, or longer than a lease.
 func (r *run) outage() time.Duration {
-	return r.between(ms, pick(r, 30*ms, 300*ms, time.Second, 2*ttl, 2*ttl))
+	return r.between(ms, pick(r, 30*ms, 300*ms, time.Second, 2*pb.MinTTL, 2*pb.MinTTL))
 }
 
 // lift ends a fault after a while, unless the turmoil is over by then: what is broken then stays so.
@@ -335,10 +335,12 @@ func (r *run) mute(n *world.Machine) {
 // Once the node acts on the lease it is silenced, so that nothing but its own count of the ttl stops it.
 func (r *run) muffleGrant(*world.Server) bool {
 	r.OnGrant = func(lease *pb.Lease, s *world.Server) {
-		if r.OnGrant = nil; r.over {
+		i := slices.IndexFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder })
+		if i < 0 || r.over {
 			return
 		}
-		n := r.fleet[slices.IndexFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder })]
+		r.OnGrant = nil
+		n := r.fleet[i]
 		r.spoil("a cut of answers to "+n.Name, func(from, to *world.Machine) bool { return from == &s.Machine && to == &n.Machine }, cut)
 		r.muteOnceActing(n, lease.Token)
 	}

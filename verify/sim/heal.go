@@ -23,8 +23,8 @@ const (
 	reshapeTime = 10 * time.Second
 	// A node may be in the longest of its back-offs, 4 s, from the one server that it can use.
 	rejoinTime = 4*time.Second + world.Promptly
-	// A dead holder's lease runs out, and then a dead candidate may be waited for.
-	vacancyTime = ttl + 3*time.Second
+	// After a dead holder's lease has run out, a dead candidate may be waited for.
+	vacancySlack = 3 * time.Second
 )
 
 // requireProgress heals a bare majority of each set of voters, and the newcomers, and leaves the other
@@ -50,7 +50,9 @@ func (r *run) requireProgress() {
 		r.healAll()
 		r.require(repairs, 2*reshapeTime, r.whole)
 		r.requireNodes()
+		lastExpiry := r.watchExpiries()
 		r.requireHolders()
+		r.Run(max(0, lastExpiry-r.Now()))
 		r.requireSteadiness(healedAt)
 	}
 }
@@ -165,6 +167,7 @@ func (r *run) requireEnd() {
 }
 
 func (r *run) healAll() {
+	r.endOverload()
 	for _, listed := range r.involved() {
 		r.heal(r.Server(listed.Name))
 	}
@@ -211,7 +214,7 @@ func (r *run) requireHolders() {
 		}
 		for i, n := range r.fleet {
 			for _, c := range r.stands[i] {
-				if n.Up() && !c.Unfit && !held[c.Shard] {
+				if _, awaited := r.awaited(c.Shard); awaited && n.Up() && !c.Unfit && !held[c.Shard] {
 					unled = append(unled, c.Shard)
 					r.ask(drain(n, true), func(*pb.Answer) {})
 				}
@@ -220,7 +223,7 @@ func (r *run) requireHolders() {
 	}
 	look()
 	r.repeat(100*ms, look)
-	r.require(led, vacancyTime, func() bool { return len(unled) == 0 })
+	r.require(led, r.longestTTL()+vacancySlack, func() bool { return len(unled) == 0 })
 }
 
 // requireSteadiness brings back the servers that were removed, some of which have not heard. First it

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -19,6 +20,12 @@ type load struct {
 	claims  []claim           // Leases that nodes have had, most of them dead by now.
 	written map[string]*holder.Op
 	values  history.Value
+
+	callers []*caller
+	tokens  []world.Tenure // That any node has been told of.
+	// The chance that a ttl is not the shortest, and the longest that the run waits to see run out.
+	longTTLs       float64
+	longestAwaited time.Duration
 }
 
 type claim struct {
@@ -31,31 +38,52 @@ func (r *run) drawBounds() {
 	if !r.Chance(0.3) {
 		return
 	}
-	b := backpressure.DefaultBounds
+	b := *backpressure.DefaultBounds
 	b.Inbox = pick(r, b.Inbox, 1, 3)
 	for class, usual := range b.Open {
 		b.Open[class] = pick(r, usual, 2, 5)
 	}
 	b.BacklogBytes = pick(r, b.BacklogBytes, 1, 300)
 	b.UnsentBytes = pick(r, b.UnsentBytes, 500, 1500)
-	r.Replica.Bounds = b
+	r.Replica.Bounds = &b
 	r.Saturation = pick(r, 0, 0.1, 0.5)
 	r.Logf("", "bounds %+v, saturation %v", b, r.Saturation)
+}
+
+// endOverload gives the queues their real lengths. With short ones the nodes offer more than the servers take,
+// and no promise says how long a call then waits in its node.
+func (r *run) endOverload() {
+	if r.Replica.Bounds != nil {
+		*r.Replica.Bounds = *backpressure.DefaultBounds
+		r.Saturation = 0
+	}
 }
 
 func (r *run) startLoad(founders []string) {
 	r.seeds, r.fleet, r.written = founders, make([]*world.Node, r.nodes), map[string]*holder.Op{}
 	r.stands = make([][]*pb.Candidacy, r.nodes)
+	r.longTTLs = pick(r, 0, 0.2, 0.6)
+	r.longestAwaited = 2 * pb.MinTTL
+	if r.Chance(0.05) {
+		r.longestAwaited = pb.MaxTTL
+	}
 	for i := range r.fleet {
 		r.startNode(i)
 	}
 	r.repeat(r.workEvery, r.work)
 	r.repeat(2*r.workEvery, r.probe)
+	r.repeat(pick(r, 100*ms, time.Second, 10*time.Second), func() {
+		if !r.over {
+			r.steer()
+		}
+	})
+	r.startCallers()
+	r.startWatcher()
 }
 
 func (r *run) startNode(i int) {
 	cfg := holder.Config{
-		Name: fmt.Sprint("n", i+1), Servers: r.seeds, TTL: ttl,
+		Name: fmt.Sprint("n", i+1), Servers: r.seeds, TTL: r.drawTTL(),
 		Positions: r.Chance(0.5), Margin: pick(r, 0, 0, 0, 200*ms),
 	}
 	if last := r.fleet[i]; last != nil && r.Chance(0.5) {
@@ -86,7 +114,21 @@ func (r *run) candidacies() (candidacies []*pb.Candidacy) {
 func shardName(i int) string { return fmt.Sprint("shard", i+1) }
 
 func (r *run) shard() string { return shardName(r.Rand.IntN(r.shards)) }
-func (r *run) key() string   { return pick(r, "a", "b") }
+
+// ownShards are those that no holder wants.
+var ownShards = []string{"own1", "own2", "own3"}
+
+func (r *run) anyShard() string { return pick(r, r.shard(), pick(r, ownShards...)) }
+
+func (r *run) allShards() []string {
+	all := slices.Clone(ownShards)
+	for i := range r.shards {
+		all = append(all, shardName(i))
+	}
+	return all
+}
+
+func (r *run) key() string { return pick(r, "a", "b") }
 
 // work has one node do one thing.
 func (r *run) work() {
@@ -99,6 +141,7 @@ func (r *run) work() {
 		case dice < 50 && len(acting) > 0:
 			c := claim{n, pick(r, acting...)}
 			r.claims = append(r.claims, c)
+			r.tokens = append(r.tokens, c.Tenure)
 			if dice < 35 {
 				h.Submit(now, r.conditional(r.write(c)))
 			} else {
@@ -146,19 +189,15 @@ func (r *run) conditional(op *holder.Op) *holder.Op {
 	return op
 }
 
-func (r *run) read() *pb.Call {
-	if r.Chance(0.3) {
-		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.shard()}}}
-	}
-	return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: r.shard(), Key: r.key()}}}
-}
-
 // probe reads from every server that thinks it leads, and from one other, with no revision to warn it.
 func (r *run) probe() {
 	other := pick(r, r.Servers...)
 	for _, s := range r.Servers {
 		if s == other || s.InOffice() {
 			s.Probe(r.read())
+			if r.Chance(0.2) {
+				r.inquire(s)
+			}
 		}
 	}
 }

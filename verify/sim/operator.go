@@ -114,7 +114,11 @@ func (r *run) cancel() {
 
 func (r *run) transfer(to *world.Server) {
 	r.Logf("", "the operator asks for %s to lead", to)
-	r.ask(&pb.Call{Request: &pb.Call_Transfer{Transfer: &pb.TransferRequest{Name: to.Name}}}, func(*pb.Answer) {})
+	r.ask(&pb.Call{Request: &pb.Call_Transfer{Transfer: &pb.TransferRequest{Name: to.Name}}}, func(a *pb.Answer) {
+		if told := a.GetTransfer(); told != nil && r.LastTermOf(told.Leader) == 0 {
+			r.Violate(truthful, "the operator was told that %q leads, which it never has", told.Leader)
+		}
+	})
 }
 
 // switchOffOld acts the instant that a change is done in the log, which is before any operator could

@@ -3,11 +3,11 @@
 //
 //  1. Draw the knobs (knobs.go). Each run leaves out most kinds of fault and overdoes the rest, since a
 //     little of everything would keep the cluster too broken to get anywhere interesting.
-//  2. For some seconds, nodes work (load.go), an operator reshapes (operator.go), and faults strike
+//  2. For some seconds, nodes work (load.go, callers.go), an operator reshapes (operator.go), and faults strike
 //     (faults.go): some at random, and some the instant that a reshape enters a phase or an
 //     election is won.
 //  3. Heal only what the promises need, and require progress (heal.go).
-//  4. Judge every answer that a caller got.
+//  4. Judge what callers sent and got back. Package spec has checked each answer as it was given.
 package sim
 
 import (
@@ -18,9 +18,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/sim/world"
 )
-
-// Every lease has the shortest ttl, so that many can run out in one run.
-const ttl = pb.MinTTL
 
 type run struct {
 	*world.World
@@ -56,6 +53,7 @@ func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error
 		founders = append(founders, r.newServer().Name)
 	}
 	r.Found(founders...)
+	r.CheckAnswers()
 	r.OnPhase = r.entered
 	r.startLoad(founders)
 	r.startOperator()
@@ -65,7 +63,7 @@ func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error
 	r.over = true
 	r.requireProgress()
 	if r.Err() == nil {
-		r.tally.Answers = r.Judge(ttl)
+		r.tally.Answers = r.Judge(pb.MinTTL)
 	}
 	r.count()
 	return r.tally, r.Err()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tenure/internal/core/backpressure"
+	"tenure/verify/sim/world"
 )
 
 // About five seconds on two cores. `make sim` runs many more.
@@ -15,6 +16,11 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
 		t.Errorf("the seeds covered too little: %+v", tally)
+	}
+	for i, requests := 0, world.Requests.Fields(); i < requests.Len(); i++ {
+		if name := string(requests.Get(i).Name()); tally.Checked[name] == 0 {
+			t.Errorf("no %s was ever answered", name)
+		}
 	}
 	for _, message := range backpressure.Messages {
 		if tally.Overloads[message] == 0 {

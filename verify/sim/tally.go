@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -27,6 +28,8 @@ type Tally struct {
 	Met map[string][world.Phases]int
 	// Overloads counts the refusals for load, by their message.
 	Overloads map[string]int
+	// Checked counts the final answers that the spec has checked, by the name of the request.
+	Checked map[string]int
 	// Slowest is the longest that a cluster took to serve after a majority was healed.
 	Slowest time.Duration
 }
@@ -46,6 +49,7 @@ func (r *run) count() {
 	t := &r.tally
 	t.Simulated, t.Grants = r.Now(), r.Grants()
 	t.Overloads = r.Overloads
+	t.Checked = r.Checked
 	for _, c := range r.Changes() {
 		if c.Phase == pb.Change_CANCELLED {
 			t.Cancelled++
@@ -74,6 +78,7 @@ func (t *Tally) add(o Tally) {
 		}
 	}
 	t.Overloads = addCounts(t.Overloads, o.Overloads)
+	t.Checked = addCounts(t.Checked, o.Checked)
 	for fault, row := range o.Met {
 		for phase, n := range row {
 			t.addMet(fault, world.Phase(phase), n)
@@ -117,6 +122,9 @@ func (t *Tally) Print(out io.Writer) {
 		}
 	}
 	fmt.Fprint(table, "\n\n")
+	for _, name := range slices.Sorted(maps.Keys(t.Checked)) {
+		fmt.Fprintf(table, "%d\t answered: %s\n", t.Checked[name], name)
+	}
 	for _, message := range backpressure.Messages {
 		fmt.Fprintf(table, "%d\t refused: %s\n", t.Overloads[message], message)
 	}

@@ -34,7 +34,7 @@ type Bounds struct {
 const MaxBacklogBytes = 64 << 20
 
 // DefaultBounds are those of every real server. The simulator draws smaller ones.
-var DefaultBounds = Bounds{
+var DefaultBounds = &Bounds{
 	Inbox: 32 << 10, // Two thirds of a second of the fleet's renewals. It fills only if the loop is starved.
 	Open: [pb.Classes]int{
 		pb.Renewals: 128 << 10, // The fleet's 48,000 a second through an election, several times over.
@@ -70,7 +70,7 @@ var Messages = []string{socketsFull, inboxFull, tooManyOpen, logFull, outboxFull
 
 // A Policy has no state of its own. It is safe for concurrent use if Rand is.
 type Policy struct {
-	Bounds
+	*Bounds
 	Rand *rand.Rand // For retry hints.
 }
 

@@ -9,10 +9,10 @@ import (
 	"tenure/internal/core/mono"
 )
 
-func policy(b Bounds) *Policy { return &Policy{Bounds: b, Rand: rand.New(rand.NewPCG(1, 2))} }
+func policy(b *Bounds) *Policy { return &Policy{Bounds: b, Rand: rand.New(rand.NewPCG(1, 2))} }
 
 func TestEachQueueTakesCallsUntilItIsFull(t *testing.T) {
-	p := policy(Bounds{Inbox: 10, Open: [pb.Classes]int{20, 1, 40}, BacklogBytes: 50, UnsentBytes: 60})
+	p := policy(&Bounds{Inbox: 10, Open: [pb.Classes]int{20, 1, 40}, BacklogBytes: 50, UnsentBytes: 60})
 	read := pb.CallOf(&pb.GetMetaRequest{}).Kind()
 	for name, rule := range map[string]struct {
 		judge func(length int) *pb.Refusal
@@ -38,7 +38,7 @@ func TestEachQueueTakesCallsUntilItIsFull(t *testing.T) {
 }
 
 func TestOnlyAReadIsRefusedAfterItWasCarriedOut(t *testing.T) {
-	p, answer := policy(Bounds{UnsentBytes: 2}), &pb.Answer{Id: 7}
+	p, answer := policy(&Bounds{UnsentBytes: 2}), &pb.Answer{Id: 7}
 	if got := p.AtOutbox(pb.CallOf(&pb.PutRequest{}).Kind(), answer, 1); got != answer {
 		t.Errorf("the answer to a write became %v", got)
 	}

@@ -34,8 +34,8 @@ type Options struct {
 	Linger time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
-	// When calls are refused for load. Zero means the default.
-	Bounds backpressure.Bounds
+	// When calls are refused for load. Nil means the default.
+	Bounds *backpressure.Bounds
 	Rand   *rand.Rand
 	// The wall clock at New. It is used only to raise a restored cluster's revision.
 	Wall time.Time

@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/watch"
 )
 
 const (
@@ -26,6 +27,7 @@ type host struct {
 	replica *replica.Replica
 	store   *store // What reads see, which is ahead of the disk.
 	storer  *state.Storer
+	feed    *watch.Feed // Nil, like store, until there is a state.
 
 	// Writes that the replica has asked for, and that have not landed.
 	appends  []replica.Append
@@ -55,6 +57,7 @@ func (s *Server) boot(disk replica.Disk) {
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
+		h.feed = watch.NewFeed(disk.State.Leases.Revision())
 	}
 	var tick func()
 	tick = func() {
@@ -208,6 +211,7 @@ func (h *host) storeNext() []*pb.Answer {
 	u := h.updates[0]
 	answers := must(h.storer.Store(h.store, u))
 	h.updates, h.store.applied = h.updates[1:], u.Head.Applied
+	h.feed.Add(u.Head.Revision, u.Holders)
 	h.w.stored(h.Server, h.store)
 	return answers
 }

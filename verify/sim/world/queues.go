@@ -40,9 +40,8 @@ func (c *session) read(calls *pb.Calls) {
 	saturated := h.w.Chance(h.w.Saturation)
 	for _, call := range calls.Calls {
 		kind := call.Kind()
-		answer := func(a *pb.Answer) {
-			c.push(replica.Reply{Kind: kind, Answer: h.policy.AtOutbox(kind, a, c.unsentBytes)})
-		}
+		send := h.w.checked(call, func(a *pb.Answer) { c.push(replica.Reply{Kind: kind, Answer: a}) })
+		answer := func(a *pb.Answer) { send(h.policy.AtOutbox(kind, a, c.unsentBytes)) }
 		var refusal *pb.Refusal
 		if saturated {
 			refusal = h.policy.AtSocket(h.Clock(), call, &c.exemption)

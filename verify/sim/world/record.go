@@ -21,6 +21,7 @@ type answers struct {
 	lookups      map[int]string // The holder's name, by place in ops.
 	shards, keys []string
 	versions     []version
+	processes    []*Process
 	effects      map[history.Value]int // How often each write with no request id has passed the fence.
 }
 
@@ -84,6 +85,9 @@ func (w *World) checkEffects() {
 }
 
 func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
+	if isDeletable(call) {
+		return
+	}
 	op.Outcome = history.OutcomeOf(a)
 	shard := func(name string) int32 { return numberOf(&w.shards, name) }
 	switch r := call.Request.(type) {
@@ -132,7 +136,7 @@ func (a *answers) addVersion(v version) {
 	}
 }
 
-// Judge checks every answer so far, given the ttl of all leases, and returns how many there were. Values
+// Judge checks every answer so far, given the shortest ttl of any lease, and returns how many there were. Values
 // must be made by history.Value, and no two writes may share one. Call it once, at the end.
 func (w *World) Judge(ttl time.Duration) int {
 	for _, n := range w.Nodes {
@@ -158,6 +162,11 @@ func (w *World) processOf(name string, revision uint64) int32 {
 	for _, n := range w.Nodes {
 		if n.Name == name && n.incarnation > newest.incarnation && n.incarnation < revision {
 			newest = n
+		}
+	}
+	for _, p := range w.processes {
+		if p.Name == name && p.Incarnation > newest.incarnation && p.Incarnation < revision {
+			newest = &Node{number: p.number, incarnation: p.Incarnation}
 		}
 	}
 	return newest.number

@@ -92,7 +92,7 @@ func (s *Server) call(call *pb.Call, plain bool, then func(*pb.Answer)) {
 			for _, address := range call.GetReshape().GetVoters() {
 				req.Sightings = append(req.Sightings, s.sight(address))
 			}
-			h.submit(req, answer, func() { answer(nil) })
+			h.submit(req, w.checked(call, answer), func() { answer(nil) })
 			h.stir()
 		})
 	})

@@ -14,6 +14,7 @@
 //	session.go   calls to a server, plain or in a session
 //	queues.go    the queues in which those may be refused for load
 //	node.go      carrying out a holder's effects, as package client does in earnest
+//	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
 //	record.go    what callers sent and got back, for package judge
@@ -95,6 +96,7 @@ type World struct {
 	Ledger
 	tenures
 	answers
+	follower
 
 	now      Time
 	events   []event // A binary heap.

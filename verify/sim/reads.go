@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/sim/world"
+)
+
+// read draws any of the reads that travel in sessions.
+func (r *run) read() *pb.Call {
+	switch dice := r.Rand.IntN(100); {
+	case dice < 40:
+		return pb.CallOf(&pb.GetMetaRequest{Shard: r.shard(), Key: r.key()})
+	case dice < 50:
+		return pb.CallOf(&pb.GetMetaRequest{Shard: r.anyShard(), Key: r.deletableKey()})
+	case dice < 65:
+		return pb.CallOf(&pb.GetLeaseRequest{Shard: pick(r, r.shard(), r.anyShard())})
+	case dice < 80:
+		t := r.anyToken()
+		return pb.CallOf(&pb.CheckRequest{Shard: pick(r, t.Shard, t.Shard, r.anyShard()), Token: t.Token})
+	case dice < 88:
+		return pb.CallOf(&pb.ListMetaRequest{Shard: r.anyShard(), Prefix: pick(r, "", "", world.Deletable), After: pick(r, "", r.key(), r.deletableKey()), Limit: r.limit()})
+	case dice < 95:
+		return pb.CallOf(&pb.ListLeasesRequest{Prefix: r.prefix(), After: pick(r, "", r.anyShard()), Limit: r.limit()})
+	}
+	return pb.CallOf(&pb.ListNodesRequest{Prefix: pick(r, "", "n"), After: pick(r, "", r.anyNode()), Limit: r.limit()})
+}
+
+func (r *run) deletableKey() string { return world.Deletable + pick(r, "x", "y") }
+func (r *run) prefix() string       { return pick(r, "", "", "shard", "own") }
+func (r *run) limit() uint32        { return pick[uint32](r, 0, 1, 2) }
+
+// anyToken returns one that some node has been told of, live or dead, or zero.
+func (r *run) anyToken() world.Tenure {
+	if len(r.tokens) == 0 || r.Chance(0.05) {
+		return world.Tenure{Shard: r.anyShard()}
+	}
+	return recent(r, r.tokens)
+}
+
+func (r *run) anyNode() string {
+	if len(r.callers) > 0 && r.Chance(0.4) {
+		return pick(r, r.callers...).name
+	}
+	return pick(r, r.fleet...).Name
+}
+
+// startWatcher follows the holders as a router does, resuming at a different server each time.
+func (r *run) startWatcher() {
+	prefix := r.prefix()
+	var revision uint64
+	r.repeat(pick(r, 50*ms, 500*ms), func() {
+		next := pick(r, r.Servers...).Watch(prefix, revision)
+		if next != nil {
+			r.Spec().Watched(prefix, revision, next)
+		}
+		if next != nil || r.Chance(0.2) {
+			revision = next.GetRevision()
+		}
+	})
+}
+
+// steer makes an operator's call about leases, which a relay must not repeat.
+func (r *run) steer() {
+	call := pb.CallOf(&pb.MoveRequest{Shard: r.anyShard(), Node: r.anyNode()})
+	if r.Chance(0.4) {
+		call = pb.CallOf(&pb.DrainRequest{Node: r.anyNode(), Undo: r.Chance(0.8)})
+	}
+	if s := r.Server(pick(r, r.Config().Servers...).Name); r.Chance(0.3) {
+		s.Call(call, func(*pb.Answer) {})
+	} else {
+		s.Relay(call, func(*pb.Answer) {})
+	}
+}
+
+// inquire asks a server about the cluster. The answer must be of a configuration that was in force at some
+// time during the call.
+func (r *run) inquire(s *world.Server) {
+	before := r.Config().Number
+	isCurrent := func(number uint64) bool { return before <= number && number <= r.Config().Number }
+	if r.Chance(0.3) {
+		s.Call(pb.CallOf(&pb.HistoryRequest{}), func(a *pb.Answer) {
+			if h := a.GetHistory(); h != nil && !(isCurrent(h.Configurations[len(h.Configurations)-1].Number) && r.isHistory(h.Configurations)) {
+				r.Violate(truthful, "%s was asked in configuration %d, and gave the history {%v}", s, before, h)
+			}
+		})
+		return
+	}
+	s.Call(pb.CallOf(&pb.StatusRequest{}), func(a *pb.Answer) {
+		status := a.GetStatus()
+		if status == nil {
+			return
+		}
+		same := func(a, b *pb.Server) bool { return proto.Equal(a, b) }
+		if !isCurrent(status.Config) || !slices.EqualFunc(status.Servers, r.Configuration(status.Config).Servers, same) || r.LeaderOf(status.Term) != s.Name {
+			r.Violate(truthful, "%s was asked in configuration %d, and gave the status {%v}", s, before, status)
+		}
+	})
+}
+
+// isHistory reports whether the configurations were committed, one after the other.
+func (r *run) isHistory(configurations []*pb.Configuration) bool {
+	for i, c := range configurations {
+		if !proto.Equal(c, r.Configuration(configurations[0].Number+uint64(i))) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,314 @@
+package spec
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// The contract remembers this many of a node's registrations.
+const rememberedRegistrations = 16
+
+// memory is what the model knows of earlier requests, in order to recognize their copies.
+type memory struct {
+	registrations map[string][]registration // By node.
+	lastStand     map[process]uint64
+	receipts      map[numbered]uint64 // The revision of a write, or zero if its condition failed.
+	settledBelow  map[process]uint64
+}
+
+type registration struct{ id, incarnation uint64 }
+
+type numbered struct {
+	process
+	id uint64
+}
+
+func newMemory() memory {
+	return memory{map[string][]registration{}, map[process]uint64{}, map[numbered]uint64{}, map[process]uint64{}}
+}
+
+// An outcome is whether a call took effect, and what it may be answered beyond what some state gives.
+type outcome struct {
+	effect bool
+	allows func(*pb.Answer) bool
+}
+
+func refusedAs(reason pb.Reason) outcome {
+	return outcome{allows: func(a *pb.Answer) bool { return a.GetRefusal().GetReason() == reason }}
+}
+
+func succeeded(a *pb.Answer) bool { return a.GetRefusal() == nil }
+
+// Commit takes the next command of the log, and the time at which it was committed.
+func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
+	s.table.Apply(0, cmd)
+	var grants []*pb.Lease
+	for _, change := range s.table.TakeChanges().Holders {
+		if change.Lease.Token != 0 {
+			grants = append(grants, change.Lease)
+		}
+	}
+	next := step{state: s.latest().clone()}
+	next.revision = s.table.Revision()
+	s.steps = append(s.steps, next)
+	if expire := cmd.GetExpire(); expire != nil {
+		s.expire(at, expire.Token)
+	}
+	for _, granted := range grants {
+		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
+	}
+	if call := cmd.GetCall(); call != nil {
+		s.commitCall(call, len(grants) > 0)
+	}
+}
+
+func (s *Spec) commitCall(call *pb.Call, granted bool) {
+	var o outcome
+	switch p := actor(call); r := call.Request.(type) {
+	case *pb.Call_Register:
+		o = s.register(r.Register)
+	case *pb.Call_Stand:
+		o = s.stand(p, r.Stand)
+	case *pb.Call_Acquire:
+		s.noteAcquire(p, r.Acquire.Shard, r.Acquire.RequestId)
+		o.effect = granted
+	case *pb.Call_Accept:
+		o = s.accept(p, r.Accept)
+		o.effect = granted
+	case *pb.Call_Release:
+		o = s.release(p, r.Release)
+	case *pb.Call_Put:
+		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision})
+	case *pb.Call_Delete:
+		o = s.write(p, r.Delete, r.Delete.IfRevision, nil)
+	case *pb.Call_Move:
+		o = s.move(r.Move)
+	case *pb.Call_Drain:
+		o = s.drain(r.Drain)
+	default:
+		s.violate(rightAnswer, "{%v} is in the log, and the spec does not know what it does", call)
+	}
+	last := &s.steps[len(s.steps)-1]
+	last.request = identify(call)
+	last.allows = o.allows
+	if o.effect {
+		s.copiesOf(last.request).effects++
+		s.checkEffects(call, last.request)
+	}
+}
+
+func (s *Spec) register(r *pb.RegisterRequest) outcome {
+	told := func(incarnation uint64) func(*pb.Answer) bool {
+		return func(a *pb.Answer) bool { return a.GetRegister().GetIncarnation() == incarnation }
+	}
+	remembered := s.registrations[r.Node]
+	for _, earlier := range remembered[max(0, len(remembered)-rememberedRegistrations):] {
+		if earlier.id == r.RequestId {
+			return outcome{allows: told(earlier.incarnation)}
+		}
+	}
+	// A copy that comes after its id has been forgotten counts as a new request.
+	forgotten := slices.ContainsFunc(remembered, func(earlier registration) bool { return earlier.id == r.RequestId })
+	st := s.latest()
+	if r.RequestId != 0 {
+		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
+	}
+	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained}
+	for c := range st.unfit {
+		if c.node == r.Node {
+			st.withdraw(c)
+		}
+	}
+	return outcome{!forgotten, told(st.revision)}
+}
+
+func (s *state) withdraw(c candidacy) {
+	delete(s.unfit, c)
+	if s.successors[c.shard] == c.node {
+		delete(s.successors, c.shard)
+	}
+}
+
+func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
+	st := s.latest()
+	switch {
+	case !st.current(p):
+		return refusedAs(pb.Reason_STALE_INCARNATION)
+	case r.RequestId != 0 && r.RequestId == s.lastStand[p]:
+		return outcome{allows: succeeded}
+	case r.RequestId != 0 && r.RequestId < s.lastStand[p]:
+		return refusedAs(pb.Reason_TOO_OLD)
+	}
+	s.lastStand[p] = max(s.lastStand[p], r.RequestId)
+	for _, shard := range r.Withdrawn {
+		st.withdraw(candidacy{shard, p.name})
+	}
+	for _, c := range r.Candidacies {
+		st.unfit[candidacy{c.Shard, p.name}] = c.Unfit
+	}
+	return outcome{true, succeeded}
+}
+
+// grant takes the table's word that a call has won a shard, and checks that it could.
+func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
+	asked, ttl, id := call.GetAccept().GetShards(), call.GetAccept().GetTtl(), call.GetAccept().GetRequestId()
+	if r := call.GetAcquire(); r != nil {
+		asked, ttl, id = []string{r.Shard}, r.Ttl, r.RequestId
+	}
+	st, p := s.latest(), actor(call)
+	_, leased := st.leases[shard]
+	_, stands := st.unfit[candidacy{shard, p.name}]
+	switch {
+	case !slices.Contains(asked, shard) || !st.current(p) || leased:
+		s.violate(rightGrant, "{%v} won %s in the state %#v", call, shard, *st)
+	case st.nodes[p.name].drained && !stands:
+		s.violate(rightGrant, "{%v} won %s for a drained node that is not even a candidate", call, shard)
+	case id != 0 && id <= s.spent(p, shard):
+		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
+	}
+	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address}
+	delete(st.successors, shard)
+	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), grantedOn: id, toldTo: id}
+	s.noteAcquire(p, shard, id)
+	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: token, Lease: st.describe(shard)})
+}
+
+// spent returns the highest request id that has won or renewed a lease of the shard for the process.
+func (s *Spec) spent(p process, shard string) (id uint64) {
+	for _, t := range s.tenures {
+		if t.owner == p && t.shard == shard {
+			id = max(id, t.toldTo)
+		}
+	}
+	return id
+}
+
+func (s *Spec) noteAcquire(p process, shard string, id uint64) {
+	if st := s.latest(); st.current(p) && st.leases[shard].by == p {
+		n := st.nodes[p.name]
+		n.lastAcquire = max(n.lastAcquire, id)
+		st.nodes[p.name] = n
+	}
+}
+
+// accept allows an answer that tells of every lease that this copy has won, and of none that no copy has.
+func (s *Spec) accept(p process, r *pb.AcceptRequest) outcome {
+	st, before := *s.latest(), s.steps[len(s.steps)-2].revision
+	if !st.current(p) {
+		return refusedAs(pb.Reason_STALE_INCARNATION)
+	}
+	return outcome{allows: func(a *pb.Answer) bool {
+		return slices.EqualFunc(r.Shards, a.GetAccept().GetTokens(), func(shard string, token uint64) bool {
+			if token == 0 {
+				return st.leases[shard].token <= before
+			}
+			return st.holds(p, shard, token) && s.tenures[token].grantedOn == r.RequestId
+		})
+	}}
+}
+
+func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
+	if reason := s.latest().fence(p, r.Shard, r.Token); reason != 0 {
+		return refusedAs(reason)
+	}
+	s.vacate(r.Shard)
+	return outcome{true, succeeded}
+}
+
+func (s *Spec) expire(at time.Duration, token uint64) {
+	if t := s.tenures[token]; t != nil && s.latest().holds(t.owner, t.shard, token) {
+		t.expiredAt = at
+		s.checkExpiry(token)
+		s.vacate(t.shard)
+	}
+}
+
+func (s *Spec) vacate(shard string) {
+	delete(s.latest().leases, shard)
+	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: s.latest().revision, Lease: &pb.Lease{Shard: shard}})
+}
+
+type writeRequest interface {
+	GetShard() string
+	GetToken() uint64
+	GetKey() string
+	GetRequestId() uint64
+	GetSettledBelow() uint64
+}
+
+// write puts a value, or deletes the key if there is none.
+func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) outcome {
+	st, k, id := s.latest(), key{r.GetShard(), r.GetKey()}, r.GetRequestId()
+	first, repeated := s.receipts[numbered{p, id}]
+	forgotten := id != 0 && id < s.settledBelow[p]
+	fenced := st.fence(p, k.shard, r.GetToken())
+	switch {
+	case !st.current(p) && (repeated || forgotten): // Its receipts are kept until its successor first writes.
+		return outcome{allows: func(a *pb.Answer) bool {
+			reason := a.GetRefusal().GetReason()
+			return reason == fenced || forgotten && reason == pb.Reason_TOO_OLD || repeated && written(first)(a)
+		}}
+	case forgotten:
+		return refusedAs(pb.Reason_TOO_OLD)
+	case repeated:
+		return outcome{allows: written(first)}
+	case fenced != 0:
+		return refusedAs(fenced)
+	}
+	revision := st.revision
+	switch {
+	case ifRevision != nil && *ifRevision != st.values[k].revision:
+		revision = 0
+	case v != nil:
+		st.values[k] = *v
+	default:
+		delete(st.values, k)
+	}
+	if id != 0 {
+		s.receipts[numbered{p, id}] = revision
+		s.settledBelow[p] = max(s.settledBelow[p], min(r.GetSettledBelow(), id))
+	}
+	return outcome{revision != 0, written(revision)}
+}
+
+func written(revision uint64) func(*pb.Answer) bool {
+	if revision == 0 {
+		return refusedAs(pb.Reason_CONFLICT).allows
+	}
+	return func(a *pb.Answer) bool { return a.GetWrite().GetRevision() == revision }
+}
+
+func (s *Spec) move(r *pb.MoveRequest) outcome {
+	st := s.latest()
+	l, leased := st.leases[r.Shard]
+	unfit, stands := st.unfit[candidacy{r.Shard, r.Node}]
+	switch {
+	case !leased && !st.hasCandidates(r.Shard):
+		return refusedAs(pb.Reason_NOT_FOUND)
+	case l.by.name == r.Node && st.current(l.by):
+		delete(st.successors, r.Shard)
+	case !stands || unfit || st.nodes[r.Node].drained:
+		return refusedAs(pb.Reason_INVALID)
+	default:
+		st.successors[r.Shard] = r.Node
+	}
+	return outcome{true, succeeded}
+}
+
+func (s *Spec) drain(r *pb.DrainRequest) outcome {
+	n, registered := s.latest().nodes[r.Node]
+	if !registered {
+		return refusedAs(pb.Reason_NOT_FOUND)
+	}
+	n.drained = !r.Undo
+	s.latest().nodes[r.Node] = n
+	from := len(s.steps) - 1
+	return outcome{true, func(a *pb.Answer) bool {
+		told := a.GetDrain() // Its count may be from later in the same entry.
+		counts := func(st step) bool { return st.heldBy(r.Node) == told.Leases }
+		return told != nil && told.Stranded <= told.Leases && slices.ContainsFunc(s.steps[from:], counts)
+	}}
+}

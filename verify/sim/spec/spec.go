@@ -1,0 +1,219 @@
+// Package spec says what every call of the API may be answered, as the .proto files put it, and holds each
+// answer of a simulated run to that.
+//
+// It follows the committed log with a model of its own, made of plain maps, and keeps the model's state after
+// every command. An answer is right if some state between the call's arrival at a server and the answer
+// gives it. That is linearizability, with the log for the order, so nothing has to be searched for. Package
+// judge asks the same of fewer calls without seeing the log, and so can judge real processes too.
+//
+// The model leaves one thing to the real lease table: whether a command that may be granted a shard is.
+// That depends on suspicion, which no caller can see. The model takes the table's word, and checks that the
+// grant was allowed.
+//
+//	spec.go     calls and their windows; the promises about time and about refusals
+//	log.go      what each command does, and may be answered
+//	state.go    the state, and what may be answered from it
+package spec
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+// The promises, as a violation names them.
+const (
+	rightAnswer = "an answer that the log explains"
+	rightGrant  = "a grant that was asked for and allowed"
+	wholeTTL    = "a lease lasts its ttl"
+	noEffect    = "one effect a call, and none if refused"
+	wholeWatch  = "a watcher misses nothing"
+)
+
+// A Spec follows one cluster from its founding. Times are true ones.
+type Spec struct {
+	violate func(promise, format string, args ...any)
+
+	table   *lease.Table
+	steps   []step // The first is the empty state.
+	changes []*pb.WatchResponse_Change
+	tenures map[uint64]*tenure // By token.
+	memory
+
+	copies map[string]*copies // By request.
+	told   uint64             // The highest revision in any answer.
+}
+
+// A step is a command, and the state that it left.
+type step struct {
+	state
+	request string                // Of the command, if it was a call.
+	allows  func(*pb.Answer) bool // What that call may be answered because of it, if anything.
+}
+
+// A tenure is the life of one token.
+type tenure struct {
+	shard string
+	owner process
+	ttl   time.Duration
+	// The request id that it was granted on, and the highest that has been told of it.
+	grantedOn, toldTo uint64
+
+	promisedUntil time.Duration
+	expiredAt     time.Duration // Zero unless it has expired.
+}
+
+// copies counts what became of the copies of one request, or of several that cannot be told apart.
+type copies struct{ sent, refused, effects int }
+
+// New returns a spec that reports each broken promise to violate.
+func New(violate func(promise, format string, args ...any)) *Spec {
+	table := lease.NewTable(&wire.Head{})
+	return &Spec{
+		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
+		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{},
+	}
+}
+
+func (s *Spec) latest() *state { return &s.steps[len(s.steps)-1].state }
+
+// stepAt returns the last step that is not beyond a revision.
+func (s *Spec) stepAt(revision uint64) int {
+	return max(0, sort.Search(len(s.steps), func(i int) bool { return s.steps[i].revision > revision })-1)
+}
+
+// Lease returns the shard's lease as last committed.
+func (s *Spec) Lease(shard string) *pb.Lease { return s.latest().describe(shard) }
+
+// A Window is a call that has arrived at a server.
+type Window struct {
+	call    *pb.Call
+	request string // Empty unless it may be logged.
+	from    int    // The last step before it.
+	arrived time.Duration
+}
+
+// Arrived opens a call's window. The spec must have been given all that is committed.
+func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
+	w := Window{call: call, from: len(s.steps) - 1, arrived: now}
+	if call.Kind().Is(pb.Logged) {
+		w.request = identify(call)
+		s.copiesOf(w.request).sent++
+	}
+	if call.Kind().Is(pb.Diskless) {
+		// The leader does not wait to apply what has just committed, which is sound if nobody has heard of it.
+		w.from = s.stepAt(s.told)
+	}
+	return w
+}
+
+// Answered checks a call's answer. The spec must have been given all that is committed.
+func (s *Spec) Answered(w Window, a *pb.Answer) {
+	s.told = max(s.told, a.Revision)
+	reason := a.GetRefusal().GetReason()
+	if w.request != "" && a.GetRefusal() != nil && reason != pb.Reason_OUTCOME_UNKNOWN {
+		s.copiesOf(w.request).refused++
+		s.checkEffects(w.call, w.request)
+	}
+	switch {
+	case reason.Transient():
+	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
+		s.violate(rightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
+	case !s.explains(w, a):
+		s.violate(rightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
+	case reason == 0:
+		s.notePromises(w, a)
+	}
+}
+
+func (s *Spec) explains(w Window, a *pb.Answer) bool {
+	for i, st := range s.steps[w.from:] {
+		logged := i > 0 && st.allows != nil && st.request == w.request
+		if logged && st.allows(a) || st.gives(w.call, a) {
+			return true
+		}
+	}
+	return false
+}
+
+// notePromises takes a success. A caller counts a ttl from before the call arrived, so it may act until then.
+func (s *Spec) notePromises(w Window, a *pb.Answer) {
+	switch r := w.call.Request.(type) {
+	case *pb.Call_Acquire:
+		t := s.tenures[a.GetAcquire().Token]
+		t.toldTo = max(t.toldTo, r.Acquire.RequestId)
+		s.promise(a.GetAcquire().Token, w.arrived)
+	case *pb.Call_Heartbeat:
+		for _, token := range r.Heartbeat.Tokens {
+			if !slices.Contains(a.GetHeartbeat().GetStale(), token) {
+				s.promise(token, w.arrived)
+			}
+		}
+	case *pb.Call_Renew:
+		for _, held := range r.Renew.Leases {
+			if !slices.Contains(a.GetRenew().GetStale(), held.Shard) {
+				s.promise(held.Token, w.arrived)
+			}
+		}
+	}
+}
+
+func (s *Spec) promise(token uint64, from time.Duration) {
+	t := s.tenures[token]
+	t.promisedUntil = max(t.promisedUntil, from+t.ttl)
+	s.checkExpiry(token)
+}
+
+// checkExpiry needs no holder that happens to be acting at the wrong moment, nor one that has been silenced.
+func (s *Spec) checkExpiry(token uint64) {
+	if t := s.tenures[token]; t.expiredAt != 0 && t.expiredAt < t.promisedUntil {
+		s.violate(wholeTTL, "token %d of %s, with a ttl of %v, was expired at %v and promised until %v", token, t.shard, t.ttl, t.expiredAt, t.promisedUntil)
+	}
+}
+
+func (s *Spec) checkEffects(call *pb.Call, request string) {
+	if c := s.copiesOf(request); c.effects > c.sent-c.refused {
+		s.violate(noEffect, "{%v} has taken effect %d times; it was sent %d times, and refused %d times", call, c.effects, c.sent, c.refused)
+	}
+}
+
+func (s *Spec) copiesOf(request string) *copies {
+	if s.copies[request] == nil {
+		s.copies[request] = &copies{}
+	}
+	return s.copies[request]
+}
+
+// identify returns what all copies of a request have in common, also in the log.
+func identify(call *pb.Call) string {
+	if r := call.GetAccept(); r != nil { // The leader blanks some of its shards.
+		return fmt.Sprint("accept ", r.Node, " ", r.Incarnation, " ", r.RequestId)
+	}
+	return string(wire.Encode(&pb.Call{Request: call.Request}))
+}
+
+// Watched checks a message of a watch that had reached a revision. From zero it is the whole opening list.
+func (s *Spec) Watched(prefix string, after uint64, got *pb.WatchResponse) {
+	want := &pb.WatchResponse{Revision: min(got.Revision, s.latest().revision)}
+	if after == 0 {
+		listed := s.steps[s.stepAt(got.Revision)].listLeases(&pb.ListLeasesRequest{Prefix: prefix}).Leases
+		want.Holders = slices.DeleteFunc(listed, func(l *pb.Lease) bool { return l.Token == 0 })
+	} else {
+		for _, c := range s.changes {
+			if after < c.Revision && c.Revision <= got.Revision && strings.HasPrefix(c.Lease.Shard, prefix) {
+				want.Changes = append(want.Changes, c)
+			}
+		}
+	}
+	if !proto.Equal(got, want) {
+		s.violate(wholeWatch, "a watcher of %q after revision %d was told {%v}, and the log has {%v}", prefix, after, got, want)
+	}
+}

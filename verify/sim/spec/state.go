@@ -1,0 +1,271 @@
+package spec
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// A state is all that callers can find out, as of one revision.
+type state struct {
+	revision   uint64
+	nodes      map[string]node
+	leases     map[string]held    // By shard.
+	successors map[string]string  // By shard.
+	unfit      map[candidacy]bool // It has every candidacy.
+	values     map[key]value
+}
+
+// A process is one incarnation of a node.
+type process struct {
+	name        string
+	incarnation uint64
+}
+
+type node struct {
+	incarnation   uint64
+	address, zone string
+	drained       bool
+	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
+}
+
+type held struct {
+	token   uint64
+	by      process
+	ttl     time.Duration
+	address string
+}
+
+type candidacy struct{ shard, node string }
+
+type key struct{ shard, name string }
+
+type value struct {
+	bytes    string
+	revision uint64
+}
+
+func emptyState(revision uint64) state {
+	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[candidacy]bool{}, map[key]value{}}
+}
+
+func (s *state) clone() state {
+	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.unfit), maps.Clone(s.values)}
+}
+
+func actor(call *pb.Call) process {
+	name, incarnation := call.Actor()
+	return process{name, incarnation}
+}
+
+func (s *state) current(p process) bool {
+	n, registered := s.nodes[p.name]
+	return registered && n.incarnation == p.incarnation
+}
+
+func (s *state) holds(p process, shard string, token uint64) bool {
+	l, leased := s.leases[shard]
+	return leased && l.token == token && l.by == p
+}
+
+// fence returns why a claim on a lease is refused, or zero.
+func (s *state) fence(p process, shard string, token uint64) pb.Reason {
+	switch {
+	case !s.current(p):
+		return pb.Reason_STALE_INCARNATION
+	case !s.holds(p, shard, token):
+		return pb.Reason_STALE_TOKEN
+	}
+	return 0
+}
+
+// gives reports whether the call may have this answer in this state, without changing it.
+func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
+	p, reason := actor(call), a.GetRefusal().GetReason()
+	switch r := call.Request.(type) {
+	case *pb.Call_Heartbeat:
+		return s.renews(p, a, slices.Equal(a.GetHeartbeat().GetStale(), s.staleTokens(p, r.Heartbeat.Tokens)))
+	case *pb.Call_Renew:
+		return s.renews(p, a, a.GetRenew() != nil && slices.Equal(a.GetRenew().Stale, s.staleShards(p, r.Renew.Leases)))
+	case *pb.Call_Acquire:
+		return s.answersAcquire(p, r.Acquire, a)
+	case *pb.Call_Release:
+		return reason != 0 && reason == s.fence(p, r.Release.Shard, r.Release.Token)
+	case *pb.Call_Bid:
+		return reason == 0
+	case *pb.Call_Move: // The leader may find the node silent.
+		_, registered := s.nodes[r.Move.Node]
+		return reason == pb.Reason_INVALID && registered
+	case *pb.Call_Check:
+		if l, leased := s.leases[r.Check.Shard]; leased && l.token == r.Check.Token {
+			return reason == 0
+		}
+		return reason == pb.Reason_STALE_TOKEN
+	case *pb.Call_GetLease:
+		return proto.Equal(a.GetLease(), s.describe(r.GetLease.Shard))
+	case *pb.Call_GetMeta:
+		if v, found := s.values[key{r.GetMeta.Shard, r.GetMeta.Key}]; found {
+			return string(a.GetGetMeta().GetValue()) == v.bytes && a.GetGetMeta().GetRevision() == v.revision
+		}
+		return reason == pb.Reason_NOT_FOUND
+	case *pb.Call_ListLeases:
+		return proto.Equal(a.GetListLeases(), s.listLeases(r.ListLeases))
+	case *pb.Call_ListMeta:
+		return proto.Equal(a.GetListMeta(), s.listMeta(r.ListMeta))
+	case *pb.Call_ListNodes:
+		return proto.Equal(withoutLiveness(a.GetListNodes()), s.listNodes(r.ListNodes))
+	case *pb.Call_Status:
+		status := a.GetStatus()
+		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases)
+	}
+	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
+}
+
+func (s *state) renews(p process, a *pb.Answer, rightOnesStale bool) bool {
+	if !s.current(p) {
+		return a.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION
+	}
+	return a.GetRefusal() == nil && rightOnesStale
+}
+
+func (s *state) staleTokens(p process, tokens []uint64) []uint64 {
+	stale := slices.Clone(tokens)
+	for shard := range s.leases {
+		stale = slices.DeleteFunc(stale, func(token uint64) bool { return s.holds(p, shard, token) })
+	}
+	return stale
+}
+
+func (s *state) staleShards(p process, leases []*pb.RenewRequest_Held) (stale []string) {
+	for _, l := range leases {
+		if !s.holds(p, l.Shard, l.Token) {
+			stale = append(stale, l.Shard)
+		}
+	}
+	return stale
+}
+
+func (s *state) answersAcquire(p process, r *pb.AcquireRequest, a *pb.Answer) bool {
+	l, leased := s.leases[r.Shard]
+	reason := a.GetRefusal().GetReason()
+	if !s.current(p) {
+		return reason == pb.Reason_STALE_INCARNATION
+	}
+	switch reason {
+	case 0:
+		return s.holds(p, r.Shard, a.GetAcquire().GetToken()) && l.ttl == r.Ttl.AsDuration()
+	case pb.Reason_INVALID:
+		return l.by == p && l.ttl != r.Ttl.AsDuration()
+	case pb.Reason_HELD:
+		return leased && l.by != p
+	case pb.Reason_TOO_OLD:
+		return r.RequestId != 0 && r.RequestId <= s.nodes[p.name].lastAcquire
+	case pb.Reason_RESERVED:
+		return s.nodes[p.name].drained || s.hasCandidates(r.Shard)
+	}
+	return false
+}
+
+func (s *state) hasCandidates(shard string) bool {
+	for c := range s.unfit {
+		if c.shard == shard {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *state) describe(shard string) *pb.Lease {
+	l, leased := s.leases[shard]
+	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard]}
+	if leased {
+		described.Ttl = durationpb.New(l.ttl)
+	}
+	return described
+}
+
+func (s *state) heldBy(name string) (leases uint32) {
+	for _, l := range s.leases {
+		if l.by.name == name {
+			leases++
+		}
+	}
+	return leases
+}
+
+type listRequest interface {
+	GetPrefix() string
+	GetAfter() string
+	GetLimit() uint32
+}
+
+// page returns the names that a list has, and its cursor.
+func page(names []string, r listRequest) (listed []string, next string) {
+	slices.Sort(names)
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name <= r.GetAfter() || !strings.HasPrefix(name, r.GetPrefix()) })
+	if limit := int(cmp.Or(r.GetLimit(), pb.MaxPage)); len(names) > limit {
+		return names[:limit], names[limit-1]
+	}
+	return names, ""
+}
+
+func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
+	shards := slices.Collect(maps.Keys(s.leases))
+	for c := range s.unfit {
+		shards = append(shards, c.shard)
+	}
+	shards, next := page(shards, r)
+	list := &pb.ListLeasesResponse{Next: next}
+	for _, shard := range shards {
+		list.Leases = append(list.Leases, s.describe(shard))
+	}
+	return list
+}
+
+func (s *state) listMeta(r *pb.ListMetaRequest) *pb.ListMetaResponse {
+	var names []string
+	for k := range s.values {
+		if k.shard == r.Shard {
+			names = append(names, k.name)
+		}
+	}
+	names, next := page(names, r)
+	list := &pb.ListMetaResponse{Next: next}
+	for _, name := range names {
+		v := s.values[key{r.Shard, name}]
+		list.Items = append(list.Items, &pb.ListMetaResponse_Item{Key: name, Value: []byte(v.bytes), Revision: v.revision})
+	}
+	return list
+}
+
+func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
+	names, next := page(slices.Collect(maps.Keys(s.nodes)), r)
+	list := &pb.ListNodesResponse{Next: next}
+	for _, name := range names {
+		n := s.nodes[name]
+		listed := &pb.ListNodesResponse_Node{Name: name, Incarnation: n.incarnation, Address: n.address, Zone: n.zone, Drained: n.drained, Leases: s.heldBy(name)}
+		for c := range s.unfit {
+			if c.node == name {
+				listed.Candidacies++
+			}
+		}
+		list.Nodes = append(list.Nodes, listed)
+	}
+	return list
+}
+
+// withoutLiveness leaves out the leader's opinion.
+func withoutLiveness(list *pb.ListNodesResponse) *pb.ListNodesResponse {
+	list = proto.CloneOf(list)
+	for _, n := range list.GetNodes() {
+		n.Live = false
+	}
+	return list
+}

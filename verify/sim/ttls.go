@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/sim/world"
+)
+
+const expires = "a lease that nobody renews ends"
+
+// drawTTL leans to the shortest, so that many leases run out in one run.
+func (r *run) drawTTL() time.Duration {
+	if !r.Chance(r.longTTLs) {
+		return pb.MinTTL
+	}
+	evenInScale := float64(pb.MinTTL) * math.Pow(float64(pb.MaxTTL)/float64(pb.MinTTL), r.Rand.Float64())
+	return pick(r, r.between(pb.MinTTL, 2*pb.MinTTL), time.Duration(evenInScale).Truncate(ms), pb.MaxTTL)
+}
+
+// awaited reports whether the run lasts for long enough to see the shard's lease run out, and if so its ttl.
+func (r *run) awaited(shard string) (ttl time.Duration, ok bool) {
+	ttl = r.Spec().Lease(shard).Ttl.AsDuration()
+	return ttl, ttl <= r.longestAwaited
+}
+
+// longestTTL returns the longest ttl that the run waits for, of the leases that there are.
+func (r *run) longestTTL() time.Duration {
+	longest := pb.MinTTL
+	for _, shard := range r.allShards() {
+		if ttl, ok := r.awaited(shard); ok {
+			longest = max(longest, ttl)
+		}
+	}
+	return longest
+}
+
+// watchExpiries requires each lease of the callers, who have stopped, to end within its own ttl, whatever other
+// leases its node has and whoever has led meanwhile. It returns when the last is due.
+func (r *run) watchExpiries() (lastDue world.Time) {
+	for _, shard := range r.allShards() {
+		lease := r.Spec().Lease(shard)
+		ttl, ok := r.awaited(shard)
+		if !ok || !slices.ContainsFunc(r.callers, func(c *caller) bool { return c.name == lease.Holder }) {
+			continue
+		}
+		lastDue = max(lastDue, r.Now()+ttl+vacancySlack)
+		r.After(ttl+vacancySlack, func() {
+			if r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck() {
+				r.Violate(expires, "{%v} has lasted for %v since the cluster was whole", lease, ttl+vacancySlack)
+			}
+		})
+	}
+	return lastDue
+}

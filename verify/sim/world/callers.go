@@ -1,0 +1,161 @@
+package world
+
+import (
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/verify/history"
+	"tenure/verify/sim/spec"
+)
+
+// Deletable begins the keys that may be deleted. The judge needs every version of a key to differ, so it is
+// told nothing about these, and only the spec checks them.
+const Deletable = "d/"
+
+// Requests lists the calls of the API.
+var Requests = new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request")
+
+// follower keeps a spec level with the ledger.
+type follower struct {
+	spec     *spec.Spec // Nil unless answers are checked.
+	followed uint64     // The last entry that it has been given.
+	// Checked counts the final answers that it has checked, by the name of the request.
+	Checked map[string]int
+}
+
+// CheckAnswers has package spec check every answer that any replica gives. Call it before any call is made.
+func (w *World) CheckAnswers() { w.follower = follower{spec.New(w.Violate), 1, map[string]int{}} }
+
+// Spec returns the spec, once it has been given all that is committed.
+func (w *World) Spec() *spec.Spec {
+	for w.followed < w.Committed() {
+		w.followed++
+		committed := w.committed[w.followed]
+		entry := w.written[position{w.followed, committed.term}]
+		var batch wire.Batch
+		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.Data, &batch) == nil {
+			for _, cmd := range batch.Commands {
+				w.spec.Commit(committed.at, cmd)
+			}
+		}
+	}
+	return w.spec
+}
+
+// checked wraps what is done with the answer to a call that has just arrived at a server.
+func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
+	if w.spec == nil {
+		return then
+	}
+	window := w.Spec().Arrived(w.now, call)
+	return func(a *pb.Answer) {
+		w.Spec().Answered(window, a)
+		if !a.GetRefusal().GetReason().Transient() {
+			w.Checked[string(call.ProtoReflect().WhichOneof(Requests).Name())]++
+		}
+		then(a)
+	}
+}
+
+// Configuration returns the one committed under that number, or nil.
+func (l *Ledger) Configuration(number uint64) *pb.Configuration {
+	if number > l.Config().Number {
+		return nil
+	}
+	return l.configurations[number]
+}
+
+// LeaderOf returns the name of the server that won a term, if any did.
+func (l *Ledger) LeaderOf(term uint64) string {
+	if h := l.leaders[term]; h != nil {
+		return h.Name
+	}
+	return ""
+}
+
+// LastTermOf returns the last term that a server of that name has won, or zero.
+func (l *Ledger) LastTermOf(name string) (last uint64) {
+	for term, h := range l.leaders {
+		if h.Name == name {
+			last = max(last, term)
+		}
+	}
+	return last
+}
+
+// Watch returns the next message of a watch that has reached a revision: from zero, the whole opening list.
+// It returns nil if the server cannot serve it. Any server will do, since any may be the next to lead.
+func (s *Server) Watch(prefix string, after uint64) *pb.WatchResponse {
+	if !s.Up() || s.host.store == nil {
+		return nil
+	}
+	if after != 0 {
+		next, _, _ := s.host.feed.After(after, prefix)
+		return next
+	}
+	opening := &pb.WatchResponse{Revision: must(state.Head(s.host.store)).Revision}
+	for _, lease := range must(state.ListLeases(s.host.store, &pb.ListLeasesRequest{Prefix: prefix})).Leases {
+		if lease.Token != 0 {
+			opening.Holders = append(opening.Holders, lease)
+		}
+	}
+	return opening
+}
+
+// A Process is an incarnation of a node that has no holder, and makes its calls one by one.
+type Process struct {
+	Name        string
+	Incarnation uint64
+
+	number    int32 // For the judge. Those of holders are lower.
+	firstSent map[*pb.Call]Time
+	won       map[uint64]string // The shard of each token that it has been told of.
+}
+
+const firstProcess = 1 << 16
+
+// Registered returns the process that has been told of an incarnation.
+func (w *World) Registered(name string, incarnation uint64) *Process {
+	p := &Process{name, incarnation, int32(firstProcess + len(w.processes)), map[*pb.Call]Time{}, map[uint64]string{}}
+	w.processes = append(w.processes, p)
+	return p
+}
+
+// Send sends a copy of a call, and tells the judge if it bears on who holds a shard.
+func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answer)) {
+	w := s.w
+	if _, sent := p.firstSent[call]; !sent {
+		p.firstSent[call] = w.now
+	}
+	release := call.GetRelease()
+	if call.GetAcquire() == nil && call.GetAccept() == nil && (release == nil || p.won[release.Token] != release.Shard) {
+		s.call(call, plain, then)
+		return
+	}
+	// Until it is answered it is in the record as a call that may yet take effect.
+	op, from := history.Op{Node: p.number, Sent: p.firstSent[call]}, len(w.ops)
+	w.recordCall(op, call, nil)
+	s.call(call, plain, func(a *pb.Answer) {
+		end := len(w.ops)
+		op.Ended = w.now
+		w.recordCall(op, call, a)
+		copy(w.ops[from:], w.ops[end:])
+		w.ops = w.ops[:end]
+		for shard, token := range holder.Won(call, a) {
+			if token != 0 {
+				p.won[token] = shard
+			}
+		}
+		then(a)
+	})
+}
+
+func isDeletable(call *pb.Call) bool {
+	return strings.HasPrefix(call.GetPut().GetKey(), Deletable) || strings.HasPrefix(call.GetGetMeta().GetKey(), Deletable)
+}

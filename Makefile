@@ -2,7 +2,7 @@
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers bench test sim powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers bench test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -18,7 +18,11 @@ bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
+# `test` leaves out those that take ten seconds or more, and so takes about five minutes from a cold cache.
 test:
+	go test -p 1 -short ./...
+
+test-all:
 	go test -p 1 ./...
 
 # More seeds than `test` has time for: about eight minutes on two cores.

@@ -87,7 +87,14 @@ func requireSome(t *testing.T, record *history.Record, outcome history.Outcome, 
 	}
 }
 
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
+}
+
 func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
+	long(t)
 	out := t.TempDir()
 	run(t, "run", "../../workloads/small.yaml", "--out", out)
 	record, _ := judged(t, out)
@@ -112,6 +119,7 @@ func TestServersFrozenForLongerThanALeaseFail(t *testing.T) {
 
 // Three machines, which never hear of each other, make one record. The rack lies across two of them.
 func TestFleetInParts(t *testing.T) {
+	long(t)
 	servers := found(t)
 	workload, out := brief(t, 8,
 		"{id: nap, at_s: 0.2, do: pause, target: [rack], for_s: 4}",

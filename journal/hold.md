@@ -8,7 +8,8 @@ and needs root. Running the database as a child with a death signal covers a kil
 lease, give it the deadline on the machine's boot clock ten times a second, and have it run the stop hook when that passes or its pipe closes.
 
 That left a race, found by reading: `hold` freezes while the promote hook is running, the watchdog stops the database, and the hook then
-promotes it. So the hook's shell waits at a gate until the watchdog has been told its process group, and the watchdog kills that group first.
+promotes it. So the hook waits at a gate until the watchdog knows how to kill it, and the watchdog does that first. We took the hook's
+process group for the whole promotion, which [it is not](two-primaries-under-hold.md).
 
 Two processes can still be frozen together. The documentation says so, and the PostgreSQL test does it.
 

@@ -196,3 +196,18 @@ func TestNoDamagedFileOfTheStateIsPassedOn(t *testing.T) {
 		}
 	}
 }
+
+// Nothing in the directory is durable until its own name is, which whoever made it may not have lived to see to.
+func TestADirectoryMadeByAKilledProcessSurvivesAPowerCut(t *testing.T) {
+	for _, made := range []string{"var", "var/dir"} {
+		mem := vfs.NewCrashableMem()
+		must(t, disktest.On(mem).MakeDir(path.Dir(made)))
+		must(t, mem.MkdirAll(made, 0o700))
+		dir := open(t, disktest.On(mem), "var/dir")
+		after := open(t, disktest.On(mem.CrashClone(vfs.CrashCloneCfg{})), "var/dir")
+		if got, want := after.Identity().Id, dir.Identity().Id; got != want {
+			t.Errorf("with %s unsynced, the server %x came back as %x", made, want, got)
+		}
+		must(t, errors.Join(dir.Close(), after.Close()))
+	}
+}

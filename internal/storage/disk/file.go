@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -32,10 +33,13 @@ func (d Disk) SyncDir(dir string) error {
 
 // MakeDir durably creates a directory, and any of its parents that are missing.
 func (d Disk) MakeDir(dir string) error {
-	if exists, err := d.Exists(dir); exists || err != nil {
-		return err
-	}
 	parent := d.FS.PathDir(dir)
+	if exists, err := d.Exists(dir); err != nil {
+		return err
+	} else if exists {
+		// Whoever made it may have been killed before the sync, and a power cut would take all that is put in it.
+		return unlessForeign(d.SyncDir(parent))
+	}
 	if err := d.MakeDir(parent); err != nil {
 		return err
 	}
@@ -43,6 +47,14 @@ func (d Disk) MakeDir(dir string) error {
 		return err
 	}
 	return d.SyncDir(parent)
+}
+
+// unlessForeign excuses a directory that we may not read, or that is mounted read-only. We made nothing there.
+func unlessForeign(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 // Move is a durable rename.

@@ -25,7 +25,7 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 			return disk.Judge(err)
 		}
 		value, found = bytes.Clone(v), true
-		return closer.Close()
+		return disk.Judge(closer.Close()) // A value in a file of its own reports its damage only here.
 	})
 	return value, found, err
 }

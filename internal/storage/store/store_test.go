@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -181,4 +182,26 @@ func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
 		must(t, s.Close())
 	}
 	t.Logf("%d crashes", len(crashes))
+}
+
+// Pebble reports damage to a separated value only when the read is closed.
+func TestADamagedValueIsCorruption(t *testing.T) {
+	mem := vfs.NewMem()
+	s, err := Create(disktest.On(mem), "state")
+	must(t, err)
+	advance(t, s, 1)
+	must(t, s.Close())
+	for _, path := range disktest.Files(t, mem, "state") {
+		if strings.HasSuffix(path, ".blob") {
+			data, err := mem.UnsafeGetFileDataBuffer(path)
+			must(t, err)
+			data[100] ^= 1
+		}
+	}
+	s, err = Open(disktest.On(mem), "state")
+	must(t, err)
+	defer s.Close()
+	if _, _, err := s.Get([]byte("k0")); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("the read ended with %v, which would stop the server and not set its data aside", err)
+	}
 }

@@ -2,8 +2,10 @@ package powercut
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -33,23 +35,27 @@ func (r *run) autopsy(of fmt.Stringer, left *volume, when string, check func(*da
 		return
 	}
 	defer dir.Close()
+	switch err := loadAll(dir); {
+	case err == nil:
+		check(dir)
+	case !r.mayGiveUp(dir.Identity().Id):
+		r.violate(honestDisk, "%s would quarantine its disk after a power cut %s: %v", of, when, err)
+	}
+}
+
+// loadAll reads what a replica starts from.
+func loadAll(dir *datadir.Dir) error {
 	if reason := dir.Condemned(); reason != "" {
-		if !r.mayGiveUp(dir.Identity().Id) {
-			r.violate(honestDisk, "%s would quarantine its disk after a power cut %s: %s", of, when, reason)
-		}
-		return
+		return errors.New(reason)
 	}
-	if dir.Store() != nil {
-		loaded, err := state.Load(dir.Store())
-		if err == nil {
-			_, err = dir.Log().Load(loaded.Applied.Index)
-		}
-		if err != nil {
-			r.violate(honestDisk, "%s could not load its state after a power cut %s: %v", of, when, err)
-			return
-		}
+	if dir.Store() == nil {
+		return nil
 	}
-	check(dir)
+	loaded, err := state.Load(dir.Store())
+	if err == nil {
+		_, err = dir.Log().Load(loaded.Applied.Index)
+	}
+	return err
 }
 
 // imagineCut copies the disk at once, and lets the process go on.
@@ -80,11 +86,14 @@ func (r *run) checkClaim(p *process, c claim) {
 
 // checkState requires that a server's state has every acknowledged write up to its own revision. Callers read
 // only the leader's, so a follower's could be wrong unseen.
-func (r *run) checkState(m *machine, writes []write) {
+func (r *run) checkState(m *machine, voters []*pb.Server, writes []write) {
 	r.autopsy(m, m.image(), "at the end", func(dir *datadir.Dir) {
 		if dir.Store() == nil {
 			r.violate(kept, "%s is a voter, and has no state", m)
 			return
+		}
+		if known := dir.Identity().Configuration; !slices.EqualFunc(known.GetServers(), voters, sameID) {
+			r.violate(kept, "%s would look for the cluster at %v", m, known)
 		}
 		head, err := dir.Store().Head()
 		for i := 0; i < len(writes) && err == nil; i++ {
@@ -102,6 +111,8 @@ func (r *run) checkState(m *machine, writes []write) {
 		}
 	})
 }
+
+func sameID(a, b *pb.Server) bool { return a.Id == b.Id }
 
 // watchID requires that a machine keeps its id, unless it has been given a reason not to.
 func (r *run) watchID(m *machine) {

@@ -1,12 +1,15 @@
 package powercut
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tenure/internal/storage/disk"
 )
 
 // A volume is a machine's disk, and what its kernel has yet to write there.
@@ -28,6 +31,35 @@ func (v *volume) afterPowerCut(percent int) *volume {
 	defer v.mu.Unlock()
 	left := v.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 	return &volume{born: v.born, forgetful: v.forgetful, mem: left}
+}
+
+// rot flips a bit in the first block of each of Pebble's tables and files of values in a directory.
+func (v *volume) rot(dir string) (files int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	names, _ := v.mem.List(dir)
+	for _, name := range names {
+		if disk.Immutable(name) && flipBit(v.mem, v.mem.PathJoin(dir, name)) == nil {
+			files++
+		}
+	}
+	return files
+}
+
+func flipBit(fs vfs.FS, path string) error {
+	const at = 10
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	b := make([]byte, 1)
+	if _, err := f.ReadAt(b, at); err != nil {
+		return err
+	}
+	b[0] ^= 1
+	_, err = f.WriteAt(b, at)
+	return errors.Join(err, f.Sync())
 }
 
 // A change is one call that writes to a disk.

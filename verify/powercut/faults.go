@@ -38,14 +38,17 @@ type weather struct {
 // An ambush is a fault that waits to strike just before some change to a disk takes effect.
 type ambush struct {
 	since  time.Time
-	strike func(*process, change) error
+	strike func(*process, change)
 	sprung chan struct{}
 }
 
 // A fault draws what it will do, and returns a function that does it and mends it again.
 type fault func(r *run, dice *rand.Rand) func()
 
-var faults = []fault{(*run).powerCut, (*run).powerCut, (*run).powerCut, (*run).kill, (*run).restart, (*run).partition, (*run).slowDisk}
+var faults = []fault{
+	(*run).powerCut, (*run).powerCut, (*run).powerCut, (*run).powerCut,
+	(*run).kill, (*run).restart, (*run).failDisk, (*run).partition, (*run).slowDisk,
+}
 
 // storm starts faults until the context ends. They overlap, so some strike a server that is recovering.
 func (r *run) storm(ctx context.Context) {
@@ -99,23 +102,23 @@ var numbers = regexp.MustCompile(`[0-9a-f]*[0-9][0-9a-f]*`)
 func (c change) String() string { return c.call + " " + strings.ReplaceAll(c.path, dataDir+"/", "") }
 
 // beforeChange is where a disk's every change can be the last. A sync has taken its time by now.
-func (r *run) beforeChange(p *process, c change) error {
+func (r *run) beforeChange(p *process, c change) {
 	counter, _ := r.made.LoadOrStore(numbers.ReplaceAllString(c.String(), "N"), new(atomic.Int64))
 	n := float64(counter.(*atomic.Int64).Add(1))
-	if c.call == "rename" && strings.HasSuffix(c.path, "/state") {
+	if c.call == "rename" && strings.HasSuffix(c.path, " to "+stateDir) {
 		r.count(StatesInstalled)
 	}
 	if rand.Float64() < autopsyChance/n {
-		percent := pick(rand.New(rand.NewPCG(rand.Uint64(), 0)), survivals...)
+		percent := survivals[rand.IntN(len(survivals))]
 		r.imagineCut(p, percent, fmt.Sprintf("just before %q, with %d%% of the unsynced", c, percent), r.countTrimmed)
 	}
 	a := r.ambush.Load()
 	due := a != nil && (rand.Float64() < ambushChance/n || c.call == syncCall && time.Since(a.since) > ambushTime)
 	if !due || !r.ambush.CompareAndSwap(a, nil) {
-		return nil
+		return
 	}
 	defer close(a.sprung)
-	return a.strike(p, c)
+	a.strike(p, c)
 }
 
 func (r *run) countTrimmed(dir *datadir.Dir) {
@@ -125,7 +128,7 @@ func (r *run) countTrimmed(dir *datadir.Dir) {
 }
 
 // lieInWait returns once it has struck, or at once if another ambush is waiting.
-func (r *run) lieInWait(strike func(*process, change) error) {
+func (r *run) lieInWait(strike func(*process, change)) {
 	a := &ambush{since: time.Now(), strike: strike, sprung: make(chan struct{})}
 	if !r.ambush.CompareAndSwap(nil, a) {
 		return
@@ -147,13 +150,12 @@ func (r *run) powerCut(dice *rand.Rand) func() {
 	percent, halves, own := pick(dice, survivals...), pick(dice, 0, 0, 1, 2), fork(dice)
 	return func() {
 		var victims []*machine
-		r.lieInWait(func(p *process, c change) error {
+		r.lieInWait(func(p *process, c change) {
 			others := slices.DeleteFunc(shuffled(own, r.machines()), func(m *machine) bool { return m == p.machine })
 			victims = append(others[:(len(others)*halves+1)/2], p.machine)
 			cutPower(percent, victims...)
 			r.count([]Event{CutsOfOne, CutsOfAMajority, CutsOfAll}[halves])
 			r.logf("power cut of %v just before %s does %q, leaving %d%% of the unsynced", victims, p, c, percent)
-			return nil
 		})
 		r.startLater(own, victims...)
 	}
@@ -164,14 +166,31 @@ func (r *run) kill(dice *rand.Rand) func() {
 	own := fork(dice)
 	return func() {
 		var victims []*machine
-		r.lieInWait(func(p *process, c change) error {
+		r.lieInWait(func(p *process, c change) {
 			victims = append(victims, p.machine)
 			p.kill()
 			r.count(Kills)
 			r.logf("%s is killed just before it does %q", p, c)
-			return nil
 		})
 		r.startLater(own, victims...)
+	}
+}
+
+// failDisk must stop the server, and must not cost it its data.
+func (r *run) failDisk(dice *rand.Rand) func() {
+	own := fork(dice)
+	return func() {
+		var victim *process
+		r.lieInWait(func(p *process, c change) {
+			victim = p
+			p.diskFailed.Store(true)
+			r.count(FailedDisks)
+			r.logf("the disk of %s begins to fail just before it does %q", p, c)
+		})
+		if victim != nil {
+			victim.awaitEnd("its disk failed")
+			r.startLater(own, victim.machine)
+		}
 	}
 }
 

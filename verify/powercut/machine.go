@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,8 +19,11 @@ import (
 
 const (
 	dataDir            = "/tenure"
+	stateDir           = dataDir + "/data/state"
 	grpcPort, raftPort = "7400", "7401"
 )
+
+var ownFiles = regexp.MustCompile(`/(data|.*\.next|partial)$`)
 
 // A machine has a disk, and runs one server process at a time.
 type machine struct {
@@ -42,7 +46,7 @@ type process struct {
 	// terminated is SIGTERM, and died is its end, however that came.
 	terminated, died context.Context
 	terminate, die   context.CancelFunc
-	// A sync has failed, so it has reason to stop.
+	// Its syncs fail, so it has reason to stop.
 	diskFailed atomic.Bool
 
 	speech
@@ -106,10 +110,15 @@ func (p *process) beforeChange(c change) error {
 	if c.call == syncCall {
 		time.Sleep(rand.N(r.syncTime()+1) + time.Duration(p.machine.slowBy.Load()))
 	}
-	if p.dead() {
-		return nil
+	if !p.dead() {
+		r.beforeChange(p, c)
 	}
-	return r.beforeChange(p, c)
+	// Pebble's files are spared. It answers a failed sync with a panic, which stops a real server as it should,
+	// and here would stop them all.
+	if p.diskFailed.Load() && c.call == syncCall && ownFiles.MatchString(c.path) {
+		return syscall.EIO
+	}
+	return nil
 }
 
 // kill is SIGKILL. The kernel keeps what was written, unsynced as it is, and closes the connections.
@@ -150,14 +159,27 @@ func (m *machine) image() *volume {
 	return m.volume.afterPowerCut(0)
 }
 
+// rot returns how many files it has damaged.
+func (m *machine) rot() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.volume.rot(stateDir)
+}
+
 // stop is SIGTERM, and waits for the process to end.
 func (m *machine) stop() {
 	p := m.running()
 	p.terminate()
+	p.awaitEnd("it was asked to stop")
+}
+
+func (p *process) awaitEnd(because string) {
+	r := p.machine.run
 	select {
 	case <-p.died.Done():
+	case <-r.ctx.Done():
 	case <-time.After(patience):
-		m.run.violate(progress, "%s has not stopped, %v after it was asked to", m, patience)
+		r.violate(stops, "%s is still running, %v after %s", p, patience, because)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 // until that is whole again, so at most one disk is ever lost.
 type errand func(r *run, dice *rand.Rand, voters []*pb.Server)
 
-var errands = []errand{(*run).reshape, (*run).reshape, (*run).transfer, (*run).wipe, (*run).restoreFiles, (*run).rollBack}
+var errands = []errand{(*run).reshape, (*run).reshape, (*run).transfer, (*run).wipe, (*run).restoreFiles, (*run).rollBack, (*run).rot}
 
 // operate founds the cluster, and runs errands until the context ends. The last may need the storm to be over.
 func (r *run) operate(ctx context.Context) {
@@ -147,6 +147,33 @@ func (r *run) restoreFiles(dice *rand.Rand, voters []*pb.Server) {
 	copied.born++
 	sleep(r.ctx, upTo(dice, time.Second))
 	r.spoil(victim, copied, DisksCopied)
+}
+
+// rot damages the files of a voter's state while it runs. Nothing finds that until it is read, so a disk that
+// is still in use after a while is wiped, before the next errand can spoil another.
+func (r *run) rot(dice *rand.Rand, voters []*pb.Server) {
+	victim := pick(dice, voters...)
+	m := r.machine(victim.Name)
+	r.excuse(victim.Id)
+	r.logf("%s (%x) has %d files that rot", m, victim.Id, m.rot())
+	r.count(DisksRotted)
+	sleep(r.ctx, 3*time.Second)
+	m.replaceVolume(func(v *volume) *volume {
+		left := v.afterPowerCut(0)
+		if r.isInUse(m, left, victim.Id) {
+			return newVolume()
+		}
+		r.count(RotFound)
+		return left
+	})
+	r.spoilt.Store(victim.Id, true)
+	m.start()
+}
+
+// isInUse reports whether a server would start from a disk under the given id.
+func (r *run) isInUse(m *machine, v *volume, id uint64) (is bool) {
+	r.autopsy(m, v.afterPowerCut(0), "after its rot", func(dir *datadir.Dir) { is = dir.Identity().Id == id })
+	return is
 }
 
 // rollBack puts back a disk's old blocks, which only other servers can tell. Tenure promises to notice if one

@@ -37,6 +37,8 @@ const (
 	diskChecked  = "a restarted disk is checked first"
 	honestDisk   = "an honest server keeps its place"
 	keepsRunning = "a server starts and keeps running"
+	stops        = "a server stops when it must"
+	watched      = "a watch misses nothing"
 	progress     = "progress once healed"
 )
 
@@ -158,6 +160,8 @@ func (r *run) play(storm time.Duration) {
 	var busy sync.WaitGroup
 	busy.Go(func() { r.work(stormy) })
 	busy.Go(func() { r.operate(stormy) })
+	var watches []*watch
+	busy.Go(func() { watches = r.watch(stormy) })
 	r.storm(stormy)
 	r.shelter()
 	r.logf("the faults are over")
@@ -170,11 +174,12 @@ func (r *run) play(storm time.Duration) {
 		return
 	}
 	r.judge()
+	r.checkWatches(watches)
 	for _, s := range voters {
 		busy.Go(func() {
 			m := r.machine(s.Name)
 			m.stop()
-			r.checkState(m, r.writes)
+			r.checkState(m, voters, r.writes)
 		})
 	}
 	busy.Wait()

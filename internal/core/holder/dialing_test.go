@@ -49,7 +49,7 @@ func TestHearsayDoesNotKeepANodeFromTheServersThatItKnows(t *testing.T) {
 				slowest = max(slowest, w.timeToServe(time.Minute))
 			}
 			t.Logf("with %d addresses that are %s, the slowest took %v", addresses, state, slowest)
-			if slowest > maxBackOff+2*stagger {
+			if slowest > 1200*time.Millisecond { // The longest backoff, and a turn or two.
 				t.Fail()
 			}
 		}

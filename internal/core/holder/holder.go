@@ -3,16 +3,17 @@
 // The caller reports events to a Node, calls Flush, and carries out the Effects; package client
 // does so in a real process, and the simulator does so for many nodes in one thread.
 //
-// Three layers build on each other:
+// A Node only takes each event to the part that owns it, and orders a flush. A part knows those to its
+// right, and never the Node:
 //
-//   - Sessions (sessions.go, dialing.go, home.go). One session is active and carries the calls. Another
-//     stands by, and takes over when the first falls silent.
-//   - Calls (calls.go). An Op is a request that is sent, in as many copies as it takes, until one
-//     copy gets a final answer. Request ids make the copies take effect once.
-//   - Leases (leases.go, renewals.go, candidacy.go), which are kept by making calls.
+//	heartbeats  when to renew                    ─▶ calls, leases
+//	grants      acquire, accept and release      ─▶ calls, leases
+//	candidacy   stand and bid                    ─▶ calls
+//	routing     which server to use              ─▶ calls
+//	calls       retry until there is an answer
+//	leases      when may the node act?
 //
-// Safety rests on two rules alone, both in leases.go: deadline, which says how long a holder may
-// act, and spend, after which it never acts on a token again. The rest is about being quick.
+// To see whether two nodes can hold one shard, read package leases. The rest is about being quick.
 package holder
 
 import (
@@ -20,100 +21,37 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/holder/candidacy"
+	"tenure/internal/core/holder/grants"
+	"tenure/internal/core/holder/heartbeats"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/holder/routing"
 	"tenure/internal/core/mono"
 )
 
-var (
-	// ErrClosed ends a Node that was asked to stop, and whatever it still had open.
-	ErrClosed = errors.New("the client is closed")
-	// ErrNoAnswer ends a call that got no final answer within a ttl.
-	ErrNoAnswer = errors.New("the cluster did not answer")
-)
-
-const (
-	defaultTTL = 10 * time.Second
-	// The leader takes a node for silent after two heartbeats, and never in less than a second.
-	defaultHeartbeat = 500 * time.Millisecond
-)
-
-// Config is the deciding part of client.Config, which documents the fields that they share.
-type Config struct {
-	Name, Address, Zone string
-
-	Servers   []string
-	ClusterID string
-	Known     *pb.Configuration // The last one saved, if any.
-	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
-	Positions bool
-
-	TTL, Margin       time.Duration
-	HeartbeatInterval time.Duration
-	RenewInterval     time.Duration
-	RenewBatch        int
-	RenewPhase        func(shard string) time.Duration
-}
-
-func (c *Config) complete() error {
-	c.TTL = cmp.Or(c.TTL, defaultTTL)
-	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
-	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, c.RenewInterval))
-	switch {
-	case c.TTL < pb.MinTTL || c.TTL > pb.MaxTTL:
-		return fmt.Errorf("the ttl is %v; it must be from %v to %v", c.TTL, pb.MinTTL, pb.MaxTTL)
-	case c.Margin < 0 || c.RenewInterval <= 0 || c.Margin+c.RenewInterval >= mono.AtMost(c.TTL):
-		return fmt.Errorf("a margin of %v and a renewal every %v do not fit in a ttl of %v", c.Margin, c.RenewInterval, c.TTL)
-	case c.HeartbeatInterval <= 0 || c.RenewPhase == nil && c.HeartbeatInterval > c.RenewInterval:
-		return fmt.Errorf("a heartbeat every %v cannot carry a renewal every %v", c.HeartbeatInterval, c.RenewInterval)
-	case c.RenewBatch < 0:
-		return fmt.Errorf("the renewal batch is %d", c.RenewBatch)
-	}
-	return nil
-}
-
-// Effects is what the caller must do, in the order of the fields.
-type Effects struct {
-	// Started has the calls that were taken up, none of which has been sent yet.
-	Started  []*Op
-	Finished []*Op
-	// Leases come before Sends: the application must have stopped acting before a release leaves.
-	Leases  []LeaseEvent
-	Hangups []SessionID
-	Dials   []Dial
-	Sends   []Send
-	// Canvass lists shards whose position is wanted. Answer each with Bid.
-	Canvass []string
-	// Save is a newer configuration, to be given as Config.Known to the node's next process.
-	Save *pb.Configuration
-	// Discover asks for addresses from outside sources. Answer with Discovered.
-	Discover bool
-	// Troubles are for people. The Node is already dealing with them.
-	Troubles []error
-	// Wake is when to call Flush again if nothing happens before.
-	Wake mono.Instant
-}
+// ErrClosed ends a Node that was asked to stop, and whatever it still had open.
+var ErrClosed = errors.New("the client is closed")
 
 // A Node is one incarnation of a database node. Its methods only note what happened or what is
 // wanted; nothing leaves before Flush.
 type Node struct {
-	cfg Config
-	rng *rand.Rand
+	leases     *leases.Book
+	calls      *calls.Table
+	routing    *routing.Router
+	heartbeats *heartbeats.Sender
+	grants     *grants.Broker
+	candidacy  *candidacy.Candidate
 
-	incarnation uint64 // Zero until it has registered.
-	stage       stage
-	err         error // Why it has ended.
+	rng   *rand.Rand
+	stage stage
+	err   error // Why it has ended.
 
-	sessions
-	dialing
-	calls
-	leases
-	renewals
-	candidacy
-
+	alarm        mono.Alarm
 	out, flushed Effects
 }
 
@@ -132,24 +70,28 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
+	lot := rng.Uint64() | 1
 	register := &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{
 		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone,
-		RequestId:         rng.Uint64() | 1,
+		RequestId:         lot,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
 	}}}
 	if refusal := register.Validate(); refusal != nil {
 		return nil, refusal
 	}
-	n := &Node{cfg: cfg, rng: rng, leases: newLeases(), candidacy: newCandidacy()}
-	n.nextBeat, n.lot = mono.Never, register.GetRegister().RequestId
-	n.basePatience = n.between(minPatience, maxPatience)
-	n.startDialing(now)
-	n.start(now, &Op{Call: register, purpose: toRegister})
+	n := &Node{rng: rng}
+	n.leases = leases.New(cfg.terms(), &n.out.Leases)
+	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
+	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
+	n.grants = grants.New(cfg.terms(), n.calls, n.leases)
+	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
+	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
+	n.calls.Start(now, calls.NewOp(calls.ToRegister, register))
 	return n, nil
 }
 
 // Incarnation is zero until the node has registered. Shards cannot be asked for before that.
-func (n *Node) Incarnation() uint64 { return n.incarnation }
+func (n *Node) Incarnation() uint64 { return n.calls.Incarnation() }
 
 // Err is nil until the Node has ended. After that it does nothing more.
 func (n *Node) Err() error { return n.err }
@@ -157,57 +99,203 @@ func (n *Node) Err() error { return n.err }
 // Flush does what has fallen due, and returns everything to be done since the last Flush. The
 // result is good until the next one.
 func (n *Node) Flush(now mono.Instant) *Effects {
-	n.out.Wake = mono.Never
+	n.alarm.Clear()
 	n.windDown(now)
 	if n.stage != ended {
-		n.lapse(now)
-		n.renew(now)
-		n.giveUp(now)
-		n.accept(now)
-		n.sendBids(now)
-		n.tendSessions(now)
-		n.tendDials(now)
-		n.send(now)
-		n.watchSilence()
+		n.alarm.Set(n.leases.Lapse(now))
+		n.heartbeats.Tick(now)
+		for op := n.calls.Expire(now); op != nil; op = n.calls.Expire(now) {
+			n.finished(now, op)
+		}
+		if n.candidacy.HasInvitations() && !n.grants.Accepting() {
+			n.grants.Accept(now, n.candidacy.TakeInvitations)
+		}
+		n.candidacy.SendBids(now)
+		n.routing.Route(now) // Last, so that whatever was started above leaves now.
 	}
+	n.out.Wake = n.alarm.At()
 	n.out, n.flushed = n.flushed.emptied(), n.out
 	return &n.flushed
 }
 
-func (e *Effects) emptied() Effects {
-	return Effects{Started: emptied(e.Started), Leases: emptied(e.Leases), Finished: emptied(e.Finished), Sends: emptied(e.Sends)}
-}
+// What the application asks for.
 
-func emptied[T any](s []T) []T {
-	clear(s)
-	return s[:0]
-}
-
-// due reports whether t has come, and otherwise arranges to be woken when it does.
-func (n *Node) due(now, t mono.Instant) bool {
-	if t > now {
-		n.wakeAt(t)
+// Acquire asks for a shard. The Op finishes with the token, at once if the Node holds it already.
+func (n *Node) Acquire(now mono.Instant, shard string) *Op {
+	op := &Op{Due: now}
+	if err := n.refusal(now, op, withdrawn); err != nil {
+		n.calls.Reject(now, op, err)
+	} else {
+		n.grants.Acquire(now, op, shard)
 	}
-	return t <= now
+	return op
 }
 
-func (n *Node) wakeAt(t mono.Instant) { n.out.Wake = min(n.out.Wake, t) }
-
-func (n *Node) between(least, most time.Duration) time.Duration {
-	return least + time.Duration(n.rng.Int64N(int64(most-least)+1))
+// Release stops acting on a token and then gives it back, however long that takes. The Op finishes
+// when the token is dead, which a refusal as STALE_TOKEN also shows. For a token that the Node no
+// longer renews, it finishes at once.
+func (n *Node) Release(now mono.Instant, token uint64) *Op {
+	if l, ok := n.leases.Find(token); ok {
+		return n.grants.Release(now, l)
+	}
+	op := &Op{Due: now}
+	n.calls.Report(now, op, n.err)
+	return op
 }
 
-func (n *Node) trouble(format string, args ...any) {
-	n.out.Troubles = append(n.out.Troubles, fmt.Errorf(format, args...))
+// Stand changes the node's candidacies, at most pb.MaxShards of each kind at a time.
+func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []string) *Op {
+	op := n.candidacy.Change(candidacies, withdraw)
+	if err := n.refusal(now, op, withdrawn); err != nil {
+		n.calls.Reject(now, op, err)
+	} else {
+		n.candidacy.Stand(now, op)
+	}
+	return op
+}
+
+// Bid answers Effects.Canvass with the node's position in a shard, or declines if !ok.
+func (n *Node) Bid(shard string, position uint64, ok bool) { n.candidacy.Bid(shard, position, ok) }
+
+// Submit starts a call whose answer means nothing to the Node: a read, a write, or anything else
+// that the caller wants sent as it is. A write is given its request id.
+func (n *Node) Submit(now mono.Instant, op *Op) {
+	if err := n.refusal(now, op, finishing); err != nil {
+		n.calls.Reject(now, op, err)
+	} else {
+		n.calls.Start(now, op)
+	}
+}
+
+// refusal says why a caller's Op is not taken up: it comes at or after a stage, is wrong, or is one too many.
+func (n *Node) refusal(now mono.Instant, op *Op, before stage) error {
+	if n.stage >= before {
+		return cmp.Or(n.err, ErrClosed)
+	}
+	if _, renewing := n.leases.Find(op.Call.GetRelease().GetToken()); renewing {
+		return pb.Refuse(pb.Reason_INVALID, "the node is acting on that token; release it through its lease")
+	}
+	if refusal := n.calls.Refusal(now, op); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+// Abandon finishes an Op whose caller no longer waits. A release or a change of candidacies goes
+// on regardless, and is not finished.
+func (n *Node) Abandon(now mono.Instant, op *Op, why error) {
+	if n.grants.Awaits(op) {
+		n.grants.StopWaiting(now, op, why)
+		return
+	}
+	abandoned := n.calls.Abandon(now, op, why)
+	if abandoned {
+		n.finished(now, op)
+	}
+}
+
+// What the network reports.
+
+// Discovered answers Effects.Discover.
+func (n *Node) Discovered(now mono.Instant, addresses []string) { n.routing.Discovered(now, addresses) }
+
+// Reached reports that the address of a Dial has accepted the connection.
+func (n *Node) Reached(now mono.Instant, id SessionID) { n.routing.Reached(now, id) }
+
+// Broke reports that a session has ended, or could not be opened.
+func (n *Node) Broke(now mono.Instant, id SessionID, why error) { n.routing.Broke(now, id, why) }
+
+// Delivered reports a message from a session.
+func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
+	usable := n.routing.Delivered(now, id, d)
+	if !usable {
+		return
+	}
+	for _, answer := range d.Answers {
+		n.answered(now, id, answer)
+		if n.stage == ended {
+			return
+		}
+	}
+	for _, notice := range d.Notices {
+		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass)...)
+		n.candidacy.Invited(notice.Invite)
+		for _, token := range notice.Yield {
+			n.leases.Yield(now, token)
+		}
+	}
+}
+
+func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
+	c, owed := n.routing.Match(now, id, answer)
+	if !owed {
+		return
+	}
+	switch n.calls.Answer(now, c, answer) {
+	case calls.Late:
+		n.grants.AnsweredLate(now, c.Op.Call, answer)
+	case calls.Final:
+		n.finished(now, c.Op)
+		if n.superseded(c.Op) {
+			// Registering again would take the name back, and the two processes would fight for ever.
+			n.end(now, fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), c.Op.Err))
+		}
+	}
+}
+
+func (n *Node) superseded(op *Op) bool {
+	if op.Answer.GetRefusal().GetReason() != pb.Reason_STALE_INCARNATION {
+		return false
+	}
+	name, incarnation := op.Call.Actor()
+	return name == n.calls.Node() && incarnation == n.calls.Incarnation()
+}
+
+// finished takes an Op that has just finished to the part that started it.
+func (n *Node) finished(now mono.Instant, op *Op) {
+	switch calls.PurposeOf(op) {
+	case calls.ToRegister:
+		n.registered(now, op)
+	case calls.ToRenew:
+		n.renewed(now, op)
+	case calls.ToAcquire, calls.ToAccept:
+		n.grants.Acquired(now, op)
+	case calls.ToRelease:
+		n.grants.Released(op)
+	case calls.ToBid:
+		n.candidacy.BidsFinished()
+	}
 }
 
 func (n *Node) registered(now mono.Instant, op *Op) {
 	if op.Err != nil {
-		n.end(now, fmt.Errorf("register %s: %w", n.cfg.Name, op.Err))
+		n.end(now, fmt.Errorf("register %s: %w", n.calls.Node(), op.Err))
 		return
 	}
-	n.incarnation = op.Answer.GetRegister().GetIncarnation()
-	n.startBeating(now)
+	n.calls.Registered(op.Answer.GetRegister().GetIncarnation())
+	n.heartbeats.Start(now, n.rng)
+}
+
+// renewed acts on a heartbeat, and then on each that it overtook.
+func (n *Node) renewed(now mono.Instant, op *Op) {
+	for ; op != nil; op = n.calls.FinishOvertaken(now, op) {
+		if op.Answer != nil && op.Err != nil {
+			n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
+		}
+		for _, resumed := range n.heartbeats.Finished(now, op) {
+			n.grants.HandOver(now, resumed)
+		}
+	}
+}
+
+// The end.
+
+// WithdrawAll ends every candidacy for good. The Node keeps the leases that it has, and takes no more.
+func (n *Node) WithdrawAll(now mono.Instant) {
+	if n.stage == running {
+		n.candidacy.WithdrawAll(now)
+		n.stage = withdrawn
+	}
 }
 
 // Close ends the Node in good order: it withdraws, lets its open calls finish, releases its leases,
@@ -218,13 +306,11 @@ func (n *Node) Close(now mono.Instant) {
 }
 
 func (n *Node) windDown(now mono.Instant) {
-	if n.stage == finishing && n.unfinished == 0 {
+	if n.stage == finishing && n.calls.Idle() {
 		n.stage = releasing
-		for len(n.schedule) > 0 {
-			n.Release(now, n.schedule[0].token)
-		}
+		n.grants.ReleaseAll(now)
 	}
-	if n.stage == releasing && n.unfinished == 0 {
+	if n.stage == releasing && n.calls.Idle() {
 		n.end(now, ErrClosed)
 	}
 }
@@ -236,12 +322,11 @@ func (n *Node) end(now mono.Instant, err error) {
 	if n.stage == ended {
 		return
 	}
-	n.stage, n.err = ended, err
-	for len(n.schedule) > 0 {
-		n.forget(now, n.schedule[0], Dropped)
+	n.stage = ended
+	n.err = err
+	n.leases.DropAll(now)
+	n.routing.HangUpAll()
+	for op := range n.calls.FailAll(now, err) {
+		n.finished(now, op)
 	}
-	for len(n.open) > 0 {
-		n.hangUp(n.open[0])
-	}
-	n.failAll(now, err)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -157,11 +158,11 @@ func TestOpenWritesStayWithinTheWindow(t *testing.T) {
 		}
 	}
 	var ops []*Op
-	for i := range maxUnfinished + 1 {
+	for i := range calls.MaxUnfinished + 1 {
 		ops = append(ops, put(fmt.Sprint("k", i), 1))
 		w.node.Submit(w.now, ops[i])
 	}
-	if last := ops[maxUnfinished]; !errors.Is(last.Err, pb.Refuse(pb.Reason_OVERLOADED, "")) || last.Uncertain() {
+	if last := ops[calls.MaxUnfinished]; !errors.Is(last.Err, pb.Refuse(pb.Reason_OVERLOADED, "")) || last.Uncertain() {
 		t.Errorf("one write too many ended with %v", last.Err)
 	}
 	w.settle()
@@ -189,14 +190,14 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	for range 20 {
 		w.node.Submit(w.now, put("k", pb.MaxValueBytes))
 	}
-	if w.settle(); total < maxWriteBytes || total > maxWriteBytes+pb.MaxValueBytes {
+	if w.settle(); total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
 		t.Errorf("%d bytes are in flight", total)
 	}
 }
 
 func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
 	w := settled(t, 1, Config{})
-	sent, hasty, patient := put("sent", maxWriteBytes), put("hasty", 1), put("patient", 1)
+	sent, hasty, patient := put("sent", calls.MaxWriteBytes), put("hasty", 1), put("patient", 1)
 	hasty.Shed = true
 	for _, op := range []*Op{sent, hasty, patient} {
 		w.node.Submit(w.now, op)

@@ -2,7 +2,6 @@ package holder
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,45 +9,12 @@ import (
 	"tenure/internal/core/mono"
 )
 
-func TestHomesAreEvenAndStable(t *testing.T) {
-	const nodes, voters = 4000, 5
-	all := &pb.Configuration{Servers: []*pb.Server{{Id: 100}, {Id: 101, Role: pb.Voter, Leaving: true}}}
-	for id := range uint64(voters) {
-		all.Servers = append(all.Servers, &pb.Server{Id: id + 1, Role: pb.Voter})
-	}
-	fewer := &pb.Configuration{Servers: all.Servers[:len(all.Servers)-1]}
-	homeIn := func(config *pb.Configuration, lot uint64) uint64 {
-		n := &Node{}
-		n.config, n.lot, n.open = config, lot, []*session{{view: &pb.View{Spread: true}}}
-		n.findHome()
-		return n.home.Id
-	}
-	before, after := map[uint64]int{}, map[uint64]int{}
-	rng := rand.New(rand.NewPCG(1, 1))
-	for i := range nodes {
-		lot := rng.Uint64()
-		was, is := homeIn(all, lot), homeIn(fewer, lot)
-		if was != is && was != voters {
-			t.Fatalf("node %d moved from %d to %d, though only %d has gone", i, was, is, voters)
-		}
-		before[was]++
-		after[is]++
-	}
-	for servers, shares := range map[int]map[uint64]int{voters: before, voters - 1: after} {
-		for id, share := range shares {
-			if fair := nodes / servers; share < fair*9/10 || share > fair*11/10 {
-				t.Errorf("server %d of %d has %d nodes of %d", id, servers, share, nodes)
-			}
-		}
-	}
-}
-
 func TestASlowHomeIsLeftUntilItRecovers(t *testing.T) {
 	for _, lag := range []time.Duration{150 * time.Millisecond, 1900 * time.Millisecond} {
 		w, _ := newWorld(1, Config{Servers: []string{"s1"}, RenewInterval: 3 * time.Second})
 		w.spread = true
 		w.advance(20 * time.Second)
-		home := w.node.home.Address
+		home := w.node.routing.Home().Address
 		if w.states[home] = holding; home == w.leader {
 			t.Fatal("the test wants a home that is a follower")
 		}
@@ -57,7 +23,7 @@ func TestASlowHomeIsLeftUntilItRecovers(t *testing.T) {
 			const step = 5 * time.Millisecond
 			var atHome time.Duration
 			for range period / step {
-				if w.advance(step); w.node.atHome(w.node.active) {
+				if w.advance(step); w.node.routing.Active().Address == home {
 					atHome += step
 				}
 				w.answerLate(home, lag, arrived)

@@ -55,7 +55,7 @@ func (s *story) play() {
 	case "answer":
 		s.answerCall()
 	case "notice":
-		s.node.Delivered(s.now, s.node.active.id, &pb.Delivery{Notices: []*pb.Notice{
+		s.node.Delivered(s.now, s.node.routing.Active().Session, &pb.Delivery{Notices: []*pb.Notice{
 			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield")},
 		}})
 	case "sessions":
@@ -129,7 +129,7 @@ func (s *story) joined() {
 	s.states["s3"] = down
 	s.advance(15 * time.Second)
 	delete(s.states, "s3")
-	s.now = s.node.nextBeat // So that heartbeats fall on round numbers.
+	s.now = s.node.heartbeats.Next() // So that heartbeats fall on round numbers.
 	if s.d.HasArg("phase") {
 		s.advance(3*time.Second - time.Duration(s.now%mono.Instant(3*time.Second)))
 	}

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -183,7 +185,7 @@ func (w *world) sayFinished(op *Op) {
 	if op.Err != nil && op.Uncertain() {
 		outcome += " (may have taken effect)"
 	}
-	if late := op.Ended > op.Due; what == "heartbeat" || op.purpose == toRenew && op.Err == nil && !late {
+	if late := op.Ended > op.Due; what == "heartbeat" || calls.PurposeOf(op) == calls.ToRenew && op.Err == nil && !late {
 		return
 	} else if late {
 		outcome += ", due at " + w.show(op.Due)
@@ -348,10 +350,7 @@ func (w *world) sessions() []string {
 	for _, l := range w.links {
 		others[l.Address] = true
 	}
-	active := "none"
-	if w.node.active != nil {
-		active = w.node.active.place.address
-	}
+	active := cmp.Or(w.node.routing.Active().Address, "none")
 	delete(others, active)
 	return append([]string{active}, slices.Sorted(maps.Keys(others))...)
 }

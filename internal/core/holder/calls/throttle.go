@@ -1,4 +1,4 @@
-package holder
+package calls
 
 import (
 	"time"

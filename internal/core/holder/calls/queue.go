@@ -1,4 +1,4 @@
-package holder
+package calls
 
 // A queue is first in, first out. It allocates nothing once it has grown to its working size.
 type queue[T any] struct {

@@ -1,9 +1,10 @@
-package holder
+package routing
 
 import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -13,29 +14,29 @@ const sluggishMargin = 50 * time.Millisecond
 // appeal ranks the servers that could carry the node's calls. Ordinarily only the leader has any. While
 // the fleet is spread, each node has its own order of the voters that stay. Then the nodes of a server that
 // fails are shared by all the others, a newcomer takes its share from each, and an election moves nobody.
-func (n *Node) appeal(server *pb.Server) uint64 {
+func (r *Router) appeal(server *pb.Server) uint64 {
 	switch {
 	case server == nil:
 		return 0
-	case n.spread && server.Role == pb.Voter && !server.Leaving:
-		return scramble(n.lot^server.Id) | 1
-	case !n.spread && server.Id == n.leader:
+	case r.spread && server.Role == pb.Voter && !server.Leaving:
+		return scramble(r.cfg.Lot^server.Id) | 1
+	case !r.spread && server.Id == r.leader:
 		return 1
 	}
 	return 0
 }
 
 // findHome chooses the server with the most appeal, if any has some.
-func (n *Node) findHome() {
-	n.home, n.spread = nil, n.count(func(s *session) bool { return s.view.GetSpread() }) > 0
-	for _, server := range n.config.GetServers() {
-		if n.appeal(server) > n.appeal(n.home) {
-			n.home = server
+func (r *Router) findHome() {
+	r.home, r.spread = nil, r.count(func(s *session) bool { return s.view.GetSpread() }) > 0
+	for _, server := range r.config.GetServers() {
+		if r.appeal(server) > r.appeal(r.home) {
+			r.home = server
 		}
 	}
 }
 
-func (n *Node) atHome(s *session) bool { return s.view != nil && s.view.Server == n.home.GetId() }
+func (r *Router) atHome(s *session) bool { return s.view != nil && s.view.Server == r.home.GetId() }
 
 // A pace is how long a session's answers take, when they wait for no disk. A slow leader slows every
 // session alike, but a slow follower only its own, and the nodes at home there should go round it.
@@ -47,13 +48,13 @@ type pace struct {
 
 // timeAnswer compares sessions when a probe comes back, since only then are both figures fresh. The active
 // one is judged by the better of two waits that do not overlap, so that one election condemns nobody.
-func (n *Node) timeAnswer(now mono.Instant, s *session, c sentCopy) {
-	probe := c.op.purpose == toProbe
-	if !probe && c.op.purpose != toRenew || c.sent < s.timedAt {
+func (r *Router) timeAnswer(now mono.Instant, s *session, c calls.Copy) {
+	probe := calls.PurposeOf(c.Op) == calls.ToProbe
+	if !probe && calls.PurposeOf(c.Op) != calls.ToRenew || c.Sent < s.timedAt {
 		return
 	}
-	s.last, s.before, s.timedAt = now.Sub(c.sent), s.last, now
-	if active := n.active; probe && active != nil && active != s {
+	s.last, s.before, s.timedAt = now.Sub(c.Sent), s.last, now
+	if active := r.active; probe && active != nil && active != s {
 		usual := min(active.last, active.before)
 		active.sluggish, s.sluggish = usual > 2*s.last+sluggishMargin, s.last > 2*usual+sluggishMargin
 	}

@@ -1,0 +1,330 @@
+// Package calls sends a request, in as many copies as it takes, until one gets a final answer. Request
+// ids make the copies take effect once.
+//
+//	Start ──▶ (the write window, or the line of stands) ──▶ ready ──▶ a Stream ──▶ Answer ──▶ finished
+//	                                                          ▲──── Hedge, CloseStream, a transient refusal
+//
+// It does not know what an answer means, nor which stream is best. A method that finishes an Op of the
+// node's own gives that Op back, for the caller to take to whichever part has its Purpose.
+//
+// Every copy is made by copyFor, and every copy after the first is asked for by resend.
+package calls
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// ErrNoAnswer ends a call that got no final answer in time.
+var ErrNoAnswer = errors.New("the cluster did not answer")
+
+const (
+	// MaxUnfinished is ten seconds of the busiest node's writes in a skewed fleet. Beyond it, callers are refused.
+	MaxUnfinished = 16_384
+
+	// Bounds on a retry hint. The least keeps a server that gives none from being hammered.
+	minHint, maxHint = 20 * time.Millisecond, 2 * time.Second
+)
+
+// Config is what a Table needs to know.
+type Config struct {
+	Node string
+	// Timeout is how long a call is tried for, unless it is persistent.
+	Timeout time.Duration
+	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else.
+	RenewBatch int
+}
+
+// Traffic is what a Table has done.
+type Traffic struct {
+	// Started has the calls that were taken up, none of which has been sent yet.
+	Started  []*Op
+	Finished []*Op
+	Sends    []Send
+}
+
+// A Table has all of a node's unfinished calls.
+//
+// Each is in mortal or in immortal, and is finished exactly once. It is in a ready queue at most once,
+// and has at most one unanswered copy on each stream.
+type Table struct {
+	cfg   Config
+	alarm *mono.Alarm
+	out   *Traffic
+
+	incarnation  uint64 // Zero until the node has registered.
+	seenRevision uint64
+
+	mortal     queue[*Op] // In the order in which they will be given up.
+	immortal   []*Op
+	unfinished int // Apart from renewals, which never run out.
+
+	writes writeWindow
+	stands queue[*Op] // Only the first is under way, so they apply in order.
+
+	ready     [classes]queue[*Op]
+	throttles [classes]throttle
+	streams   streamSet    // Those that are open...
+	owed      [classes]int // ...and how many answers they owe between them.
+}
+
+// New returns a Table that notes in out what it does.
+func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
+	return &Table{cfg: cfg, alarm: alarm, out: out}
+}
+
+// Node and Incarnation say in whose name the calls are made. The incarnation is zero until Registered.
+func (t *Table) Node() string        { return t.cfg.Node }
+func (t *Table) Incarnation() uint64 { return t.incarnation }
+
+// Registered sets the incarnation, once: request ids mean nothing under another.
+func (t *Table) Registered(incarnation uint64) {
+	if t.incarnation != 0 {
+		panic(fmt.Sprintf("incarnation %d has registered again, as %d", t.incarnation, incarnation))
+	}
+	t.incarnation = incarnation
+}
+
+// Idle reports whether every call but renewals has finished.
+func (t *Table) Idle() bool { return t.unfinished == 0 }
+
+// Refusal returns why a caller's Op should not be started, if it is one too many or is wrong.
+func (t *Table) Refusal(now mono.Instant, op *Op) *pb.Refusal {
+	switch {
+	case t.unfinished >= MaxUnfinished:
+		return pb.Refuse(pb.Reason_OVERLOADED, "this node already has %d calls open", t.unfinished)
+	case op.Call == nil:
+		return nil
+	case op.Shed:
+		c := classOf(op.Call)
+		if pause := t.throttles[c].delay(now, t.ready[c].len()); pause > 0 {
+			return pb.Refuse(pb.Reason_OVERLOADED, "the cluster has asked for a pause").After(pause)
+		}
+	}
+	return op.Call.Validate()
+}
+
+// Reject finishes an Op in place of starting it.
+func (t *Table) Reject(now mono.Instant, op *Op, why error) {
+	t.announce(now, op)
+	t.Report(now, op, why)
+}
+
+// Start takes an Op up. A write is given its request id.
+func (t *Table) Start(now mono.Instant, op *Op) {
+	t.announce(now, op)
+	if op.purpose != ToRenew {
+		t.unfinished++
+	}
+	if op.purpose.persistent() {
+		t.immortal = append(t.immortal, op)
+	} else {
+		op.giveUpAt = now.Add(t.cfg.Timeout)
+		t.mortal.push(op)
+	}
+
+	switch {
+	case op.purpose == ToStand:
+		t.stands.push(op)
+		if t.stands.len() == 1 {
+			t.enqueue(op)
+		}
+	case classOf(op.Call) == writing:
+		t.writes.waiting.push(op)
+	default:
+		t.enqueue(op)
+	}
+}
+
+func (t *Table) announce(now mono.Instant, op *Op) {
+	op.Due = cmp.Or(op.Due, now)
+	op.Started = now
+	if op.Call != nil {
+		t.out.Started = append(t.out.Started, op)
+	}
+}
+
+func (t *Table) enqueue(op *Op) {
+	if !op.done && !op.queued {
+		op.queued = true
+		t.ready[classOf(op.Call)].push(op)
+	}
+}
+
+// resend asks for another copy of an Op, on whichever stream is sent to next.
+func (t *Table) resend(op *Op) {
+	if op.purpose != ToProbe {
+		t.enqueue(op)
+	}
+}
+
+// Overtake has op sent in the place of an unfinished Op that asks for the same. See FinishOvertaken.
+func (t *Table) Overtake(old, op *Op) {
+	old.overtaken = true
+	op.overtook = old
+}
+
+// FinishOvertaken gives the answer of a finished Op to the one that it overtook, and returns that one if
+// it has thereby finished.
+func (t *Table) FinishOvertaken(now mono.Instant, op *Op) *Op {
+	old := op.overtook
+	op.overtook = nil
+	if old == nil || old.done || op.Answer == nil {
+		return nil
+	}
+	old.FirstSent = cmp.Or(old.FirstSent, op.FirstSent)
+	old.Sent = op.Sent
+	old.Answer = op.Answer
+	t.finish(now, old, op.Err)
+	return old
+}
+
+// An Outcome is what an answer did to its Op.
+type Outcome uint8
+
+const (
+	Pending Outcome = iota // Nothing that the caller need act on.
+	Final                  // It has finished with this answer.
+	Late                   // It had finished already.
+)
+
+// Answer takes the answer to a copy.
+func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
+	op := c.Op
+	refusal := answer.GetRefusal()
+	t.seenRevision = max(t.seenRevision, answer.Revision)
+	if !refusal.GetReason().Transient() {
+		t.throttles[classOf(op.Call)].served(now)
+	}
+	switch {
+	case op.purpose == ToProbe:
+		return Pending
+	case op.done:
+		return Late
+	}
+
+	overloaded := refusal.GetReason() == pb.Reason_OVERLOADED
+	if overloaded {
+		t.backOff(now, classOf(op.Call), refusal)
+	}
+	if refusal.GetReason().Transient() && !(overloaded && op.Shed) {
+		t.retry(now, op, refusal)
+		return Pending
+	}
+	op.Sent = c.Sent
+	op.Answer = answer
+	if refusal != nil {
+		t.finish(now, op, refusal)
+	} else {
+		t.finish(now, op, nil)
+	}
+	return Final
+}
+
+// backOff obeys the hint of an overloaded server, and fails the writes that would rather not wait.
+func (t *Table) backOff(now mono.Instant, c Class, refusal *pb.Refusal) {
+	t.throttles[c].overloaded(now, Hint(refusal), t.owed[c])
+	if c == writing {
+		for _, op := range t.writes.shed() {
+			t.finish(now, op, refusal)
+		}
+	}
+}
+
+func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
+	if refusal.Reason == pb.Reason_OUTCOME_UNKNOWN {
+		op.Unaccounted = true
+		// The first is usually a change of leader that is over already.
+		if op.refusal != nil {
+			t.throttles[classOf(op.Call)].hold(now, Hint(refusal))
+		}
+	}
+	op.refusal = refusal
+	t.resend(op)
+}
+
+// Hint is how long a refusal asks to be left alone, within bounds.
+func Hint(refusal *pb.Refusal) time.Duration {
+	return min(max(refusal.RetryAfter.AsDuration(), minHint), maxHint)
+}
+
+// Abandon finishes a started Op that is no longer wanted, and reports whether it did. A persistent one
+// goes on regardless.
+func (t *Table) Abandon(now mono.Instant, op *Op, why error) bool {
+	if op.done || op.purpose.persistent() {
+		return false
+	}
+	t.finish(now, op, op.explain(why))
+	return true
+}
+
+// Expire finishes and returns an Op that has had its time, or returns nil if there is none.
+func (t *Table) Expire(now mono.Instant) *Op {
+	for t.mortal.len() > 0 && t.mortal.first().done {
+		t.mortal.pop()
+	}
+	if t.mortal.len() == 0 || !t.alarm.Due(now, t.mortal.first().giveUpAt) {
+		return nil
+	}
+	op := t.mortal.pop()
+	t.finish(now, op, op.explain(ErrNoAnswer))
+	return op
+}
+
+// FailAll finishes every Op, and yields each as it does.
+func (t *Table) FailAll(now mono.Instant, err error) iter.Seq[*Op] {
+	return func(yield func(*Op) bool) {
+		for _, op := range slices.Concat(t.mortal.all(), t.immortal) {
+			if op.done {
+				continue
+			}
+			t.finish(now, op, err)
+			if !yield(op) {
+				return
+			}
+		}
+	}
+}
+
+// finish ends an Op that was started.
+func (t *Table) finish(now mono.Instant, op *Op, err error) {
+	t.Report(now, op, err)
+	if op.purpose != ToRenew {
+		t.unfinished--
+	}
+	if op.purpose.persistent() {
+		i := slices.Index(t.immortal, op)
+		t.immortal = slices.Delete(t.immortal, i, i+1)
+	}
+	if op.purpose == ToStand {
+		t.nextStand(op)
+	}
+}
+
+func (t *Table) nextStand(finished *Op) {
+	if first := t.stands.pop(); first != finished {
+		panic(fmt.Sprintf("%v has finished before %v", finished.Call, first.Call))
+	}
+	if t.stands.len() > 0 {
+		t.enqueue(t.stands.first())
+	}
+}
+
+// Report ends an Op that was never started, such as one that only waits for others.
+func (t *Table) Report(now mono.Instant, op *Op, err error) {
+	if op.done {
+		panic(fmt.Sprintf("%v ends with %v, having ended with %v", op.Call, err, op.Err))
+	}
+	op.done = true
+	op.Ended = now
+	op.Err = err
+	op.Unaccounted = op.Unaccounted || op.on != 0
+	t.out.Finished = append(t.out.Finished, op)
+}

@@ -1,0 +1,110 @@
+package calls
+
+import (
+	"fmt"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// An Op is one request, from when it is wanted to its final answer. Package client shows it to
+// applications, so whatever is only for the holder's parts is a function here, and not a method.
+type Op struct {
+	// Call belongs to the node once submitted. It is nil in the Op of an Acquire, which only waits
+	// for calls that the node makes, and in that of a Release which needed none.
+	Call *pb.Call
+	// Due is when the call was wanted. Zero means when it is submitted.
+	Due mono.Instant
+	// Shed makes the call fail, rather than wait, while the cluster is overloaded.
+	Shed bool
+	// Tag is for whoever submits or observes the Op.
+	Tag any
+
+	// The rest is final when the Op appears among the Finished.
+
+	Started   mono.Instant // When the node took it up.
+	Copies    int          // How many were sent.
+	FirstSent mono.Instant // Of the first copy.
+	Sent      mono.Instant // Of the copy that Answer answers; for an accept, of the first.
+	Ended     mono.Instant
+	Answer    *pb.Answer // Nil if it ended without a final one.
+	Err       error      // The refusal in Answer, or why there is no answer.
+	// Unaccounted means that some copy was neither answered nor refused, and may yet take effect.
+	Unaccounted bool
+	// Token is the lease that an Acquire got.
+	Token uint64
+
+	purpose   Purpose
+	giveUpAt  mono.Instant
+	on        streamSet // Where a copy awaits its answer.
+	queued    bool
+	done      bool
+	refusal   *pb.Refusal // The last transient one.
+	overtaken bool        // A later Op is sent in its place...
+	overtook  *Op         // ...and points back to it.
+}
+
+// NewOp returns an Op that the node makes for itself.
+func NewOp(purpose Purpose, call *pb.Call) *Op { return &Op{Call: call, purpose: purpose} }
+
+// Uncertain reports whether an Op that failed may nevertheless have changed something, or may yet.
+func (op *Op) Uncertain() bool {
+	return op.Unaccounted && (op.Call == nil || !op.Call.Kind().Is(pb.ReadOnly))
+}
+
+// Done reports whether the Op has finished.
+func (op *Op) Done() bool { return op.done }
+
+// explain adds to why the last thing that a server said about op.
+func (op *Op) explain(why error) error {
+	switch {
+	case op.refusal == nil:
+		return why
+	case op.refusal.Reason == pb.Reason_OUTCOME_UNKNOWN: // Uncertain tells whether that matters.
+		return fmt.Errorf("%w; last told: %s", why, op.refusal.Message)
+	}
+	return fmt.Errorf("%w; last told %w", why, op.refusal)
+}
+
+// A Purpose says which part of the node an Op's outcome is for.
+type Purpose uint8
+
+const (
+	ForCaller Purpose = iota
+	ToRegister
+	ToRenew
+	ToAcquire
+	ToAccept
+	ToRelease
+	ToStand
+	ToBid
+	ToProbe // It is about one stream, so it is never started, sent again or finished.
+)
+
+func PurposeOf(op *Op) Purpose { return op.purpose }
+
+// persistent calls are never given up, because the node must come to know their outcome.
+func (p Purpose) persistent() bool { return p == ToRegister || p == ToRelease || p == ToStand }
+
+// A Class is a queue of calls. Classes are sent in this order, and a retry hint holds back only its own.
+type Class int
+
+const (
+	Vital Class = iota
+	granting
+	reading
+	writing
+	classes
+)
+
+func classOf(c *pb.Call) Class {
+	switch kind := c.Kind(); {
+	case kind.Class == pb.Renewals, c.GetRegister() != nil: // Without an incarnation nothing can be renewed.
+		return Vital
+	case kind.Is(pb.ReadOnly):
+		return reading
+	case kind.Is(pb.Write):
+		return writing
+	}
+	return granting
+}

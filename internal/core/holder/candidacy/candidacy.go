@@ -1,0 +1,145 @@
+// Package candidacy keeps which shards a node stands for. It answers canvasses with bids, and gathers
+// the invitations that are worth accepting. Notices may be late or repeated.
+package candidacy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/mono"
+)
+
+// A bid waits this long for positions that the application is still finding, so that they share a call.
+const bidGather = 5 * time.Millisecond
+
+// A Candidate is a node, as one that may be chosen to hold shards.
+type Candidate struct {
+	positions bool // Canvasses go to the application. Otherwise every position is zero.
+	alarm     *mono.Alarm
+	calls     *calls.Table
+
+	// fit has the shards that the node stands for, and whether it may lead each. It changes when
+	// the application says so, ahead of the cluster.
+	fit       map[string]bool
+	lastStand uint64
+
+	canvassed map[string]bool // The application is finding its position.
+	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
+	bids    map[string]*pb.BidRequest_Bid
+	bidding bool
+	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
+	// Invitations gather in the same way.
+	invitations map[string]bool
+}
+
+// New returns a Candidate for no shard.
+func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
+	return &Candidate{
+		positions: positions, alarm: alarm, calls: table,
+		fit: map[string]bool{}, canvassed: map[string]bool{},
+		bids: map[string]*pb.BidRequest_Bid{}, invitations: map[string]bool{},
+	}
+}
+
+// Change returns an Op for Stand.
+func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *calls.Op {
+	c.lastStand++
+	return calls.NewOp(calls.ToStand, &pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{
+		Node: c.calls.Node(), Incarnation: c.calls.Incarnation(),
+		Candidacies: candidacies, Withdrawn: withdraw, RequestId: c.lastStand,
+	}}})
+}
+
+// Stand makes a Change here at once, and starts telling the cluster.
+func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
+	for _, candidacy := range op.Call.GetStand().Candidacies {
+		c.fit[candidacy.Shard] = !candidacy.Unfit
+	}
+	for _, shard := range op.Call.GetStand().Withdrawn {
+		delete(c.fit, shard)
+	}
+	c.calls.Start(now, op)
+}
+
+// WithdrawAll ends every candidacy.
+func (c *Candidate) WithdrawAll(now mono.Instant) {
+	for shards := range slices.Chunk(slices.Sorted(maps.Keys(c.fit)), pb.MaxShards) {
+		c.Stand(now, c.Change(nil, shards))
+	}
+}
+
+// Canvassed returns those of the shards whose position the application must now find, and give to Bid.
+func (c *Candidate) Canvassed(shards []string) (wanted []string) {
+	for _, shard := range shards {
+		switch {
+		case !c.fit[shard]:
+			c.decline(shard)
+		case !c.positions:
+			c.Bid(shard, 0, true)
+		case !c.canvassed[shard]:
+			c.canvassed[shard] = true
+			wanted = append(wanted, shard)
+		}
+	}
+	return wanted
+}
+
+// Invited notes invitations, or declines them.
+func (c *Candidate) Invited(shards []string) {
+	for _, shard := range shards {
+		if c.fit[shard] {
+			c.invitations[shard] = true
+		} else {
+			c.decline(shard)
+		}
+	}
+}
+
+// HasInvitations reports whether any have gathered.
+func (c *Candidate) HasInvitations() bool { return len(c.invitations) > 0 }
+
+// TakeInvitations yields the shards that the node is invited to and is still fit for, and forgets each.
+func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
+	for _, shard := range slices.Sorted(maps.Keys(c.invitations)) {
+		delete(c.invitations, shard)
+		if c.fit[shard] && !yield(shard) {
+			return
+		}
+	}
+}
+
+// Bid gives the node's position in a shard, or declines if !ok.
+func (c *Candidate) Bid(shard string, position uint64, ok bool) {
+	delete(c.canvassed, shard)
+	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard]}
+}
+
+func (c *Candidate) decline(shard string) {
+	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Decline: true}
+}
+
+// SendBids starts one call with the bids that have gathered, unless one is under way.
+func (c *Candidate) SendBids(now mono.Instant) {
+	if c.bidding || len(c.bids) == 0 || c.calls.Incarnation() == 0 {
+		return
+	}
+	c.bidAt = cmp.Or(c.bidAt, now.Add(bidGather))
+	if len(c.canvassed) > 0 && !c.alarm.Due(now, c.bidAt) {
+		return
+	}
+	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: c.calls.Incarnation()}
+	for _, shard := range slices.Sorted(maps.Keys(c.bids))[:min(len(c.bids), pb.MaxShards)] {
+		request.Bids = append(request.Bids, c.bids[shard])
+		delete(c.bids, shard)
+	}
+	c.bidding = true
+	c.bidAt = 0
+	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
+}
+
+// BidsFinished notes that the call of SendBids has finished.
+func (c *Candidate) BidsFinished() { c.bidding = false }

@@ -1,0 +1,73 @@
+package holder
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/holder/heartbeats"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/holder/routing"
+	"tenure/internal/core/mono"
+)
+
+const (
+	defaultTTL = 10 * time.Second
+	// The leader takes a node for silent after two heartbeats, and never in less than a second.
+	defaultHeartbeat = 500 * time.Millisecond
+)
+
+// Config is the deciding part of client.Config, which documents the fields that they share.
+type Config struct {
+	Name, Address, Zone string
+
+	Servers   []string
+	ClusterID string
+	Known     *pb.Configuration // The last one saved, if any.
+	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
+	Positions bool
+
+	TTL, Margin       time.Duration
+	HeartbeatInterval time.Duration
+	RenewInterval     time.Duration
+	RenewBatch        int
+	RenewPhase        func(shard string) time.Duration
+}
+
+func (c *Config) complete() error {
+	c.TTL = cmp.Or(c.TTL, defaultTTL)
+	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, c.RenewInterval))
+	switch {
+	case c.TTL < pb.MinTTL || c.TTL > pb.MaxTTL:
+		return fmt.Errorf("the ttl is %v; it must be from %v to %v", c.TTL, pb.MinTTL, pb.MaxTTL)
+	case c.Margin < 0 || c.RenewInterval <= 0 || c.Margin+c.RenewInterval >= mono.AtMost(c.TTL):
+		return fmt.Errorf("a margin of %v and a renewal every %v do not fit in a ttl of %v", c.Margin, c.RenewInterval, c.TTL)
+	case c.HeartbeatInterval <= 0 || c.RenewPhase == nil && c.HeartbeatInterval > c.RenewInterval:
+		return fmt.Errorf("a heartbeat every %v cannot carry a renewal every %v", c.HeartbeatInterval, c.RenewInterval)
+	case c.RenewBatch < 0:
+		return fmt.Errorf("the renewal batch is %d", c.RenewBatch)
+	}
+	return nil
+}
+
+func (c *Config) terms() leases.Terms {
+	return leases.Terms{TTL: c.TTL, Margin: c.Margin, RenewInterval: c.RenewInterval, RenewPhase: c.RenewPhase}
+}
+
+func (c *Config) calls() calls.Config {
+	return calls.Config{Node: c.Name, Timeout: c.TTL, RenewBatch: c.RenewBatch}
+}
+
+func (c *Config) heartbeats() heartbeats.Config {
+	return heartbeats.Config{
+		Interval: c.HeartbeatInterval, RenewInterval: c.RenewInterval, TTL: c.TTL,
+		RenewBatch: c.RenewBatch, Riding: c.RenewPhase == nil,
+	}
+}
+
+func (c *Config) routing(lot uint64) routing.Config {
+	return routing.Config{Servers: c.Servers, ClusterID: c.ClusterID, Known: c.Known, Lot: lot}
+}

@@ -1,0 +1,279 @@
+// Package grants makes the calls that win shards and give them back: acquires for callers, accepts for
+// invitations, and releases. It decides whether a grant is still wanted. Whether it may be used is for
+// package leases to say.
+package grants
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/mono"
+)
+
+var (
+	errTooOld     = pb.Refuse(pb.Reason_TOO_OLD, "")
+	errStaleToken = pb.Refuse(pb.Reason_STALE_TOKEN, "")
+)
+
+// A Broker gets shards for a node.
+//
+// Each acquisition has one unfinished call, and the Book is seeking its shard. Each Op in waiting is among
+// the waiters of its acquisition.
+type Broker struct {
+	ttl, renewInterval time.Duration
+	calls              *calls.Table
+	book               *leases.Book
+
+	acquiring   map[string]*acquisition
+	waiting     map[*calls.Op]*acquisition
+	accepting   bool
+	lastRequest uint64
+}
+
+// An acquisition is the wish for a shard. It may take several calls.
+type acquisition struct {
+	shard   string
+	call    *calls.Op // An accept is shared with other shards.
+	waiters []*calls.Op
+	invited bool
+}
+
+func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
+
+// New returns a Broker that asks for leases on the given terms.
+func New(terms leases.Terms, table *calls.Table, book *leases.Book) *Broker {
+	return &Broker{
+		ttl: terms.TTL, renewInterval: terms.RenewInterval, calls: table, book: book,
+		acquiring: map[string]*acquisition{}, waiting: map[*calls.Op]*acquisition{},
+	}
+}
+
+// Acquire finishes a caller's Op with the shard's token, at once if the node holds it already.
+func (b *Broker) Acquire(now mono.Instant, op *calls.Op, shard string) {
+	if refusal := pb.ValidName("shard", shard); refusal != nil {
+		b.calls.Report(now, op, refusal)
+		return
+	}
+	if token, held := b.book.Held(now, shard); held {
+		op.Token = token
+		b.calls.Report(now, op, nil)
+		return
+	}
+	a := b.acquiring[shard]
+	if a == nil {
+		a = b.seek(shard)
+		b.ask(now, a)
+	}
+	a.waiters = append(a.waiters, op)
+	b.waiting[op] = a
+}
+
+func (b *Broker) seek(shard string) *acquisition {
+	b.book.Seek(shard)
+	b.acquiring[shard] = &acquisition{shard: shard}
+	return b.acquiring[shard]
+}
+
+func (b *Broker) ask(now mono.Instant, a *acquisition) {
+	b.lastRequest++
+	a.call = calls.NewOp(calls.ToAcquire, &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{
+		Shard: a.shard, Node: b.calls.Node(), Incarnation: b.calls.Incarnation(),
+		Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest,
+	}}})
+	b.calls.Start(now, a.call)
+}
+
+// Accepting reports whether an accept is under way. Invitations gather meanwhile.
+func (b *Broker) Accepting() bool { return b.accepting }
+
+// Accept takes up as many invitations as fit in one call.
+func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
+	if b.accepting {
+		panic("a second accept is begun")
+	}
+	var shards []string
+	for shard := range invitations {
+		if _, held := b.book.Held(now, shard); held {
+			continue
+		}
+		if b.acquiring[shard] == nil {
+			b.seek(shard)
+			shards = append(shards, shard)
+		}
+		b.acquiring[shard].invited = true
+		if len(shards) == pb.MaxShards {
+			break
+		}
+	}
+	if len(shards) == 0 {
+		return
+	}
+	b.lastRequest++
+	call := calls.NewOp(calls.ToAccept, &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
+		Shards: shards, Node: b.calls.Node(), Incarnation: b.calls.Incarnation(),
+		Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest,
+	}}})
+	for _, shard := range shards {
+		b.acquiring[shard].call = call
+	}
+	b.accepting = true
+	b.calls.Start(now, call)
+}
+
+// Awaits reports whether op is an Acquire that has yet to finish.
+func (b *Broker) Awaits(op *calls.Op) bool { return b.waiting[op] != nil }
+
+// StopWaiting finishes such an Op, and its call too unless somebody else wants the shard.
+func (b *Broker) StopWaiting(now mono.Instant, op *calls.Op, why error) {
+	a := b.waiting[op]
+	if len(a.waiters) == 1 && !a.invited && calls.PurposeOf(a.call) == calls.ToAcquire {
+		b.calls.Abandon(now, a.call, why)
+		b.Acquired(now, a.call)
+		return
+	}
+	a.waiters = slices.DeleteFunc(a.waiters, func(w *calls.Op) bool { return w == op })
+	delete(b.waiting, op)
+	op.Unaccounted = true // The call goes on for the others.
+	b.calls.Report(now, op, why)
+}
+
+// Won yields each shard that an acquire or an accept asks for, and its token in the answer, or zero.
+func Won(call *pb.Call, answer *pb.Answer) iter.Seq2[string, uint64] {
+	shards := call.GetAccept().GetShards()
+	tokens := answer.GetAccept().GetTokens()
+	if acquire := call.GetAcquire(); acquire != nil {
+		shards = []string{acquire.Shard}
+		tokens = []uint64{answer.GetAcquire().GetToken()}
+	}
+	if len(tokens) != len(shards) {
+		tokens = make([]uint64, len(shards))
+	}
+	return func(yield func(string, uint64) bool) {
+		for i, shard := range shards {
+			if !yield(shard, tokens[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Acquired takes an acquire or an accept that has finished, and asks again for what is still wanted.
+func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
+	if calls.PurposeOf(call) == calls.ToAccept {
+		b.accepting = false
+	}
+	if call.Answer != nil {
+		call.Sent = leases.CountedFrom(call.Call, call.FirstSent, call.Sent)
+	}
+	for shard, token := range Won(call.Call, call.Answer) {
+		a := b.acquiring[shard]
+		switch {
+		case a == nil || a.call != call:
+			panic(fmt.Sprintf("%v has finished, but is not the call for shard %s", call.Call, shard))
+		case errors.Is(call.Err, errTooOld):
+		case call.Err != nil:
+			b.fail(now, a, call)
+		case token != 0:
+			b.granted(now, a, leases.Grant{Lease: leases.Lease{Shard: shard, Token: token}, From: call.Sent})
+		}
+		if a.wanted() {
+			b.ask(now, a)
+		} else {
+			delete(b.acquiring, shard)
+			b.book.StopSeeking(shard)
+		}
+	}
+}
+
+func (b *Broker) fail(now mono.Instant, a *acquisition, call *calls.Op) {
+	for _, w := range a.waiters {
+		w.Unaccounted = call.Unaccounted
+	}
+	b.finishWaiters(now, a, call.Err)
+}
+
+func (b *Broker) finishWaiters(now mono.Instant, a *acquisition, err error) {
+	for _, w := range a.waiters {
+		delete(b.waiting, w)
+		b.calls.Report(now, w, err)
+	}
+	a.waiters = nil
+	a.invited = false
+}
+
+// granted takes a grant, gives it back, or leaves it for another call to renew.
+func (b *Broker) granted(now mono.Instant, a *acquisition, g leases.Grant) {
+	_, renewing := b.book.Find(g.Token)
+	overdue := calls.PurposeOf(a.call) == calls.ToAccept && now.Sub(g.From) > b.renewInterval
+	switch verdict := b.book.Judge(now, g); {
+	case verdict == leases.AlreadySpent:
+		b.Release(now, g.Lease)
+	case verdict == leases.TooLate:
+	case a.wanted() && overdue: // It could lapse before its turn.
+	case a.wanted() || renewing:
+		began := b.book.Take(now, g)
+		if began {
+			b.HandOver(now, g.Lease)
+		}
+	default:
+		b.Release(now, g.Lease)
+	}
+}
+
+// HandOver gives a lease that has just begun or resumed to whoever waits for its shard.
+func (b *Broker) HandOver(now mono.Instant, l leases.Lease) {
+	a := b.acquiring[l.Shard]
+	if a == nil {
+		return
+	}
+	if len(a.waiters) > 0 {
+		b.book.MarkAwaited(l.Token)
+	}
+	for _, w := range a.waiters {
+		w.Token = l.Token
+	}
+	b.finishWaiters(now, a, nil)
+}
+
+// AnsweredLate gives back what was granted to a call that had ended. If a shard is being sought again,
+// the new call will find its grant.
+func (b *Broker) AnsweredLate(now mono.Instant, call *pb.Call, answer *pb.Answer) {
+	for shard, token := range Won(call, answer) {
+		if _, renewing := b.book.Find(token); token != 0 && !renewing && b.acquiring[shard] == nil {
+			b.Release(now, leases.Lease{Shard: shard, Token: token})
+		}
+	}
+}
+
+// Release gives a token back, however long that takes.
+func (b *Broker) Release(now mono.Instant, l leases.Lease) *calls.Op {
+	release := b.book.Surrender(now, l)
+	release.Node = b.calls.Node()
+	release.Incarnation = b.calls.Incarnation()
+	op := calls.NewOp(calls.ToRelease, &pb.Call{Request: &pb.Call_Release{Release: release}})
+	b.calls.Start(now, op)
+	return op
+}
+
+// ReleaseAll releases every lease in the Book.
+func (b *Broker) ReleaseAll(now mono.Instant) {
+	for l, _, ok := b.book.Next(); ok; l, _, ok = b.book.Next() {
+		b.Release(now, l)
+	}
+}
+
+// Released takes a release that has finished.
+func (b *Broker) Released(op *calls.Op) {
+	if op.Err == nil || errors.Is(op.Err, errStaleToken) {
+		r := op.Call.GetRelease()
+		b.book.Dead(leases.Lease{Shard: r.Shard, Token: r.Token})
+	}
+}

@@ -1,0 +1,137 @@
+// Package heartbeats says when a node sends a heartbeat, and which tokens it carries. What an answer does
+// for those tokens is for package leases to say.
+//
+// Heartbeats and renewals fall due on a fixed schedule, whether or not earlier ones have been answered.
+// Each is a heartbeat call with some tokens or none. By default a renewal leaves on the last heartbeat
+// before it is due. It can instead leave by itself, on time.
+package heartbeats
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/mono"
+)
+
+// Config is what a Sender needs to know.
+type Config struct {
+	Interval, RenewInterval, TTL time.Duration
+	RenewBatch                   int  // The most tokens in one call. Zero means as many as are allowed.
+	Riding                       bool // Renewals wait for a heartbeat.
+}
+
+// A Sender starts a node's heartbeats.
+type Sender struct {
+	cfg   Config
+	alarm *mono.Alarm
+	calls *calls.Table
+	book  *leases.Book
+
+	next mono.Instant // Never, until Start.
+	// The latest unfinished heartbeat, by its first token. Zero stands for none.
+	latest map[uint64]*calls.Op
+}
+
+// New returns a Sender that sends nothing until Start.
+func New(cfg Config, alarm *mono.Alarm, table *calls.Table, book *leases.Book) *Sender {
+	cfg.RenewBatch = min(cmp.Or(cfg.RenewBatch, pb.MaxRenewals), pb.MaxRenewals)
+	return &Sender{cfg: cfg, alarm: alarm, calls: table, book: book, next: mono.Never, latest: map[uint64]*calls.Op{}}
+}
+
+// Start sends a heartbeat at once, which gives notices a way to the node. The next comes at a random
+// phase, so that a fleet that starts together does not beat together.
+func (s *Sender) Start(now mono.Instant, rng *rand.Rand) {
+	s.beat(now, now, nil)
+	s.next = now.Add(1 + time.Duration(rng.Int64N(int64(s.cfg.Interval))))
+}
+
+// Next is when the next heartbeat is due.
+func (s *Sender) Next() mono.Instant { return s.next }
+
+// Beat starts a heartbeat out of turn. It returns nil if the node has yet to register.
+func (s *Sender) Beat(now mono.Instant) *calls.Op {
+	if s.next == mono.Never {
+		return nil
+	}
+	return s.beat(now, now, nil)
+}
+
+// Tick starts the heartbeats and renewals that have fallen due.
+func (s *Sender) Tick(now mono.Instant) {
+	for s.alarm.Due(now, s.next) {
+		at := s.next
+		s.next = s.following(now, at, s.cfg.Interval)
+		var tokens []uint64
+		if s.cfg.Riding {
+			tokens = s.takeDue(now, at, at.Add(s.cfg.Interval))
+		}
+		if len(tokens) == 0 {
+			s.beat(now, at, nil)
+		}
+		s.renew(now, at, tokens)
+	}
+	for !s.cfg.Riding {
+		_, at, _ := s.book.Next()
+		if !s.alarm.Due(now, at) {
+			return
+		}
+		s.renew(now, at, s.takeDue(now, at, at+1))
+	}
+}
+
+// takeDue returns the tokens that are due before limit, and counts them as renewed at the given time.
+func (s *Sender) takeDue(now, at, limit mono.Instant) []uint64 {
+	return s.book.TakeDue(limit, s.following(now, at, s.cfg.RenewInterval))
+}
+
+// following returns the turn after last. Those that a long freeze has left more than a ttl behind
+// are skipped, since they would have been given up by now.
+func (s *Sender) following(now, last mono.Instant, every time.Duration) mono.Instant {
+	skipped := max(0, now.Sub(last)-s.cfg.TTL) / every
+	return last.Add((skipped + 1) * every)
+}
+
+func (s *Sender) renew(now, due mono.Instant, tokens []uint64) {
+	for batch := range slices.Chunk(tokens, s.cfg.RenewBatch) {
+		s.beat(now, due, batch)
+	}
+}
+
+// beat starts a heartbeat. If the last one with the same tokens is still open, this one overtakes
+// it and will answer for both, so an outage leaves a backlog of one renewal a lease however long
+// it lasts.
+func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
+	op := calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{
+		Node: s.calls.Node(), Incarnation: s.calls.Incarnation(), Tokens: tokens,
+	}}})
+	op.Due = due
+	if old := s.latest[firstToken(op)]; old != nil && slices.Equal(old.Call.GetHeartbeat().Tokens, tokens) {
+		s.calls.Overtake(old, op)
+	}
+	s.latest[firstToken(op)] = op
+	s.calls.Start(now, op)
+	return op
+}
+
+// Finished takes a heartbeat that has finished, and returns the leases that it has made resume.
+func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed []leases.Lease) {
+	if s.latest[firstToken(op)] == op {
+		delete(s.latest, firstToken(op))
+	}
+	if op.Err != nil {
+		return nil
+	}
+	return s.book.Renewed(now, op.Sent, op.Call.GetHeartbeat().Tokens, op.Answer.GetHeartbeat().GetStale())
+}
+
+func firstToken(op *calls.Op) uint64 {
+	if tokens := op.Call.GetHeartbeat().Tokens; len(tokens) > 0 {
+		return tokens[0]
+	}
+	return 0
+}

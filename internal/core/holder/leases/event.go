@@ -1,0 +1,36 @@
+package leases
+
+import "tenure/internal/core/mono"
+
+// A Change is something that happens to a lease. The application may act from Granted or Resumed
+// until Lapsed, Released, Lost or Dropped, and never past the last Deadline that it was given.
+type Change uint8
+
+const (
+	Granted  Change = iota + 1
+	Renewed         // The deadline has moved on.
+	Yield           // The coordinator wants it released.
+	Lapsed          // Only the margin is left. Renewals go on.
+	Resumed         // A renewal succeeded after all, so nobody else has held the shard meanwhile.
+	Released        // A release is about to be sent.
+	Lost            // The cluster says that the token is dead.
+	Dropped         // The node has ended.
+)
+
+func (c Change) String() string {
+	return [...]string{"", "granted", "renewed", "yield", "lapsed", "resumed", "released", "lost", "dropped"}[c]
+}
+
+// permits reports whether the change lets the application act until a new deadline.
+func (c Change) permits() bool { return c == Granted || c == Renewed || c == Resumed }
+
+// An Event tells of a Change.
+type Event struct {
+	Change   Change
+	Shard    string
+	Token    uint64
+	At       mono.Instant
+	Deadline mono.Instant
+	// Awaited means that an Acquire finishes with this lease in the same Effects.
+	Awaited bool
+}

@@ -1,0 +1,303 @@
+// Package leases says when a node may act as a shard's holder. It is all of the holder's safety, and
+// imports no other part of the holder: it cannot see a session, a retry or a candidacy.
+//
+// The application acts on a token only as the Book's events allow. They keep two rules:
+//
+//  1. A lease has a [deadline], counted from a moment no later than the leader's own count began. The
+//     leader counts for longer, and grants the shard to nobody else meanwhile, unless it is released.
+//  2. A token that may be released is spent ([Book.Surrender]). The application is told to stop first,
+//     and no later answer brings the token back.
+//
+// The Book relies on the rest of the holder for two facts: that it is given each answer with its own call,
+// and times no later than that call's copies left; and that the node's leases are released only by the
+// requests that Surrender returns. Anything else that the rest gets wrong costs time, and nothing more.
+package leases
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// deadline is when a holder must have stopped, given when the call that won or renewed its lease is
+// counted from. The leader counts a longer time from a later moment.
+func deadline(from mono.Instant, ttl time.Duration) mono.Instant {
+	return from.Add(mono.AtMost(ttl))
+}
+
+// CountedFrom is when the leases in the answer to a call are counted from, given when its first copy
+// was sent and when the one that was answered was.
+func CountedFrom(call *pb.Call, firstSent, sent mono.Instant) mono.Instant {
+	if call.GetAccept() != nil {
+		return firstSent // Any copy may be the one that was granted, and a repeat renews nothing.
+	}
+	return sent
+}
+
+// Terms are those of all of a node's leases.
+type Terms struct {
+	// The application is told to stop a Margin before the deadline.
+	TTL, Margin time.Duration
+	// These say only when a lease is due for renewal.
+	RenewInterval time.Duration
+	RenewPhase    func(shard string) time.Duration
+}
+
+// A Book has the tokens that a node renews, and those that it must never use again.
+//
+// byToken, byShard and schedule have the same leases. None of them has a token that was surrendered.
+type Book struct {
+	terms  Terms
+	events *[]Event
+
+	byToken   map[uint64]*lease
+	byShard   map[string]*lease
+	schedule  schedule
+	nextLapse mono.Instant // No lease lapses before this.
+
+	// The highest token of each shard that is spent and may still be live.
+	spent map[string]uint64
+	// Once a token is known to be dead, only a call that is already under way can return it. So each
+	// shard that is sought has the highest token that was spent at any time during the search.
+	sought map[string]uint64
+}
+
+// A Lease names a token and its shard.
+type Lease struct {
+	Shard string
+	Token uint64
+}
+
+type lease struct {
+	Lease
+	deadline mono.Instant // Never moves backwards.
+	lapsed   bool
+	yielding bool
+
+	renewAt mono.Instant
+	index   int // In the schedule.
+}
+
+// New returns an empty Book, which appends to events what the application must be told.
+func New(terms Terms, events *[]Event) *Book {
+	return &Book{
+		terms: terms, events: events,
+		byToken: map[uint64]*lease{}, byShard: map[string]*lease{},
+		spent: map[string]uint64{}, sought: map[string]uint64{},
+	}
+}
+
+// stopAt is when the application is told to stop, so that it has done so by the deadline.
+func (b *Book) stopAt(deadline mono.Instant) mono.Instant { return deadline.Add(-b.terms.Margin) }
+
+// Held returns the token under which the node may act on a shard now, if there is one.
+func (b *Book) Held(now mono.Instant, shard string) (token uint64, ok bool) {
+	if l := b.byShard[shard]; l != nil && now < b.stopAt(l.deadline) {
+		return l.Token, true
+	}
+	return 0, false
+}
+
+// Find returns the lease that has the token, even if it has lapsed.
+func (b *Book) Find(token uint64) (Lease, bool) {
+	if l := b.byToken[token]; l != nil {
+		return l.Lease, true
+	}
+	return Lease{}, false
+}
+
+// Seek begins a search for a shard. Only a call that is made during a search may win the shard.
+func (b *Book) Seek(shard string) {
+	if _, sought := b.sought[shard]; sought {
+		panic(fmt.Sprintf("shard %s is sought twice at once", shard))
+	}
+	b.sought[shard] = b.spent[shard]
+}
+
+// StopSeeking ends the search.
+func (b *Book) StopSeeking(shard string) { delete(b.sought, shard) }
+
+// A Grant is a lease in the answer to an acquire or an accept.
+type Grant struct {
+	Lease
+	From mono.Instant // See CountedFrom.
+}
+
+// A Verdict says what may be done with a Grant.
+type Verdict uint8
+
+const (
+	Usable       Verdict = iota + 1
+	AlreadySpent         // A release may end it at any moment.
+	TooLate              // The process was frozen, and the answer is too old to act on.
+)
+
+// Judge says whether a grant of a shard that is sought may be taken.
+func (b *Book) Judge(now mono.Instant, g Grant) Verdict {
+	spent, sought := b.sought[g.Shard]
+	switch {
+	case !sought:
+		panic(fmt.Sprintf("token %d came for shard %s, which is not sought", g.Token, g.Shard))
+	case g.Token <= spent:
+		return AlreadySpent
+	case now >= b.stopAt(deadline(g.From, b.terms.TTL)):
+		return TooLate
+	}
+	return Usable
+}
+
+// Take lets the application act on a Usable grant. It reports whether that is news: the lease may be
+// one that the application is acting on already.
+func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
+	if verdict := b.Judge(now, g); verdict != Usable {
+		panic(fmt.Sprintf("%+v is taken at %d, with verdict %d", g, now, verdict))
+	}
+	until := deadline(g.From, b.terms.TTL)
+	old := b.byShard[g.Shard]
+	if old != nil && old.Token == g.Token {
+		return b.extend(now, old, until)
+	}
+	if old != nil {
+		b.forget(now, old, Lost)
+	}
+	l := &lease{Lease: g.Lease, deadline: until, renewAt: b.firstRenewal(now, g)}
+	b.byToken[l.Token] = l
+	b.byShard[l.Shard] = l
+	b.schedule.add(l)
+	b.begin(now, l, Granted)
+	return true
+}
+
+// Renewed takes the answer to a renewal of tokens, all of which it renewed but for the stale ones. It
+// returns the leases that had lapsed, and have resumed.
+func (b *Book) Renewed(now, sent mono.Instant, tokens, stale []uint64) (resumed []Lease) {
+	for _, token := range stale {
+		if l := b.byToken[token]; l != nil {
+			b.forget(now, l, Lost)
+		}
+	}
+	until := deadline(sent, b.terms.TTL)
+	for _, token := range tokens {
+		if l := b.byToken[token]; l != nil && b.extend(now, l, until) {
+			resumed = append(resumed, l.Lease)
+		}
+	}
+	return resumed
+}
+
+func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed bool) {
+	b.lapseIfDue(now, l)
+	if until <= l.deadline || now >= b.stopAt(until) {
+		return false
+	}
+	l.deadline = until
+	if !l.lapsed {
+		b.tell(now, l, Renewed)
+		return false
+	}
+	b.begin(now, l, Resumed)
+	if l.yielding {
+		b.tell(now, l, Yield)
+	}
+	return true
+}
+
+func (b *Book) begin(now mono.Instant, l *lease, c Change) {
+	l.lapsed = false
+	b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
+	b.tell(now, l, c)
+}
+
+// Lapse stops the leases whose time is up, and returns when the next may be. It looks through them only
+// when one may have lapsed: in good health, about once a ttl.
+func (b *Book) Lapse(now mono.Instant) (next mono.Instant) {
+	if now < b.nextLapse {
+		return b.nextLapse
+	}
+	b.nextLapse = mono.Never
+	for _, l := range b.schedule {
+		b.lapseIfDue(now, l)
+		if !l.lapsed {
+			b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
+		}
+	}
+	return b.nextLapse
+}
+
+func (b *Book) lapseIfDue(now mono.Instant, l *lease) {
+	if !l.lapsed && now >= b.stopAt(l.deadline) {
+		l.lapsed = true
+		b.tell(now, l, Lapsed)
+	}
+}
+
+// Surrender stops the application from acting on a token, if it was, and spends the token. It returns the
+// release, which lacks only the node's name and incarnation.
+func (b *Book) Surrender(now mono.Instant, given Lease) *pb.ReleaseRequest {
+	if l := b.byToken[given.Token]; l != nil {
+		b.forget(now, l, Released)
+	}
+	b.spend(given)
+	return &pb.ReleaseRequest{Shard: given.Shard, Token: given.Token}
+}
+
+// spend makes sure that a token is never acted on again. A copy of its release can arrive at any
+// time from now on, even just after an acquire has returned that token as live.
+func (b *Book) spend(l Lease) {
+	b.spent[l.Shard] = max(b.spent[l.Shard], l.Token)
+	if spent, sought := b.sought[l.Shard]; sought {
+		b.sought[l.Shard] = max(spent, l.Token)
+	}
+}
+
+// Dead takes the cluster's word that a spent token is dead. No call made from now on can return it.
+func (b *Book) Dead(l Lease) {
+	if b.spent[l.Shard] == l.Token {
+		delete(b.spent, l.Shard)
+	}
+}
+
+// Yield passes on that the coordinator wants a token released. It takes nothing away.
+func (b *Book) Yield(now mono.Instant, token uint64) {
+	if l := b.byToken[token]; l != nil && !l.yielding {
+		l.yielding = true
+		b.tell(now, l, Yield)
+	}
+}
+
+// DropAll stops the application from acting on any lease. Nothing is released.
+func (b *Book) DropAll(now mono.Instant) {
+	for len(b.schedule) > 0 {
+		b.forget(now, b.schedule[0], Dropped)
+	}
+}
+
+func (b *Book) forget(now mono.Instant, l *lease, why Change) {
+	b.lapseIfDue(now, l)
+	delete(b.byToken, l.Token)
+	delete(b.byShard, l.Shard)
+	b.schedule.remove(l)
+	b.tell(now, l, why)
+}
+
+// tell is the only way by which the application learns that it may act.
+func (b *Book) tell(now mono.Instant, l *lease, c Change) {
+	if c.permits() && (l.lapsed || now >= b.stopAt(l.deadline) || l.deadline > deadline(now, b.terms.TTL)) {
+		panic(fmt.Sprintf("%+v is %v at %d", *l, c, now))
+	}
+	*b.events = append(*b.events, Event{Change: c, Shard: l.Shard, Token: l.Token, At: now, Deadline: l.deadline})
+}
+
+// MarkAwaited notes, on the event with which a lease has just begun, that a caller is being given it.
+func (b *Book) MarkAwaited(token uint64) {
+	for i, e := range slices.Backward(*b.events) {
+		if e.Token == token && (e.Change == Granted || e.Change == Resumed) {
+			(*b.events)[i].Awaited = true
+			return
+		}
+	}
+	panic(fmt.Sprintf("token %d is handed to a caller, but has not just begun", token))
+}

@@ -19,7 +19,7 @@ const rememberedRegistrations = 16
 // sets deadlines, which are not replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a write
-// that has passed the fence, and for an acquire by the holder or by a marked node, which is for an Office
+// that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
 // to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	t.revision++
@@ -33,15 +33,15 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		if id := t.tokens[Token(k.Expire.Token)]; id != 0 {
 			t.vacate(id, 0)
 		}
-	case *wire.Command_Mark:
-		t.mark(now, k.Mark)
-	case *wire.Command_Unmark:
-		if n := t.NodeNamed(k.Unmark.Node); n != nil {
-			t.editNode(n).MarkRemainingNs = 0
+	case *wire.Command_Suspect:
+		t.suspect(now, k.Suspect)
+	case *wire.Command_Clear:
+		if n := t.NodeNamed(k.Clear.Node); n != nil {
+			t.editNode(n).SuspectRemainingNs = 0
 		}
 	case *wire.Command_RaiseRevision:
-		t.revision = max(t.revision, k.RaiseRevision.Revision)
-		t.restored.firstRevision = t.revision
+		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
+		t.restored.firstRevision = t.Revision()
 	case *wire.Command_LiftEmbargo:
 		t.restored.embargo = false
 	}
@@ -59,7 +59,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		if refusal := cmp.Or(t.restored.refuseRegister(), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
-		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: t.register(now, r.Register)}}}
+		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register))}}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
@@ -92,37 +92,37 @@ func granted(token Token) *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: uint64(token)}}}
 }
 
-func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) (incarnation uint64) {
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
 		n = t.LoadNode(&wire.Node{Name: r.Node})
 	}
 	for _, earlier := range n.Registrations {
 		if earlier.RequestId == r.RequestId {
-			return earlier.Incarnation
+			return Incarnation(earlier.Incarnation)
 		}
 	}
-	t.freeze(now, n, mono.AtLeast(pb.MaxTTL))
+	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
 
 	registrations := n.Registrations
 	if r.RequestId != 0 {
-		registrations = append(registrations, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: t.revision})
+		registrations = append(registrations, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: t.Revision()})
 	}
 	t.editNode(n).Node = &wire.Node{
-		Name: n.Name, Incarnation: t.revision, Address: r.Address, Zone: r.Zone, Drained: n.Drained,
+		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
 		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
 	}
 	n.heard = now
-	return n.Incarnation
+	return n.newest()
 }
 
-// freeze starts this server's countdown of the node's leases, which are about to become unrenewable.
+// startCountdown sets this server's deadlines for the node's leases, which are about to become unrenewable.
 // The leader keeps the deadlines that it has: they are exact.
-func (t *Table) freeze(now mono.Instant, n *Node, remaining time.Duration) {
+func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duration) {
 	for _, id := range n.Held {
-		if s := t.Shard(id); t.office == nil && !t.frozen(s) {
+		if s := t.Shard(id); t.office == nil && !t.unrenewable(s) {
 			s.deadline = now.Add(s.timeLeft(remaining))
 		}
 	}
@@ -133,15 +133,15 @@ func (s *Shard) timeLeft(longest time.Duration) time.Duration {
 	return min(longest, mono.AtLeast(s.ttl))
 }
 
-func (t *Table) mark(now mono.Instant, m *wire.Mark) {
+func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	n, refusal := t.Current(m.Node, m.Incarnation)
-	// A grant that was on its way when the mark was decided is not covered by its remaining time.
+	// A grant that was on its way when the suspicion was decided is not covered by its remaining time.
 	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
-	if refusal != nil || n.marked() || slices.ContainsFunc(n.Held, uncovered) {
+	if refusal != nil || n.suspected() || slices.ContainsFunc(n.Held, uncovered) {
 		return
 	}
-	t.freeze(now, n, time.Duration(m.RemainingNs))
-	t.editNode(n).MarkRemainingNs = max(m.RemainingNs, 1)
+	t.startCountdown(now, n, time.Duration(m.RemainingNs))
+	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 }
 
 // refuseAcquire gives the reasons for which a node can neither be granted a shard nor renew it.
@@ -190,8 +190,11 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if t.Unrecorded(r) {
 		t.editShard(t.shardIDs[r.Shard]).request = r.RequestId
 	}
-	if refusal := t.refuseAcquire(n, s, r); refusal != nil || s.heldBy(n) || n.marked() {
-		return refused(refusal)
+	if refusal := t.refuseAcquire(n, s, r); refusal != nil {
+		return refusal.Answer()
+	}
+	if s.heldBy(n) || n.suspected() {
+		return nil // The Office renews the lease, or clears the node and proposes this again.
 	}
 	return granted(t.grant(now, t.addShard(r.Shard), n, r))
 }
@@ -200,7 +203,11 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
 	t.hold(id, n, Token(t.revision))
 	s := t.editShard(id)
-	s.incarnation, s.ttl, s.address, s.request, s.Successor = n.Incarnation, r.Ttl.AsDuration(), n.Address, r.RequestId, 0
+	s.incarnation = n.newest()
+	s.ttl = r.Ttl.AsDuration()
+	s.address = n.Address
+	s.request = r.RequestId
+	s.Successor = 0
 	s.extend(now)
 	t.announce(s)
 	return s.Token
@@ -213,13 +220,14 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
-	tokens, terms := make([]uint64, len(r.Shards)), &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
+	tokens := make([]uint64, len(r.Shards))
+	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
 	for i, name := range r.Shards {
 		id := t.shardIDs[name]
 		switch s := t.Shard(id); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)
-		case s.Token == 0 && !s.unused() && !n.marked() && t.refuseAcquire(n, s, terms) == nil:
+		case s.Token == 0 && !s.unused() && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
 			t.revision++
 			tokens[i] = uint64(t.grant(now, id, n, terms))
 		}
@@ -252,21 +260,18 @@ func (t *Table) vacate(id ShardID, releaser NodeID) {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request
 	}
-	last := n.Held[len(n.Held)-1]
-	n.Held[s.slot], t.Shard(last).slot = last, s.slot
-	n.Held = n.Held[:len(n.Held)-1]
-	delete(t.tokens, s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: true, touched: true}
+	t.drop(id)
 	t.announce(s)
 }
 
 func (t *Table) announce(s *Shard) {
 	record := &wire.Shard{Name: s.Name, Holder: t.name(s.Holder), Token: uint64(s.Token), TtlNs: int64(s.ttl), Address: s.address}
-	t.changes.Holders = append(t.changes.Holders, &pb.WatchResponse_Change{Revision: t.revision, Lease: Describe(record)})
+	t.changes.Holders = append(t.changes.Holders, &pb.WatchResponse_Change{Revision: t.Revision(), Lease: Describe(record)})
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
-	id, n := t.shardIDs[r.Shard], t.NodeNamed(r.Node)
+	id := t.shardIDs[r.Shard]
+	n := t.NodeNamed(r.Node)
 	switch s := t.Shard(id); {
 	case s.unused():
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)

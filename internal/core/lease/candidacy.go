@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -10,11 +11,11 @@ import (
 
 // A node's Stands are stored in pages of this many, so that a change to one costs the same however many
 // shards the node stands for.
-const slateSize = 128
+const pageSize = 128
 
-type slate struct {
-	node NodeID
-	page int32
+type page struct {
+	node   NodeID
+	number int32
 }
 
 // Candidate returns the node's candidacy for the shard, or nil.
@@ -51,7 +52,7 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 		if t.touch(id).unused() {
 			t.editShard(id)
 		}
-		t.editSlate(n, t.enter(n, id, c))
+		t.editPage(n, t.enter(n, id, c))
 	}
 	return nil
 }
@@ -60,22 +61,29 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
 	s := t.Shard(id)
 	if s.Candidate(n.ID) == nil {
-		s.Candidates, n.Stands = append(s.Candidates, Candidate{Node: n.ID, slot: int32(len(n.Stands))}), append(n.Stands, id)
+		s.Candidates = append(s.Candidates, Candidate{Node: n.ID, slot: int32(len(n.Stands))})
+		n.Stands = append(n.Stands, id)
 		t.candidacies++
 	}
 	candidate := s.Candidate(n.ID)
-	candidate.Priority, candidate.Unfit = c.Priority, c.Unfit
+	candidate.Priority = c.Priority
+	candidate.Unfit = c.Unfit
 	return candidate.slot
 }
 
 // withdraw ends a candidacy, and gives its slot to the node's last.
 func (t *Table) withdraw(n *Node, id ShardID) {
 	s := t.touch(id)
-	slot, last := s.Candidate(n.ID).slot, int32(len(n.Stands)-1)
+	slot := s.Candidate(n.ID).slot
+	if n.Stands[slot] != id {
+		panic(fmt.Sprintf("shard %s is not in slot %d of the candidacies of node %s", s.Name, slot, n.Name))
+	}
+	last := int32(len(n.Stands) - 1)
 	t.Shard(n.Stands[last]).Candidate(n.ID).slot = slot
-	n.Stands[slot], n.Stands = n.Stands[last], n.Stands[:last]
-	t.editSlate(n, slot)
-	t.editSlate(n, last)
+	n.Stands[slot] = n.Stands[last]
+	n.Stands = n.Stands[:last]
+	t.editPage(n, slot)
+	t.editPage(n, last)
 
 	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
 	t.candidacies--
@@ -90,32 +98,34 @@ func (t *Table) withdrawAll(n *Node) {
 	}
 }
 
-func (t *Table) editSlate(n *Node, slot int32) {
-	if s, last := (slate{n.ID, slot / slateSize}), len(t.dirtySlates)-1; last < 0 || t.dirtySlates[last] != s {
-		t.dirtySlates = append(t.dirtySlates, s)
+func (t *Table) editPage(n *Node, slot int32) {
+	p := page{n.ID, slot / pageSize}
+	if last := len(t.dirtyPages) - 1; last < 0 || t.dirtyPages[last] != p {
+		t.dirtyPages = append(t.dirtyPages, p)
 	}
 }
 
-func (t *Table) takeSlates() (records []*wire.Slate) {
-	slices.SortFunc(t.dirtySlates, func(a, b slate) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.page, b.page)) })
-	for _, s := range slices.Compact(t.dirtySlates) {
-		n := t.nodes[s.node]
-		shards := n.Stands[min(int(s.page)*slateSize, len(n.Stands)):min(int(s.page+1)*slateSize, len(n.Stands))]
-		record := &wire.Slate{Node: n.Name, Page: uint32(s.page), Candidacies: make([]*pb.Candidacy, len(shards))}
+func (t *Table) takePages() (records []*wire.CandidacyPage) {
+	slices.SortFunc(t.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
+	for _, p := range slices.Compact(t.dirtyPages) {
+		n := t.nodes[p.node]
+		first := min(int(p.number)*pageSize, len(n.Stands))
+		shards := n.Stands[first:min(first+pageSize, len(n.Stands))]
+		record := &wire.CandidacyPage{Node: n.Name, Page: uint32(p.number), Candidacies: make([]*pb.Candidacy, len(shards))}
 		for i, id := range shards {
 			c := t.Shard(id).Candidate(n.ID)
 			record.Candidacies[i] = &pb.Candidacy{Shard: t.Shard(id).Name, Priority: c.Priority, Unfit: c.Unfit}
 		}
 		records = append(records, record)
 	}
-	t.dirtySlates = t.dirtySlates[:0]
+	t.dirtyPages = t.dirtyPages[:0]
 	return records
 }
 
-// SlateBytes is about how much the slates take to store. That can be slateSize times the size of the
-// commands that changed them.
+// SlateBytes is about how much the pages of candidacies take to store. That can be pageSize times the
+// size of the commands that changed them.
 func (c Changes) SlateBytes() (bytes int) {
-	for _, s := range c.Slates {
+	for _, s := range c.Pages {
 		for _, candidacy := range s.Candidacies {
 			bytes += len(candidacy.Shard) + 8
 		}
@@ -123,11 +133,11 @@ func (c Changes) SlateBytes() (bytes int) {
 	return bytes
 }
 
-// LoadSlate takes a node's pages in order. It reports false if one is missing, or if the record names a
+// LoadPage takes a node's pages in order. It reports false if one is missing, or if the record names a
 // node or a shard that the table lacks.
-func (t *Table) LoadSlate(record *wire.Slate) bool {
+func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
 	n := t.NodeNamed(record.Node)
-	if n == nil || len(n.Stands) != int(record.Page)*slateSize {
+	if n == nil || len(n.Stands) != int(record.Page)*pageSize {
 		return false
 	}
 	for _, c := range record.Candidacies {

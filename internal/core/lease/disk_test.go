@@ -15,11 +15,11 @@ import (
 type disk struct {
 	nodes  map[string]*wire.Node
 	shards map[string]*wire.Shard
-	slates map[string]*wire.Slate
+	pages  map[string]*wire.CandidacyPage
 }
 
 func newDisk() disk {
-	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.Slate{}}
+	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.CandidacyPage{}}
 }
 
 func (d disk) store(c Changes) {
@@ -32,10 +32,10 @@ func (d disk) store(c Changes) {
 	for _, name := range c.Removed {
 		delete(d.shards, name)
 	}
-	for _, s := range c.Slates {
-		d.slates[fmt.Sprintf("%s %9d", s.Node, s.Page)] = s
+	for _, s := range c.Pages {
+		d.pages[fmt.Sprintf("%s %9d", s.Node, s.Page)] = s
 	}
-	maps.DeleteFunc(d.slates, func(_ string, s *wire.Slate) bool { return len(s.Candidacies) == 0 })
+	maps.DeleteFunc(d.pages, func(_ string, s *wire.CandidacyPage) bool { return len(s.Candidacies) == 0 })
 }
 
 func (d disk) load(t *testing.T, like *Table) *Table {
@@ -48,9 +48,9 @@ func (d disk) load(t *testing.T, like *Table) *Table {
 			t.Fatalf("shard %s does not load", name)
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(d.slates)) {
-		if !table.LoadSlate(d.slates[key]) {
-			t.Fatalf("slate %s does not load", key)
+	for _, key := range slices.Sorted(maps.Keys(d.pages)) {
+		if !table.LoadPage(d.pages[key]) {
+			t.Fatalf("page %s does not load", key)
 		}
 	}
 	return table
@@ -71,12 +71,12 @@ func TestCandidaciesOfManyPagesSurviveRestarts(t *testing.T) {
 			want[node] = map[string]int32{}
 		}
 		r := &pb.StandRequest{Node: node, Incarnation: table.NodeNamed(node).Incarnation}
-		for range rng.IntN(slateSize) {
-			r.Withdrawn = append(r.Withdrawn, fmt.Sprint(rng.IntN(6*slateSize)))
+		for range rng.IntN(pageSize) {
+			r.Withdrawn = append(r.Withdrawn, fmt.Sprint(rng.IntN(6*pageSize)))
 			delete(want[node], r.Withdrawn[len(r.Withdrawn)-1])
 		}
-		for range rng.IntN(slateSize) {
-			c := &pb.Candidacy{Shard: fmt.Sprint(rng.IntN(6 * slateSize)), Priority: rng.Int32()}
+		for range rng.IntN(pageSize) {
+			c := &pb.Candidacy{Shard: fmt.Sprint(rng.IntN(6 * pageSize)), Priority: rng.Int32()}
 			r.Candidacies, want[node][c.Shard] = append(r.Candidacies, c), c.Priority
 		}
 		if apply(&pb.Call{Request: &pb.Call_Stand{Stand: r}}); rng.IntN(2) == 0 {

@@ -40,7 +40,7 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 
 // roomForCandidacies always has room for those that the node has already.
 func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
-	added, shards := 0, 0
+	var added, shards int
 	for _, c := range candidacies {
 		switch s := t.Shard(t.shardIDs[c.Shard]); {
 		case s.Candidate(n.ID) != nil:

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 //
 //   - take office after applying an entry of the leader's own term, so that the table has all that
 //     earlier leaders committed;
-//   - bring a call to Renew or Acquire only after a quorum round that began after the call arrived, so
+//   - bring a call to Renew or Acquire only after a ReadIndex that began after the call arrived, so
 //     that any later leader starts its counts after the call was sent;
 //   - put what Propose collects in the log in that order, in that term or never.
 type Office struct {
@@ -38,8 +39,11 @@ type Office struct {
 }
 
 func (t *Table) TakeOffice(now mono.Instant) *Office {
+	if t.office != nil {
+		panic("a leader takes office before the last has left")
+	}
 	for id := range t.ShardIDs {
-		if s := t.Shard(id); s.Token != 0 && !t.frozen(s) {
+		if s := t.Shard(id); s.Token != 0 && !t.unrenewable(s) {
 			// Our predecessor may have renewed this lease just before it lost office.
 			s.extend(now)
 		}
@@ -85,22 +89,27 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.ending, Token(cmd.GetExpire().Token), by)
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
-	case cmd.GetMark() != nil:
-		add(o.changing, cmd.GetMark().Node, by)
-	case cmd.GetUnmark() != nil:
-		add(o.changing, cmd.GetUnmark().Node, by)
+	case cmd.GetSuspect() != nil:
+		add(o.changing, cmd.GetSuspect().Node, by)
+	case cmd.GetClear() != nil:
+		add(o.changing, cmd.GetClear().Node, by)
 	}
 }
 
 func add[K comparable](counts map[K]int, key K, by int) {
-	if counts[key] += by; counts[key] == 0 {
+	switch count := counts[key] + by; {
+	case count < 0:
+		panic(fmt.Sprintf("a command about %v was applied or withdrawn, which this office did not propose", key))
+	case count == 0:
 		delete(counts, key)
+	default:
+		counts[key] = count
 	}
 }
 
 // Live reports whether the node has been heard from lately. A new leader gives every node that is not
-// marked the benefit of the doubt.
-func (o *Office) Live(now mono.Instant, n *Node) bool { return !n.marked() && !n.silent(now) }
+// suspected the benefit of the doubt.
+func (o *Office) Live(now mono.Instant, n *Node) bool { return !n.suspected() && !n.silent(now) }
 
 func (n *Node) silent(now mono.Instant) bool {
 	return now.Sub(n.heard) > max(minSilence, 2*time.Duration(n.HeartbeatIntervalNs))
@@ -117,9 +126,9 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 		return nil, refusal
 	}
 	n.heard = now
-	if n.marked() {
+	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.
-		o.Propose(&wire.Command{Kind: &wire.Command_Unmark{Unmark: &wire.Unmark{Node: node}}})
+		o.Propose(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: node}}})
 		return nil, nil
 	}
 	return n, nil
@@ -176,8 +185,11 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 	return true
 }
 
+// expired reports whether a lease may be ended without its holder's word.
+func (s *Shard) expired(now mono.Instant) bool { return s.Token != 0 && now > s.deadline }
+
 // Grantable reports whether the acquire would be granted as things stand. If so it may be proposed
-// without a quorum round, since the log will judge it again.
+// without a ReadIndex, since the log will judge it again.
 func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 	s := o.Shard(o.shardIDs[r.Shard])
 	n, _ := o.hear(now, r.Node, r.Incarnation)
@@ -192,8 +204,12 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if n == nil || o.ending[s.Token] > 0 {
 		return refused(refusal)
 	}
-	if refusal := o.refuseAcquire(n, s, r); refusal != nil || !s.renew(now, n, s.Token) {
-		return refused(refusal)
+	if refusal := o.refuseAcquire(n, s, r); refusal != nil {
+		return refusal.Answer()
+	}
+	renewed := s.renew(now, n, s.Token)
+	if !renewed {
+		return nil
 	}
 	return granted(s.Token)
 }
@@ -201,7 +217,7 @@ func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 // Narrow returns the accept as it should be proposed: with a blank, which wins nothing, for each shard
 // that the node is not permitted to take and has not already won by this request.
 func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(ShardID, NodeID) bool) *pb.AcceptRequest {
-	o.hear(now, r.Node, r.Incarnation) // If that proposes an unmark, it goes ahead of the accept.
+	o.hear(now, r.Node, r.Incarnation) // If that proposes to clear the node, that goes ahead of the accept.
 	narrowed := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: slices.Clone(r.Shards)}
 	n := o.NodeNamed(r.Node)
 	for i, name := range r.Shards {
@@ -213,18 +229,18 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(Sh
 	return narrowed
 }
 
-// Sweep proposes the expiries and marks that are due, in a part of the table that grows with the time
-// since the last sweep. There is no cap on their number.
+// Sweep proposes the expiries and suspicions that are due, in a part of the table that grows with the
+// time since the last sweep. There is no cap on their number.
 //
-// While the log is slow it marks nobody. The silence may be our own lateness, and a live node that is
-// marked cannot renew until two entries have committed. Marks only save time, so they can wait.
+// While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
+// suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	elapsed := min(now.Sub(o.sweptAt), sweepPeriod)
 	share := func(n int) int { return int((time.Duration(n)*elapsed + sweepPeriod - 1) / sweepPeriod) }
 	o.sweptAt = now
 	for range share(int(o.lastID)) {
 		o.nextShard = o.nextShard%o.lastID + 1
-		if s := o.Shard(o.nextShard); s.Token != 0 && now > s.deadline && o.ending[s.Token] == 0 {
+		if s := o.Shard(o.nextShard); s.expired(now) && o.ending[s.Token] == 0 {
 			o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: uint64(s.Token)}}})
 		}
 	}
@@ -233,20 +249,20 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	}
 	for range share(len(o.Nodes())) {
 		o.nextNode = (o.nextNode + 1) % len(o.Nodes())
-		if n := o.Nodes()[o.nextNode]; n.silent(now) && !n.marked() && o.changing[n.Name] == 0 {
-			o.proposeMark(now, n)
+		if n := o.Nodes()[o.nextNode]; n.silent(now) && !n.suspected() && o.changing[n.Name] == 0 {
+			o.proposeSuspect(now, n)
 		}
 	}
 }
 
-func (o *Office) proposeMark(now mono.Instant, n *Node) {
+func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration
 	for _, id := range n.Held {
 		if s := o.Shard(id); s.heldBy(n) {
 			remaining = max(remaining, s.deadline.Sub(now))
 		}
 	}
-	o.Propose(&wire.Command{Kind: &wire.Command_Mark{Mark: &wire.Mark{
-		Node: n.Name, Incarnation: n.Incarnation, RemainingNs: int64(remaining), AsOf: o.revision,
+	o.Propose(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{
+		Node: n.Name, Incarnation: n.Incarnation, RemainingNs: int64(remaining), AsOf: o.Revision(),
 	}}})
 }

@@ -61,7 +61,7 @@ func (o *Office) RaiseRevision(wall time.Time) error {
 	if !o.restored.reissuing() {
 		return nil
 	}
-	revision, err := RevisionAfter(o.revision, o.restored.takenAtUnix, wall)
+	revision, err := RevisionAfter(o.Revision(), o.restored.takenAtUnix, wall)
 	if err == nil {
 		o.Propose(&wire.Command{Kind: &wire.Command_RaiseRevision{RaiseRevision: &wire.RaiseRevision{Revision: revision}}})
 	}

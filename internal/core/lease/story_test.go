@@ -192,10 +192,10 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Expire:
 		s.say("%.1f: token %d expires", at, k.Expire.Token)
-	case *wire.Command_Mark:
-		s.say("%.1f: %s is silent; marked: %t", at, k.Mark.Node, s.leader.NodeNamed(k.Mark.Node).marked())
-	case *wire.Command_Unmark:
-		s.say("%.1f: %s is unmarked", at, k.Unmark.Node)
+	case *wire.Command_Suspect:
+		s.say("%.1f: %s is silent; suspected: %t", at, k.Suspect.Node, s.leader.NodeNamed(k.Suspect.Node).suspected())
+	case *wire.Command_Clear:
+		s.say("%.1f: %s is cleared", at, k.Clear.Node)
 	case *wire.Command_LiftEmbargo:
 		s.say("%.1f: the embargo ends", at)
 	case *wire.Command_RaiseRevision:

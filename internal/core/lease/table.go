@@ -2,8 +2,8 @@
 //
 // Ownership is logged and renewals are not, so the rules come in two halves. A Table is the
 // replicated half: every server applies the same commands to it and gets the same grants, tokens and
-// candidacies. An Office is the leader's half: it renews leases in memory, and proposes the marks and
-// expiries that the passing of time calls for.
+// candidacies. An Office is the leader's half: it renews leases in memory, and proposes the suspicions
+// and expiries that the passing of time calls for.
 //
 // Two nodes never hold a shard at once because a shard is granted only while vacant, and falls vacant
 // in only two ways. A release comes from a holder that has already stopped. An expiry comes from a
@@ -13,12 +13,13 @@
 //     mono.AtLeast(ttl) from granting or renewing on it (Shard.extend). Any copy of an accept may be
 //     the one that was granted, so there the holder counts from the first;
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
-//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.frozen).
+//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable).
 //
 // Every instant in this package is a reading of a Clock.
 package lease
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,6 +30,13 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
+
+// A Revision counts the commands that a table has applied. Tokens and incarnations are drawn from it, and on
+// the wire all three are plain numbers, as they are in this package's exported methods.
+type Revision uint64
+
+// An Incarnation is one process of a node. It is the revision of its registration.
+type Incarnation uint64
 
 // A Token fences off earlier holders of a shard. It is the revision of its grant, so it is above
 // every token before it, of any shard. A renewal keeps it.
@@ -60,7 +68,7 @@ type Shard struct {
 	Successor  NodeID
 	Candidates []Candidate
 
-	incarnation uint64
+	incarnation Incarnation
 	ttl         time.Duration
 	address     string
 	request     uint64
@@ -68,7 +76,7 @@ type Shard struct {
 	dirty       bool  // Its record has changed...
 	touched     bool  // ...or at least its candidates have.
 
-	// Not replicated. It is right on the leader, and for a frozen lease on every server.
+	// Not replicated. It is right on the leader, and for an unrenewable lease on every server.
 	deadline mono.Instant
 }
 
@@ -83,9 +91,13 @@ type Candidate struct {
 // Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
 const shardsInBlock = 256
 
-// A Table is the replicated state of nodes and shards.
+// A Table is the replicated state of nodes and shards. Between commands:
+//
+//   - a shard has a token just if it has a holder, and is then in tokens and in that node's Held;
+//   - no token is above the revision;
+//   - a node is among a shard's Candidates just if the shard is in its Stands.
 type Table struct {
-	revision uint64
+	revision Revision
 	restored restoration
 
 	nodes    []*Node
@@ -99,19 +111,19 @@ type Table struct {
 	candidacies int
 	limits      limits
 
-	office      *Office // Nil unless this server leads.
-	dirtyNodes  []NodeID
-	dirtySlates []slate
-	touched     []ShardID
-	changes     Changes
+	office     *Office // Nil unless this server leads.
+	dirtyNodes []NodeID
+	dirtyPages []page
+	touched    []ShardID
+	changes    Changes
 }
 
 // Changes is what commands have done to a Table since it was last asked.
 type Changes struct {
-	// The records to store, and the shards whose records to delete. An empty slate is deleted too.
+	// The records to store, and the shards whose records to delete. An empty page is deleted too.
 	Nodes   []*wire.Node
 	Shards  []*wire.Shard
-	Slates  []*wire.Slate
+	Pages   []*wire.CandidacyPage
 	Removed []string
 	// Every change of holder, in order.
 	Holders []*pb.WatchResponse_Change
@@ -121,10 +133,10 @@ type Changes struct {
 	Vacated map[ShardID]NodeID
 }
 
-// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadSlate, in that order, fill it.
+// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
-		revision: max(head.GetRevision(), 1), // To a watcher, zero means no revision.
+		revision: Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
 		restored: restorationOf(head),
 		nodes:    make([]*Node, 1),
 		shards:   []*[shardsInBlock]Shard{{}},
@@ -142,7 +154,7 @@ func (t *Table) LoadNode(record *wire.Node) *Node {
 	return n
 }
 
-// LoadShard reports false if the record names a node that the table lacks.
+// LoadShard reports false if the record names a node that the table lacks, or a lease that it has already.
 func (t *Table) LoadShard(record *wire.Shard) bool {
 	id := t.addShard(record.Name)
 	s := t.Shard(id)
@@ -151,26 +163,29 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		return true
 	}
 	n := t.NodeNamed(record.Holder)
-	if n == nil {
+	if n == nil || s.Token != 0 || t.tokens[Token(record.Token)] != 0 {
 		return false
 	}
 	t.hold(id, n, Token(record.Token))
-	s.incarnation, s.ttl, s.address, s.request = record.Incarnation, time.Duration(record.TtlNs), record.Address, record.RequestId
-	// How long we were down is unknown, so a frozen lease's count starts again.
+	s.incarnation = Incarnation(record.Incarnation)
+	s.ttl = time.Duration(record.TtlNs)
+	s.address = record.Address
+	s.request = record.RequestId
+	// How long we were down is unknown, so an unrenewable lease's count starts again.
 	s.extend(0)
-	if n.marked() && s.incarnation == n.Incarnation {
-		s.deadline = mono.Instant(s.timeLeft(time.Duration(n.MarkRemainingNs)))
+	if n.suspected() && s.heldBy(n) {
+		s.deadline = mono.Instant(s.timeLeft(time.Duration(n.SuspectRemainingNs)))
 	}
 	return true
 }
 
-func (t *Table) Revision() uint64 { return t.revision }
+func (t *Table) Revision() uint64 { return uint64(t.revision) }
 func (t *Table) Leases() int      { return len(t.tokens) }
 
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.revision,
+		Applied: applied, Revision: t.Revision(),
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
 }
@@ -252,20 +267,24 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 
 func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
 
-func (s *Shard) heldBy(n *Node) bool { return s.Holder == n.ID && s.incarnation == n.Incarnation }
+func (s *Shard) heldBy(n *Node) bool { return s.Holder == n.ID && s.incarnation == n.newest() }
 
 // extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
 func (s *Shard) extend(now mono.Instant) {
 	s.deadline = max(s.deadline, now.Add(mono.AtLeast(s.ttl)))
 }
 
-func (n *Node) marked() bool { return n.MarkRemainingNs != 0 }
+func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
 
-// frozen reports whether the log itself rules out renewing the lease, so that every server can count
+// suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
+// nothing until the log has cleared it.
+func (n *Node) suspected() bool { return n.SuspectRemainingNs != 0 }
+
+// unrenewable reports whether the log itself rules out renewing the lease, so that every server can count
 // down its time, and elections do not keep a dead node's leases alive.
-func (t *Table) frozen(s *Shard) bool {
+func (t *Table) unrenewable(s *Shard) bool {
 	n := t.nodes[s.Holder]
-	return n.marked() || s.incarnation != n.Incarnation
+	return n.suspected() || !s.heldBy(n)
 }
 
 // TakeChanges returns what has changed since the last call, as values that the caller may keep.
@@ -279,22 +298,27 @@ func (t *Table) TakeChanges() Changes {
 		s := t.Shard(id)
 		switch {
 		case s.unused():
-			c.Removed, t.free = append(c.Removed, s.Name), append(t.free, id)
+			c.Removed = append(c.Removed, s.Name)
+			t.free = append(t.free, id)
 			delete(t.shardIDs, s.Name)
 			*s = Shard{}
 		case s.dirty:
 			c.Shards = append(c.Shards, t.record(s))
 		}
-		s.dirty, s.touched = false, false
+		s.dirty = false
+		s.touched = false
 	}
-	c.Slates, c.Touched = t.takeSlates(), slices.Clone(t.touched)
-	t.changes, t.dirtyNodes, t.touched = Changes{}, t.dirtyNodes[:0], t.touched[:0]
+	c.Pages = t.takePages()
+	c.Touched = slices.Clone(t.touched)
+	t.changes = Changes{}
+	t.dirtyNodes = t.dirtyNodes[:0]
+	t.touched = t.touched[:0]
 	return c
 }
 
 func (t *Table) record(s *Shard) *wire.Shard {
 	return &wire.Shard{
-		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: s.incarnation,
+		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor),
 	}
 }
@@ -308,26 +332,52 @@ func (t *Table) name(id NodeID) string {
 
 func (t *Table) addShard(name string) ShardID {
 	id := t.shardIDs[name]
-	if id != 0 {
-		return id
+	if id == 0 {
+		id = t.freeID()
+		t.Shard(id).Name = name
+		t.shardIDs[name] = id
 	}
-	if last := len(t.free) - 1; last >= 0 {
-		id, t.free = t.free[last], t.free[:last]
-	} else {
-		t.lastID++
-		if id = t.lastID; id%shardsInBlock == 0 {
-			t.shards = append(t.shards, new([shardsInBlock]Shard))
-		}
-	}
-	t.Shard(id).Name, t.shardIDs[name] = name, id
 	return id
 }
 
+func (t *Table) freeID() ShardID {
+	if last := len(t.free) - 1; last >= 0 {
+		id := t.free[last]
+		t.free = t.free[:last]
+		return id
+	}
+	t.lastID++
+	if t.lastID%shardsInBlock == 0 {
+		t.shards = append(t.shards, new([shardsInBlock]Shard))
+	}
+	return t.lastID
+}
+
+// hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
 func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s := t.Shard(id)
-	s.Token, s.Holder, s.slot = token, n.ID, int32(len(n.Held))
+	if s.Token != 0 || t.tokens[token] != 0 {
+		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens[token]).Name))
+	}
+	s.Token = token
+	s.Holder = n.ID
+	s.slot = int32(len(n.Held))
 	n.Held = append(n.Held, id)
 	t.tokens[token] = id
+}
+
+func (t *Table) drop(id ShardID) {
+	s := t.Shard(id)
+	n := t.nodes[s.Holder]
+	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
+		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
+	}
+	last := n.Held[len(n.Held)-1]
+	t.Shard(last).slot = s.slot
+	n.Held[s.slot] = last
+	n.Held = n.Held[:len(n.Held)-1]
+	delete(t.tokens, s.Token)
+	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
 }
 
 // editShard and editNode are the way to anything that a command changes, so that it gets stored.
@@ -340,14 +390,16 @@ func (t *Table) editShard(id ShardID) *Shard {
 func (t *Table) touch(id ShardID) *Shard {
 	s := t.Shard(id)
 	if !s.touched {
-		s.touched, t.touched = true, append(t.touched, id)
+		s.touched = true
+		t.touched = append(t.touched, id)
 	}
 	return s
 }
 
 func (t *Table) editNode(n *Node) *Node {
 	if !n.dirty {
-		n.dirty, t.dirtyNodes = true, append(t.dirtyNodes, n.ID)
+		n.dirty = true
+		t.dirtyNodes = append(t.dirtyNodes, n.ID)
 	}
 	return n
 }

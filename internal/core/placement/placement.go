@@ -9,6 +9,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ const (
 	// A shard's first candidate waits this long for the others, or it would win by starting first.
 	gatherTime = 150 * time.Millisecond
 	// A canvass that nobody has won is begun again after this long, and the gathering.
-	restTime = 250 * time.Millisecond
+	retryAfter = 250 * time.Millisecond
 	// A notice may be lost, so it is repeated at this interval.
 	repeatEvery = 400 * time.Millisecond
 	// A live node is passed over when it has left this many unanswered.
@@ -35,14 +36,15 @@ const (
 	// A tick begins this many canvasses, a few milliseconds' work...
 	beginAtOnce = 2048
 	// ...or a sixteenth as many while this many questions and invitations await an answer. That is a fifth
-	// of a second of the leader's work; more would only queue, until their patience ran out.
+	// of a second of the leader's work; more would only queue, until they timed out.
 	maxAwaited = 64 << 10
 	// Notices are held for a millisecond for every so many that await an answer. When a whole fleet's
 	// shards are vacant, a node is then told of dozens at a time, and accepts them in one call.
 	awaitedPerMillisecond = 2 << 10
 )
 
-// A Chooser fills vacancies during one leader's term.
+// A Chooser fills vacancies during one leader's term. A shard has a vacancy just if it has candidates and no
+// holder, and a vacancy has at most one open invitation.
 type Chooser struct {
 	office *lease.Office
 	// Whether a notice for the node has anywhere to go.
@@ -117,13 +119,10 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	s := c.office.Shard(id)
 	vacant := s.Token == 0 && len(s.Candidates) > 0
 	if v := c.vacancy(id); v != nil && (!vacant || vacated) {
-		c.reset(v)
-		v.shard, c.byShard[id], c.unled = 0, nil, c.unled-1
+		c.close(v)
 	}
 	if vacant && c.vacancy(id) == nil {
-		c.byShard = append(c.byShard, make([]*vacancy, max(0, int(id)+1-len(c.byShard)))...)
-		c.byShard[id] = &vacancy{shard: id, releaser: releaser}
-		c.vacancies, c.unled = append(c.vacancies, c.byShard[id]), c.unled+1
+		c.open(id, releaser)
 	}
 	switch v := c.vacancy(id); {
 	case v == nil:
@@ -140,6 +139,23 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	} else {
 		delete(c.moving, id)
 	}
+}
+
+func (c *Chooser) open(id lease.ShardID, releaser lease.NodeID) {
+	missing := max(0, int(id)+1-len(c.byShard))
+	c.byShard = append(c.byShard, make([]*vacancy, missing)...)
+	v := &vacancy{shard: id, releaser: releaser}
+	c.byShard[id] = v
+	c.vacancies = append(c.vacancies, v)
+	c.unled++
+}
+
+// close leaves the vacancy in its queues, which drop it when its turn comes.
+func (c *Chooser) close(v *vacancy) {
+	c.reset(v)
+	c.byShard[v.shard] = nil
+	v.shard = 0
+	c.unled--
 }
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
@@ -203,15 +219,22 @@ func (c *Chooser) Tick(now mono.Instant) {
 func (c *Chooser) scan(now mono.Instant) {
 	for left, budget := len(c.vacancies), scanAtOnce; left > 0 && budget > 0; left-- {
 		v := c.vacancies[0]
-		if c.vacancies = c.vacancies[1:]; v.shard != 0 {
+		c.vacancies = c.vacancies[1:]
+		if v.shard != 0 {
 			c.advance(now, v)
-			c.vacancies, budget = append(c.vacancies, v), budget-1
+			c.vacancies = append(c.vacancies, v)
+			budget--
 		}
 	}
 }
 
 func (c *Chooser) enqueue(v *vacancy, until mono.Instant) {
-	v.queued, v.until, c.queue = true, until, append(c.queue, v)
+	if v.queued {
+		panic(fmt.Sprintf("the vacancy of shard %s is queued twice", c.office.Shard(v.shard).Name))
+	}
+	v.queued = true
+	v.until = until
+	c.queue = append(c.queue, v)
 }
 
 // begin canvasses for the vacancies at the head of the queue.
@@ -222,15 +245,17 @@ func (c *Chooser) begin(now mono.Instant) {
 	}
 	for ; budget > 0 && len(c.queue) > 0 && now >= c.queue[0].until; budget-- {
 		v := c.queue[0]
-		if c.queue, v.queued = c.queue[1:], false; v.shard != 0 {
+		c.queue = c.queue[1:]
+		v.queued = false
+		if v.shard != 0 {
 			c.canvass(now, v)
 		}
 	}
 }
 
-// patience is how long a live node may leave a canvass or an invitation unanswered before it is passed
+// answerTimeout is how long a live node may leave a canvass or an invitation unanswered before it is passed
 // over. It grows with the time between a vacancy's turns, so that the node is always told as often.
-func (c *Chooser) patience() time.Duration {
+func (c *Chooser) answerTimeout() time.Duration {
 	return timesTold * (repeatEvery + time.Duration(c.unled/scanAtOnce)*scanEvery)
 }
 
@@ -257,7 +282,8 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	for n := range c.rerouted {
 		c.retell(now, c.office.Node(n))
 	}
-	if clear(c.rerouted); len(c.notices) == 0 {
+	clear(c.rerouted)
+	if len(c.notices) == 0 {
 		return
 	}
 	c.toldAt = now
@@ -315,7 +341,8 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 	for i := range v.bids {
 		b := &v.bids[i]
-		if unanswered := b.stage != offered && now.Sub(b.since) > c.patience(); unanswered || !c.eligible(now, s, s.Candidate(b.node)) {
+		unanswered := b.stage != offered && now.Sub(b.since) > c.answerTimeout()
+		if unanswered || !c.eligible(now, s, s.Candidate(b.node)) {
 			c.enter(now, b, out)
 		}
 	}
@@ -333,7 +360,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 	if len(v.bids) > 0 && !slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage != out }) {
 		c.reset(v)
-		v.until = now.Add(restTime)
+		v.until = now.Add(retryAfter)
 	}
 }
 
@@ -392,7 +419,9 @@ func (c *Chooser) remind(now mono.Instant, b *bid, s *lease.Shard) {
 
 func (c *Chooser) enter(now mono.Instant, b *bid, next stage) {
 	c.count(b, -1)
-	b.stage, b.since, b.noticeAt = next, now, now
+	b.stage = next
+	b.since = now
+	b.noticeAt = now
 	c.count(b, +1)
 }
 
@@ -402,6 +431,9 @@ func (c *Chooser) count(b *bid, by int) {
 	}
 	if b.stage == invited {
 		c.invited[b.node] += by
+	}
+	if c.awaited < 0 {
+		panic(fmt.Sprintf("a bid of node %d leaves stage %d, and %d are awaited", b.node, b.stage, c.awaited))
 	}
 }
 

@@ -188,7 +188,7 @@ func TestAnInvitationPassesOn(t *testing.T) {
 	f.expect("n1 invite a")
 	f.decline("n1", "a")
 	f.expect("n2 invite a")
-	f.run(f.chooser.patience())
+	f.run(f.chooser.answerTimeout())
 	f.expect("n2 invite a") // Repeated, in case it was lost.
 	f.run(scanEvery)
 	f.expect("n3 invite a")

@@ -60,7 +60,8 @@ func Head(r Reader) (*wire.Head, error) {
 
 func listMeta(r Reader, req *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
 	shard := string(appendMetaKey(nil, req.Shard, ""))
-	page, size := &pb.ListMetaResponse{}, 0
+	page := &pb.ListMetaResponse{}
+	size := 0
 	var bad error
 	err := scanKeys(r, shard+req.Prefix, shard+req.After, func(key, record []byte) bool {
 		if len(page.Items) == PageSize(req.Limit) || size >= maxPageBytes {
@@ -69,7 +70,8 @@ func listMeta(r Reader, req *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
 		}
 		item := &pb.ListMetaResponse_Item{Key: string(key[len(shard):])}
 		item.Value, item.Revision, bad = decodeMeta(key, slices.Clone(record))
-		page.Items, size = append(page.Items, item), size+len(key)+len(record)
+		page.Items = append(page.Items, item)
+		size += len(key) + len(record)
 		return bad == nil
 	})
 	return page, errors.Join(err, bad)

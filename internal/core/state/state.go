@@ -9,7 +9,7 @@
 //	c                    wire.Membership
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
-//	t NODE 0x00 PAGE     wire.Slate; the page is four bytes, big-endian
+//	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
 //	p TERM               the last wire.Proposal of that term
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
@@ -37,7 +37,7 @@ var membershipKey = []byte("c")
 const (
 	nodePrefix     = "n"
 	shardPrefix    = "s"
-	slatePrefix    = "t"
+	pagePrefix     = "t"
 	receiptsPrefix = "r"
 	proposalPrefix = "p"
 	metaPrefix     = "m"
@@ -75,7 +75,8 @@ type Write struct {
 
 // Load reads the memory's part of the state.
 func Load(r Reader) (*Memory, error) {
-	head, members := &wire.Head{}, &wire.Membership{}
+	head := &wire.Head{}
+	members := &wire.Membership{}
 	if err := errors.Join(get(r, HeadKey, head), get(r, membershipKey, members)); err != nil {
 		return nil, err
 	}
@@ -86,17 +87,26 @@ func Load(r Reader) (*Memory, error) {
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
 		return nil, err
 	}
-	whole := true
-	if err := scan(r, shardPrefix, "", func(s *wire.Shard) bool { whole = m.Leases.LoadShard(s); return whole }); err != nil {
+	if err := loadAll(r, shardPrefix, m.Leases.LoadShard); err != nil {
 		return nil, err
 	}
-	if err := scan(r, slatePrefix, "", func(s *wire.Slate) bool { whole = whole && m.Leases.LoadSlate(s); return whole }); err != nil {
+	if err := loadAll(r, pagePrefix, m.Leases.LoadPage); err != nil {
 		return nil, err
-	}
-	if !whole {
-		return nil, fmt.Errorf("%w: a record refers to another that is not there", ErrCorrupt)
 	}
 	return m, nil
+}
+
+// loadAll gives each record to load, which reports whether it fits with those before.
+func loadAll[T any, P record[T]](r Reader, prefix string, load func(P) bool) error {
+	fits := true
+	err := scan(r, prefix, "", func(record P) bool {
+		fits = load(record)
+		return fits
+	})
+	if err == nil && !fits {
+		return fmt.Errorf("%w: a record refers to another that is not there, or repeats one", ErrCorrupt)
+	}
+	return err
 }
 
 // Apply applies the next entry. It returns what lease.Table.Apply said of each command, except that a
@@ -146,7 +156,8 @@ func (m *Memory) TakeUpdate() *Update {
 	if m.Members.Membership != m.stored {
 		u.Membership = m.Members.Membership
 	}
-	m.stored, m.writes = m.Members.Membership, nil
+	m.stored = m.Members.Membership
+	m.writes = nil
 	m.proposals = nil
 	return u
 }
@@ -225,17 +236,21 @@ func decode(key, value []byte, into proto.Message) error {
 // scanKeys visits the keys that have the prefix and are above after, until visit returns false.
 func scanKeys(r Reader, prefix, after string, visit func(key, value []byte) bool) error {
 	// Names and keys are UTF-8, which has no 0xff.
-	from, to := max(prefix, after+"\x00"), prefix+"\xff"
+	from := max(prefix, after+"\x00")
+	to := prefix + "\xff"
 	if from >= to {
 		return nil
 	}
 	return r.Scan([]byte(from), []byte(to), visit)
 }
 
-func scan[T any, P interface {
+// A record is a pointer to a message.
+type record[T any] interface {
 	*T
 	proto.Message
-}](r Reader, prefix, after string, visit func(P) bool) error {
+}
+
+func scan[T any, P record[T]](r Reader, prefix, after string, visit func(P) bool) error {
 	var bad error
 	err := scanKeys(r, prefix, after, func(key, value []byte) bool {
 		record := P(new(T))

@@ -276,10 +276,10 @@ func eventful(t testing.TB) *server {
 	s.do(&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: "a", Node: "n2"}}})
 	s.do(s.put("k", "v", &pb.PutRequest{RequestId: 1}))
 	expiring := s.acquire("b")
-	command(&wire.Command{Kind: &wire.Command_Mark{Mark: &wire.Mark{Node: "n1", Incarnation: s.incarnation, RemainingNs: 5, AsOf: expiring}}})
+	command(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: "n1", Incarnation: s.incarnation, RemainingNs: 5, AsOf: expiring}}})
 	command(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: expiring}}})
 	s.do(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n1"}}})
-	command(&wire.Command{Kind: &wire.Command_Unmark{Unmark: &wire.Unmark{Node: "n1"}}})
+	command(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: "n1"}}})
 	begin := s.Members.Step(wire.Step_BEGIN)
 	begin.To = voters(1, 2, 4)
 	s.commit(raftpb.EntryConfChangeV2, ConfChange(begin))
@@ -348,7 +348,7 @@ func FuzzEntry(f *testing.F) {
 	for _, e := range s.log {
 		f.Add(e.GetType() == raftpb.EntryConfChangeV2, e.Data)
 	}
-	f.Add(false, wire.Encode(&wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Unmark{Unmark: &wire.Unmark{Node: "nobody"}}}}}))
+	f.Add(false, wire.Encode(&wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: "nobody"}}}}}))
 	f.Add(false, wire.Encode(&wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Call{Call: getMetaCall("k")}}}}))
 	f.Fuzz(func(t *testing.T, configures bool, data []byte) {
 		disk, e := maps.Clone(s.disk), &raftpb.Entry{Index: new(s.Applied.Index + 1), Data: data}

@@ -35,8 +35,9 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		}
 	}
 	for _, r := range s.dirty {
-		s.value, r.dirty = r.encode(s.value[:0]), false
+		s.value = r.encode(s.value[:0])
 		w.Set(r.key, s.value)
+		r.dirty = false
 	}
 	s.dirty = s.dirty[:0]
 	storeChanges(w, u.Changes)
@@ -60,11 +61,12 @@ func storeChanges(w Writer, c lease.Changes) {
 	for _, name := range c.Removed {
 		w.Delete([]byte(shardPrefix + name))
 	}
-	for _, slate := range c.Slates {
-		if key := binary.BigEndian.AppendUint32([]byte(slatePrefix+slate.Node+"\x00"), slate.Page); len(slate.Candidacies) == 0 {
+	for _, page := range c.Pages {
+		key := binary.BigEndian.AppendUint32([]byte(pagePrefix+page.Node+"\x00"), page.Page)
+		if len(page.Candidacies) == 0 {
 			w.Delete(key)
 		} else {
-			w.Set(key, wire.Encode(slate))
+			w.Set(key, wire.Encode(page))
 		}
 	}
 }
@@ -79,21 +81,23 @@ type writeRequest interface {
 	GetSettledBelow() uint64
 }
 
+func requestOf(write *pb.Call) (req writeRequest, ifRevision *uint64) {
+	if put := write.GetPut(); put != nil {
+		return put, put.IfRevision
+	}
+	return write.GetDelete(), write.GetDelete().IfRevision
+}
+
 // finish carries out a write, unless a copy of it has been before.
 func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Refusal, err error) {
-	var req writeRequest
-	var ifRevision *uint64
-	if put := write.Call.GetPut(); put != nil {
-		req, ifRevision = put, put.IfRevision
-	} else {
-		req, ifRevision = write.Call.GetDelete(), write.Call.GetDelete().IfRevision
-	}
+	req, ifRevision := requestOf(write.Call)
+	incarnation := lease.Incarnation(req.GetIncarnation())
 	id := req.GetRequestId()
 	r, err := s.receiptsOf(w, req.GetNode(), write.Refusal == nil)
 	if err != nil {
 		return 0, nil, err
 	}
-	if id != 0 && r.incarnation == req.GetIncarnation() {
+	if id != 0 && r.incarnation == incarnation {
 		if i, found := r.find(id); found {
 			return r.kept[i].outcome()
 		}
@@ -106,7 +110,7 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 	}
 
 	s.key = appendMetaKey(s.key[:0], req.GetShard(), req.GetKey())
-	done := receipt{id: id, revision: write.Revision}
+	done := receipt{id: id, revision: lease.Revision(write.Revision)}
 	if ifRevision != nil {
 		_, current, err := getMeta(w, s.key)
 		if err != nil {
@@ -125,9 +129,10 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 		w.Delete(s.key)
 	}
 	if id != 0 {
-		r.add(req.GetIncarnation(), min(req.GetSettledBelow(), id), done)
+		r.add(incarnation, min(req.GetSettledBelow(), id), done)
 		if !r.dirty {
-			r.dirty, s.dirty = true, append(s.dirty, r)
+			r.dirty = true
+			s.dirty = append(s.dirty, r)
 		}
 	}
 	return done.outcome()
@@ -157,31 +162,39 @@ func (s *Storer) receiptsOf(w Reader, node string, exists bool) (*receipts, erro
 //	incarnation  floor  (id - floor, revision)*
 type receipts struct {
 	key         []byte
-	incarnation uint64
+	incarnation lease.Incarnation
 	floor       uint64    // Requests below it are refused.
 	kept        []receipt // By id; at most pb.WriteWindow.
 	dirty       bool
 }
 
 // A receipt's revision is zero if the write's condition failed.
-type receipt struct{ id, revision uint64 }
+type receipt struct {
+	id       uint64
+	revision lease.Revision
+}
 
 func (r receipt) outcome() (uint64, *pb.Refusal, error) {
 	if r.revision == 0 {
 		return 0, pb.Refuse(pb.Reason_CONFLICT, "the key is not at the revision given; read it again"), nil
 	}
-	return r.revision, nil, nil
+	return uint64(r.revision), nil, nil
 }
 
 func (r *receipts) find(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(r.kept, id, func(k receipt, id uint64) int { return cmp.Compare(k.id, id) })
 }
 
-func (r *receipts) add(incarnation, settledBelow uint64, done receipt) {
+func (r *receipts) add(incarnation lease.Incarnation, settledBelow uint64, done receipt) {
 	if r.incarnation != incarnation {
-		r.incarnation, r.floor, r.kept = incarnation, 0, nil
+		r.incarnation = incarnation
+		r.floor = 0
+		r.kept = nil
 	}
-	i, _ := r.find(done.id)
+	i, repeated := r.find(done.id)
+	if repeated || done.id < r.floor {
+		panic(fmt.Sprintf("request %d of incarnation %d may have been carried out twice; the floor is %d", done.id, incarnation, r.floor))
+	}
 	r.kept = slices.Insert(r.kept, i, done)
 	r.floor = max(r.floor, settledBelow)
 	if len(r.kept) > pb.WriteWindow {
@@ -192,9 +205,11 @@ func (r *receipts) add(incarnation, settledBelow uint64, done receipt) {
 }
 
 func (r *receipts) encode(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(b, r.incarnation), r.floor)
+	b = binary.AppendUvarint(b, uint64(r.incarnation))
+	b = binary.AppendUvarint(b, r.floor)
 	for _, k := range r.kept {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, k.id-r.floor), k.revision)
+		b = binary.AppendUvarint(b, k.id-r.floor)
+		b = binary.AppendUvarint(b, uint64(k.revision))
 	}
 	return b
 }
@@ -206,14 +221,16 @@ func (r *receipts) decode(b []byte) (ok bool) {
 		if size <= 0 {
 			return false
 		}
-		numbers, b = append(numbers, number), b[size:]
+		numbers = append(numbers, number)
+		b = b[size:]
 	}
 	if len(numbers) < 2 || len(numbers)%2 != 0 {
 		return false
 	}
-	r.incarnation, r.floor = numbers[0], numbers[1]
+	r.incarnation = lease.Incarnation(numbers[0])
+	r.floor = numbers[1]
 	for pair := range slices.Chunk(numbers[2:], 2) {
-		r.kept = append(r.kept, receipt{pair[0] + r.floor, pair[1]})
+		r.kept = append(r.kept, receipt{id: pair[0] + r.floor, revision: lease.Revision(pair[1])})
 	}
 	return true
 }

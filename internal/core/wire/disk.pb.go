@@ -208,8 +208,8 @@ type Command struct {
 	//
 	//	*Command_Call
 	//	*Command_Expire
-	//	*Command_Mark
-	//	*Command_Unmark
+	//	*Command_Suspect
+	//	*Command_Clear
 	//	*Command_LiftEmbargo
 	//	*Command_Step
 	//	*Command_RaiseRevision
@@ -273,19 +273,19 @@ func (x *Command) GetExpire() *Expire {
 	return nil
 }
 
-func (x *Command) GetMark() *Mark {
+func (x *Command) GetSuspect() *Suspect {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Mark); ok {
-			return x.Mark
+		if x, ok := x.Kind.(*Command_Suspect); ok {
+			return x.Suspect
 		}
 	}
 	return nil
 }
 
-func (x *Command) GetUnmark() *Unmark {
+func (x *Command) GetClear() *Clear {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Unmark); ok {
-			return x.Unmark
+		if x, ok := x.Kind.(*Command_Clear); ok {
+			return x.Clear
 		}
 	}
 	return nil
@@ -331,12 +331,12 @@ type Command_Expire struct {
 	Expire *Expire `protobuf:"bytes,2,opt,name=expire,proto3,oneof"`
 }
 
-type Command_Mark struct {
-	Mark *Mark `protobuf:"bytes,3,opt,name=mark,proto3,oneof"`
+type Command_Suspect struct {
+	Suspect *Suspect `protobuf:"bytes,3,opt,name=suspect,proto3,oneof"`
 }
 
-type Command_Unmark struct {
-	Unmark *Unmark `protobuf:"bytes,4,opt,name=unmark,proto3,oneof"`
+type Command_Clear struct {
+	Clear *Clear `protobuf:"bytes,4,opt,name=clear,proto3,oneof"`
 }
 
 type Command_LiftEmbargo struct {
@@ -356,9 +356,9 @@ func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
 
-func (*Command_Mark) isCommand_Kind() {}
+func (*Command_Suspect) isCommand_Kind() {}
 
-func (*Command_Unmark) isCommand_Kind() {}
+func (*Command_Clear) isCommand_Kind() {}
 
 func (*Command_LiftEmbargo) isCommand_Kind() {}
 
@@ -411,9 +411,9 @@ func (x *Expire) GetToken() uint64 {
 	return 0
 }
 
-// A Mark says that an incarnation has fallen silent, and that none of its leases has more than
+// Suspect says that an incarnation has fallen silent, and that none of its leases has more than
 // remaining_ns left. It is void if the node was granted a lease after revision as_of.
-type Mark struct {
+type Suspect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -423,20 +423,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *Suspect) Reset() {
+	*x = Suspect{}
 	mi := &file_wire_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *Suspect) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*Suspect) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *Suspect) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -448,60 +448,61 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
+func (*Suspect) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Mark) GetNode() string {
+func (x *Suspect) GetNode() string {
 	if x != nil {
 		return x.Node
 	}
 	return ""
 }
 
-func (x *Mark) GetIncarnation() uint64 {
+func (x *Suspect) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Mark) GetRemainingNs() int64 {
+func (x *Suspect) GetRemainingNs() int64 {
 	if x != nil {
 		return x.RemainingNs
 	}
 	return 0
 }
 
-func (x *Mark) GetAsOf() uint64 {
+func (x *Suspect) GetAsOf() uint64 {
 	if x != nil {
 		return x.AsOf
 	}
 	return 0
 }
 
-type Unmark struct {
+// Clear ends the suspicion of a node that has been heard again, so that its leases may be renewed.
+type Clear struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Unmark) Reset() {
-	*x = Unmark{}
+func (x *Clear) Reset() {
+	*x = Clear{}
 	mi := &file_wire_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Unmark) String() string {
+func (x *Clear) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Unmark) ProtoMessage() {}
+func (*Clear) ProtoMessage() {}
 
-func (x *Unmark) ProtoReflect() protoreflect.Message {
+func (x *Clear) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -513,12 +514,12 @@ func (x *Unmark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Unmark.ProtoReflect.Descriptor instead.
-func (*Unmark) Descriptor() ([]byte, []int) {
+// Deprecated: Use Clear.ProtoReflect.Descriptor instead.
+func (*Clear) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Unmark) GetNode() string {
+func (x *Clear) GetNode() string {
 	if x != nil {
 		return x.Node
 	}
@@ -903,9 +904,9 @@ type Node struct {
 	Zone                string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	HeartbeatIntervalNs int64                  `protobuf:"varint,5,opt,name=heartbeat_interval_ns,json=heartbeatIntervalNs,proto3" json:"heartbeat_interval_ns,omitempty"`
 	Drained             bool                   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
-	// Non-zero while the incarnation is marked.
-	MarkRemainingNs int64                `protobuf:"varint,7,opt,name=mark_remaining_ns,json=markRemainingNs,proto3" json:"mark_remaining_ns,omitempty"`
-	Registrations   []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	// Non-zero while the incarnation is suspected: the remaining_ns of that command.
+	SuspectRemainingNs int64                `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
+	Registrations      []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	// The highest request id behind a lease that has ended, and the last one of a Stand.
 	SpentAcquire  uint64 `protobuf:"varint,9,opt,name=spent_acquire,json=spentAcquire,proto3" json:"spent_acquire,omitempty"`
 	LastStand     uint64 `protobuf:"varint,10,opt,name=last_stand,json=lastStand,proto3" json:"last_stand,omitempty"`
@@ -985,9 +986,9 @@ func (x *Node) GetDrained() bool {
 	return false
 }
 
-func (x *Node) GetMarkRemainingNs() int64 {
+func (x *Node) GetSuspectRemainingNs() int64 {
 	if x != nil {
-		return x.MarkRemainingNs
+		return x.SuspectRemainingNs
 	}
 	return 0
 }
@@ -1114,9 +1115,9 @@ func (x *Shard) GetSuccessor() string {
 	return ""
 }
 
-// A Slate is one page of a node's candidacies. They are kept by node, and not by shard, because that is
+// A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
 // how they change: a node that restarts rewrites one record, and not ninety.
-type Slate struct {
+type CandidacyPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Page          uint32                 `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"`
@@ -1125,20 +1126,20 @@ type Slate struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Slate) Reset() {
-	*x = Slate{}
+func (x *CandidacyPage) Reset() {
+	*x = CandidacyPage{}
 	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Slate) String() string {
+func (x *CandidacyPage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Slate) ProtoMessage() {}
+func (*CandidacyPage) ProtoMessage() {}
 
-func (x *Slate) ProtoReflect() protoreflect.Message {
+func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1150,26 +1151,26 @@ func (x *Slate) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Slate.ProtoReflect.Descriptor instead.
-func (*Slate) Descriptor() ([]byte, []int) {
+// Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
+func (*CandidacyPage) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *Slate) GetNode() string {
+func (x *CandidacyPage) GetNode() string {
 	if x != nil {
 		return x.Node
 	}
 	return ""
 }
 
-func (x *Slate) GetPage() uint32 {
+func (x *CandidacyPage) GetPage() uint32 {
 	if x != nil {
 		return x.Page
 	}
 	return 0
 }
 
-func (x *Slate) GetCandidacies() []*v1.Candidacy {
+func (x *CandidacyPage) GetCandidacies() []*v1.Candidacy {
 	if x != nil {
 		return x.Candidacies
 	}
@@ -1381,24 +1382,24 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xec\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf2\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
-	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x12'\n" +
-	"\x04mark\x18\x03 \x01(\v2\x11.tenure.wire.MarkH\x00R\x04mark\x12-\n" +
-	"\x06unmark\x18\x04 \x01(\v2\x13.tenure.wire.UnmarkH\x00R\x06unmark\x12=\n" +
+	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
+	"\asuspect\x18\x03 \x01(\v2\x14.tenure.wire.SuspectH\x00R\asuspect\x12*\n" +
+	"\x05clear\x18\x04 \x01(\v2\x12.tenure.wire.ClearH\x00R\x05clear\x12=\n" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevisionB\x06\n" +
 	"\x04kind\"\x1e\n" +
 	"\x06Expire\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"t\n" +
-	"\x04Mark\x12\x12\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\"w\n" +
+	"\aSuspect\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
-	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1c\n" +
-	"\x06Unmark\x12\x12\n" +
+	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1b\n" +
+	"\x05Clear\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
@@ -1433,15 +1434,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xbf\x03\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xc5\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x122\n" +
 	"\x15heartbeat_interval_ns\x18\x05 \x01(\x03R\x13heartbeatIntervalNs\x12\x18\n" +
-	"\adrained\x18\x06 \x01(\bR\adrained\x12*\n" +
-	"\x11mark_remaining_ns\x18\a \x01(\x03R\x0fmarkRemainingNs\x12D\n" +
+	"\adrained\x18\x06 \x01(\bR\adrained\x120\n" +
+	"\x14suspect_remaining_ns\x18\a \x01(\x03R\x12suspectRemainingNs\x12D\n" +
 	"\rregistrations\x18\b \x03(\v2\x1e.tenure.wire.Node.RegistrationR\rregistrations\x12#\n" +
 	"\rspent_acquire\x18\t \x01(\x04R\fspentAcquire\x12\x1d\n" +
 	"\n" +
@@ -1460,8 +1461,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x04R\trequestId\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"g\n" +
-	"\x05Slate\x12\x12\n" +
+	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"o\n" +
+	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
 	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xaa\x01\n" +
@@ -1496,8 +1497,8 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Proposal)(nil),          // 2: tenure.wire.Proposal
 	(*Command)(nil),           // 3: tenure.wire.Command
 	(*Expire)(nil),            // 4: tenure.wire.Expire
-	(*Mark)(nil),              // 5: tenure.wire.Mark
-	(*Unmark)(nil),            // 6: tenure.wire.Unmark
+	(*Suspect)(nil),           // 5: tenure.wire.Suspect
+	(*Clear)(nil),             // 6: tenure.wire.Clear
 	(*RaiseRevision)(nil),     // 7: tenure.wire.RaiseRevision
 	(*LiftEmbargo)(nil),       // 8: tenure.wire.LiftEmbargo
 	(*Step)(nil),              // 9: tenure.wire.Step
@@ -1506,7 +1507,7 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Membership)(nil),        // 12: tenure.wire.Membership
 	(*Node)(nil),              // 13: tenure.wire.Node
 	(*Shard)(nil),             // 14: tenure.wire.Shard
-	(*Slate)(nil),             // 15: tenure.wire.Slate
+	(*CandidacyPage)(nil),     // 15: tenure.wire.CandidacyPage
 	(*Identity)(nil),          // 16: tenure.wire.Identity
 	(*Testimony)(nil),         // 17: tenure.wire.Testimony
 	(*Node_Registration)(nil), // 18: tenure.wire.Node.Registration
@@ -1521,8 +1522,8 @@ var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
 	19, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
-	5,  // 3: tenure.wire.Command.mark:type_name -> tenure.wire.Mark
-	6,  // 4: tenure.wire.Command.unmark:type_name -> tenure.wire.Unmark
+	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
+	6,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
 	8,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
 	9,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
 	7,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
@@ -1534,7 +1535,7 @@ var file_wire_disk_proto_depIdxs = []int32{
 	23, // 13: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	10, // 14: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
 	18, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	24, // 16: tenure.wire.Slate.candidacies:type_name -> tenure.v1.Candidacy
+	24, // 16: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
 	22, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
 	17, // 18: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
 	19, // [19:19] is the sub-list for method output_type
@@ -1552,8 +1553,8 @@ func file_wire_disk_proto_init() {
 	file_wire_disk_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Call)(nil),
 		(*Command_Expire)(nil),
-		(*Command_Mark)(nil),
-		(*Command_Unmark)(nil),
+		(*Command_Suspect)(nil),
+		(*Command_Clear)(nil),
 		(*Command_LiftEmbargo)(nil),
 		(*Command_Step)(nil),
 		(*Command_RaiseRevision)(nil),

@@ -53,6 +53,8 @@ type Options struct {
 	SnapshotRate int64
 	// The most bytes of log to keep for a server that is catching up.
 	LogLimit int64
+	// How many bytes of the log stay in memory for followers.
+	LogCache int
 	Log      *slog.Logger
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration

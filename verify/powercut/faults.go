@@ -89,9 +89,12 @@ func (w *weather) shelter() (leave func()) {
 }
 
 // syncTime is the longest that a sync takes, on a disk that has not been slowed.
-func (r *run) syncTime() time.Duration {
-	if r.calmSince.Load() != nil {
+func (r *run) syncTime(c change) time.Duration {
+	switch {
+	case r.calmSince.Load() != nil:
 		return min(r.maxSync, time.Millisecond)
+	case strings.HasSuffix(c.path, "/download/partial"):
+		return r.maxDownloadSync
 	}
 	return r.maxSync
 }
@@ -105,8 +108,8 @@ func (c change) String() string { return c.call + " " + strings.ReplaceAll(c.pat
 func (r *run) beforeChange(p *process, c change) {
 	counter, _ := r.made.LoadOrStore(numbers.ReplaceAllString(c.String(), "N"), new(atomic.Int64))
 	n := float64(counter.(*atomic.Int64).Add(1))
-	if c.call == "rename" && strings.HasSuffix(c.path, " to "+stateDir) {
-		r.count(StatesInstalled)
+	if c.call == "rename" && strings.HasPrefix(c.path, stateDir+" to ") {
+		r.count(StatesReplaced)
 	}
 	if rand.Float64() < autopsyChance/n {
 		percent := survivals[rand.IntN(len(survivals))]

@@ -82,8 +82,8 @@ func (p *process) serve() {
 	err := server.Run(p.terminated, server.Options{
 		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint,
 		Disk:     disk.Disk{FS: files, FlushEvery: r.flushEvery, Fatal: p.exit},
-		LogLimit: r.logLimit, SnapshotRate: r.snapshotRate, Linger: r.linger,
-		Log: slog.New(lastWords{r.log.Handler(), p}).With("on", m.name),
+		LogLimit: r.logLimits[rand.IntN(len(r.logLimits))], LogCache: r.logCache, Linger: r.linger,
+		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),
 	})
 	p.ended(err)
 }
@@ -108,7 +108,7 @@ func (p *process) ended(err error) {
 func (p *process) beforeChange(c change) error {
 	r := p.machine.run
 	if c.call == syncCall {
-		time.Sleep(rand.N(r.syncTime()+1) + time.Duration(p.machine.slowBy.Load()))
+		time.Sleep(rand.N(r.syncTime(c)+1) + time.Duration(p.machine.slowBy.Load()))
 	}
 	if !p.dead() {
 		r.beforeChange(p, c)
@@ -197,18 +197,25 @@ func (m *machine) isScrapped() bool {
 	return m.scrapped
 }
 
-// lastWords keeps a dead process out of the trace.
-type lastWords struct {
+// A processLog counts what only a server's log tells of, and keeps a dead process out of the trace.
+type processLog struct {
 	slog.Handler
 	process *process
 }
 
-func (h lastWords) Enabled(ctx context.Context, level slog.Level) bool {
+func (h processLog) Enabled(ctx context.Context, level slog.Level) bool {
 	return !h.process.dead() && h.Handler.Enabled(ctx, level)
 }
 
-func (h lastWords) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return lastWords{h.Handler.WithAttrs(attrs), h.process}
+func (h processLog) Handle(ctx context.Context, line slog.Record) error {
+	if event, counted := loggedEvents[line.Message]; counted {
+		h.process.machine.run.count(event)
+	}
+	return h.Handler.Handle(ctx, line)
+}
+
+func (h processLog) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return processLog{h.Handler.WithAttrs(attrs), h.process}
 }
 
 // newMachine starts a server on an empty disk.

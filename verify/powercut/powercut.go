@@ -65,7 +65,10 @@ type knobs struct {
 	founders                     int
 	faultEvery, maxSync, latency time.Duration
 	flushEvery, linger           time.Duration
-	logLimit, snapshotRate       int64
+	// A slow download leaves time for its source to die, or for a leader with a longer log to make it needless.
+	maxDownloadSync time.Duration
+	logLimits       []int64 // Each process draws one.
+	logCache        int
 }
 
 func drawKnobs(dice *rand.Rand) knobs {
@@ -78,8 +81,9 @@ func drawKnobs(dice *rand.Rand) knobs {
 		flushEvery: pick(dice, 200*ms, 1000*ms, 3000*ms),
 		linger:     pick(dice, 0, 300*ms),
 		// The nodes write about 50 KB a second, so a follower that is away for long needs a snapshot.
-		logLimit:     pick[int64](dice, 4<<10, 32<<10, 256<<10),
-		snapshotRate: pick[int64](dice, 1<<20, 100<<20),
+		logLimits:       pick(dice, []int64{4 << 10}, []int64{32 << 10}, []int64{4 << 10, 1 << 20}),
+		logCache:        pick(dice, 1<<10, 1<<10, 1<<20),
+		maxDownloadSync: pick(dice, 1*ms, 20*ms, 100*ms),
 	}
 }
 

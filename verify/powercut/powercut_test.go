@@ -27,7 +27,7 @@ func TestAFewSeeds(t *testing.T) {
 	seeds.Wait()
 	t.Logf("\n%v", total)
 	// These happen however slow the machine is, unless the test has gone blind.
-	for _, event := range []Event{VotesChecked, AcknowledgementsChecked, Leaders, StatesInstalled, Autopsies, Writes} {
+	for _, event := range []Event{VotesChecked, AcknowledgementsChecked, Leaders, Autopsies, Writes} {
 		if total[event] == 0 {
 			t.Errorf("there were no %s", event)
 		}

@@ -29,7 +29,9 @@ const (
 	Reshapes                Event = "reshapes"
 	Cancels                 Event = "reshapes cancelled"
 	Leaders                 Event = "leaders"
-	StatesInstalled         Event = "states installed"
+	StatesReplaced          Event = "snapshots that replaced a state"
+	SnapshotsInstalled      Event = "snapshots installed"
+	SnapshotsDiscarded      Event = "snapshots discarded"
 	Autopsies               Event = "autopsies"
 	ShortLogsOpened         Event = "autopsies of a log that was cut"
 	VotesChecked            Event = "votes checked"
@@ -38,6 +40,8 @@ const (
 	Writes                  Event = "writes"
 	Answers                 Event = "answers judged"
 )
+
+var loggedEvents = map[string]Event{"installing a snapshot": SnapshotsInstalled, "discarding a snapshot": SnapshotsDiscarded}
 
 // A Tally says what some runs covered, since one in which nothing happens also passes.
 type Tally map[Event]int

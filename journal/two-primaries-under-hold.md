@@ -9,7 +9,7 @@ database that is only a file, a ttl of 10 s, and 35 s of watching:
 | the reader of `hold`'s log dies, and then `hold` is killed | 26.0 s, likewise | never |
 | the reader stalls, and then `hold` gets SIGTERM | 15.1 s | never |
 
-Our tests had missed them because their hooks were all one `echo` into a file. They left nothing behind, and printed nothing.
+Our tests had missed them because none let a promotion's work leave its process group while the lease was given up, and all read the log.
 
 ## A demotion proves nothing while a promotion is under way
 
@@ -82,9 +82,7 @@ Each of these was found by asking where else the same thing was assumed, and eac
 - At start the shards were demoted one by one, so one whose stop hook kept failing left the rest leading. And a missing certificate ended
   `hold` before it had demoted anything.
 - A late demote hook under `timeout` survived being killed, and could have hit a later reign.
-
-One more was found by reading and has no test of its own: `hold` waited for a hook that it had killed, which is for ever if the hook is stuck on a
-disk or has become root's.
+- `hold` waited for a hook that it had killed, which is for ever if the hook is stuck on a disk or has become another user's.
 
 ## What it costs
 

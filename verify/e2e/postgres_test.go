@@ -227,6 +227,24 @@ func TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits(t *testing.T) {
 	d.noRowIsLost(second.node)
 }
 
+func TestAcceptancePostgresDemotesAStandbyThatIsPromotedByHand(t *testing.T) {
+	d := newCluster(t).founded().database()
+	d.whole()
+	i := slices.IndexFunc(d.nodes, func(n *postgres) bool { return len(n.column("select pid from pg_stat_wal_receiver")) == 1 })
+	standby := d.nodes[i]
+	const startedAt = "select (extract(epoch from pg_postmaster_start_time()) * 1000)::bigint where pg_is_in_recovery()"
+	before := standby.column(startedAt)
+	time.Sleep(2 * time.Second)
+	equal(t, standby.column(startedAt), before) // Being demoted all the time has not disturbed it.
+
+	standby.column("select pg_promote(false)::int")
+	eventually(t, "it to be restarted as a standby", func() bool {
+		after := standby.column(startedAt)
+		return len(after) == 1 && after[0] > before[0]
+	})
+	d.whole()
+}
+
 func TestAcceptancePostgres(t *testing.T) {
 	c := newCluster(t)
 	c.env = []string{lingerFor + "=2s"} // So that the phases of the reshape are spread over a failover.

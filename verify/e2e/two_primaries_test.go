@@ -141,19 +141,36 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 	}
 }
 
-// So it is under sudo. Here hold lacks the capability to signal other users, and the hook becomes one.
-func TestHoldWaitsForAPromotionThatItMayNotKill(t *testing.T) {
-	if exec.Command("setpriv", "--bounding-set=-kill", "setpriv", "--reuid=65534", "true").Run() != nil {
-		t.Skip("this needs root, and setpriv")
+// asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.
+const asNobody = "exec setpriv --reuid=65534 "
+
+// powerless starts a without the capability to signal other users.
+func (p pair) powerless(flags ...string) {
+	const powerless = "setpriv --bounding-set=-kill "
+	if exec.Command("sh", "-c", powerless+"sh -c '"+asNobody+"true'").Run() != nil {
+		p.t.Skip("this needs root, and setpriv")
 	}
+	check(p.t, os.Chmod(p.dir, 0o777))
+	p.nodeUnder("exec "+powerless+`"$@"`, "a", append(flags, "--ttl=60s")...)
+}
+
+func TestHoldWaitsForAPromotionThatItMayNotKill(t *testing.T) {
 	p := newPair(t)
-	check(t, os.Chmod(p.dir, 0o777))
-	p.nodeUnder(`exec setpriv --bounding-set=-kill "$@"`, "a", "--ttl=60s", "--promote-time=1s",
-		"--promote", "setpriv --reuid=65534 ./db slowly 50")
+	p.powerless("--promote-time=1s", "--promote", "("+asNobody+"./db slowly 50) & wait")
 	p.comes("promotions")
 	p.successor()
 	p.comes("b.leads")
 	p.comes("promoted")
+	p.neverBothLed()
+}
+
+func TestHoldDoesNotWaitForADemotionThatItMayNotKill(t *testing.T) {
+	p := newPair(t)
+	p.powerless("--demote", "[ ! -e a.leads ] || "+asNobody+"sleep 600")
+	p.comes("a.leads")
+	p.successor()
+	moved(p, nil)
+	p.comes("b.leads")
 	p.neverBothLed()
 }
 

@@ -140,7 +140,8 @@ func (n *Node) List(ctx context.Context, shard, prefix string) iter.Seq2[Item, e
 					return
 				}
 			}
-			if after = answer.GetListMeta().GetNext(); after == "" {
+			after = answer.GetListMeta().GetNext()
+			if after == "" {
 				return
 			}
 		}

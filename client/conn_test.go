@@ -73,7 +73,8 @@ func (s scriptedLeases) Watch(request *pb.WatchRequest, stream pb.LeaseService_W
 }
 
 func TestConnRepeatsOnlyWhatCannotTakeEffectTwice(t *testing.T) {
-	unknown, stale := pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, ""), pb.Refuse(pb.Reason_STALE_TOKEN, "")
+	unknown := pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "")
+	stale := pb.Refuse(pb.Reason_STALE_TOKEN, "")
 	busy := pb.Refuse(pb.Reason_OVERLOADED, "").After(200 * time.Millisecond)
 	for name, c := range map[string]struct {
 		requestID uint64
@@ -89,7 +90,8 @@ func TestConnRepeatsOnlyWhatCannotTakeEffectTwice(t *testing.T) {
 		"unknown, with an id":    {1, []*pb.Refusal{unknown}, 2, nil, false, 0},
 		"unknown, then refused":  {1, []*pb.Refusal{unknown, stale}, 2, stale, true, 0},
 	} {
-		leader, began := &scriptedLeader{refusals: c.refusals}, time.Now()
+		leader := &scriptedLeader{refusals: c.refusals}
+		began := time.Now()
 		_, err := pb.NewMetaServiceClient(leader.dial(t)).Put(patient(t), &pb.PutRequest{RequestId: c.requestID})
 		if took := time.Since(began); !errors.Is(err, c.err) || errors.Is(err, client.ErrOutcomeUnknown) != c.uncertain || leader.calls.Load() != c.copies || took < c.atLeast {
 			t.Errorf("%s: %d copies in %v ended with %v", name, leader.calls.Load(), took, err)

@@ -94,7 +94,8 @@ func Sources(sources ...Source) Source {
 				some, err := source.Addresses(ctx)
 				mu.Lock()
 				defer mu.Unlock()
-				addresses, errs = append(addresses, some...), append(errs, err)
+				addresses = append(addresses, some...)
+				errs = append(errs, err)
 			})
 		}
 		wg.Wait()
@@ -219,7 +220,8 @@ func readList(from string, r io.Reader) (addresses []string, err error) {
 	}
 	for i, line := range strings.Split(string(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
+		line = strings.TrimSpace(line)
+		if line == "" {
 			continue
 		}
 		if err := checkAddress(line); err != nil {

@@ -18,7 +18,8 @@ import (
 )
 
 func TestSources(t *testing.T) {
-	dir, resolver := t.TempDir(), serveDNS(t, 0)
+	dir := t.TempDir()
+	resolver := serveDNS(t, 0)
 	web := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer web.Close()
 	check(t, client.WriteServers(filepath.Join(dir, "written"), []string{"a:1", "[::1]:2"}))
@@ -74,7 +75,8 @@ func serveDNS(t *testing.T, lose int) string {
 			if err != nil || m.Unpack(packet[:n]) != nil {
 				return
 			}
-			if lose--; lose >= 0 {
+			lose--
+			if lose >= 0 {
 				continue
 			}
 			m.Response, m.Authoritative = true, true

@@ -53,7 +53,8 @@ func Example() {
 func ExampleNode_Stand() {
 	servers, stop := exampleCluster()
 	defer stop()
-	ctx, cluster := context.Background(), client.Cluster{Servers: servers}
+	ctx := context.Background()
+	cluster := client.Cluster{Servers: servers}
 
 	promoted := make(chan struct{})
 	node, err := client.Join(ctx, client.Config{

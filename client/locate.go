@@ -20,7 +20,8 @@ func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
 	address = c.leader
 	c.mu.Unlock()
 	if address == "" {
-		if address, err = c.search(ctx); err != nil {
+		address, err = c.search(ctx)
+		if err != nil {
 			return "", "", err
 		}
 	}
@@ -231,7 +232,8 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	case c.id != "" && config.ClusterId != c.id:
 		return sighting{err: pb.Refuse(pb.Reason_WRONG_CLUSTER, "%s belongs to cluster %s, not to %s", address, config.ClusterId, c.id)}
 	case c.config == nil || config.Number > c.config.Number:
-		c.id, c.config = config.ClusterId, config
+		c.id = config.ClusterId
+		c.config = config
 		c.file.save(config)
 	}
 	if d.Stage != pb.Description_MEMBER || c.config.Server(d.Server.GetId()) == nil {

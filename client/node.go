@@ -228,7 +228,8 @@ const logEvery = 5 * time.Second
 
 func (n *Node) complain(now Instant, err error) {
 	// That the wrong cluster answers is worth more than that some other address does not.
-	stranger, wasStranger := errors.Is(err, holder.ErrStranger), errors.Is(n.trouble, holder.ErrStranger)
+	stranger := errors.Is(err, holder.ErrStranger)
+	wasStranger := errors.Is(n.trouble, holder.ErrStranger)
 	due := n.trouble == nil || now.Sub(n.loggedAt) >= logEvery
 	if due || stranger && !wasStranger {
 		n.loggedAt = now

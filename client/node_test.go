@@ -14,14 +14,17 @@ import (
 )
 
 func wantError(t *testing.T, err, want error) {
-	if t.Helper(); !errors.Is(err, want) {
+	t.Helper()
+	if !errors.Is(err, want) {
 		t.Fatalf("got %v; want %v", err, want)
 	}
 }
 
 func TestALeaseFencesItsShard(t *testing.T) {
-	c, ctx := newCluster(t), patient(t)
-	a, b := c.join(t, client.Config{Name: "a", Address: "a:1"}), c.join(t, client.Config{Name: "b"})
+	c := newCluster(t)
+	ctx := patient(t)
+	a := c.join(t, client.Config{Name: "a", Address: "a:1"})
+	b := c.join(t, client.Config{Name: "b"})
 	first := acquire(t, a, "s")
 	if again := acquire(t, a, "s"); again != first {
 		t.Error("asking again gave another Lease")
@@ -116,7 +119,8 @@ func TestANodeOutlivesWhatHappensToTheLeader(t *testing.T) {
 }
 
 func TestALeaseLapsesAheadOfItsDeadlineAndResumes(t *testing.T) {
-	c, leases := newCluster(t), make(chan *client.Lease, 1)
+	c := newCluster(t)
+	leases := make(chan *client.Lease, 1)
 	const margin = 6 * time.Second // It leaves the node time to come back before the lease expires.
 	node := c.join(t, client.Config{Name: "a", TTL: 8 * time.Second, Margin: margin, OnLease: func(l *client.Lease) { leases <- l }})
 	first := acquire(t, node, "s")
@@ -154,7 +158,8 @@ func (f freezer) Started(*client.Op) {
 }
 
 func TestHeldNeedsNothingElseToRun(t *testing.T) {
-	c, f := newCluster(t), freezer{make(chan struct{}), make(chan struct{})}
+	c := newCluster(t)
+	f := freezer{make(chan struct{}), make(chan struct{})}
 	lease := acquire(t, c.join(t, client.Config{Name: "a", TTL: 2 * time.Second, Tuning: client.Tuning{Observer: f}}), "s")
 	close(f.freeze)
 	defer close(f.thaw)
@@ -182,8 +187,10 @@ func TestHeldAllocatesNothing(t *testing.T) {
 }
 
 func TestCandidatesAreChosenMovedAndSucceeded(t *testing.T) {
-	c, ctx := newCluster(t), patient(t)
-	promoted, demoted := make(chan string, 1), make(chan string, 3)
+	c := newCluster(t)
+	ctx := patient(t)
+	promoted := make(chan string, 1)
+	demoted := make(chan string, 3)
 	candidate := func(name string, position func() (uint64, error)) *client.Node {
 		node := c.join(t, client.Config{
 			Name:     name,
@@ -223,7 +230,8 @@ func TestCandidatesAreChosenMovedAndSucceeded(t *testing.T) {
 }
 
 func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
-	c, candidacies := newCluster(t), make([]client.Candidacy, pb.MaxShards+100)
+	c := newCluster(t)
+	candidacies := make([]client.Candidacy, pb.MaxShards+100)
 	for i := range candidacies {
 		candidacies[i].Shard = fmt.Sprint("shard-", i)
 	}
@@ -238,20 +246,24 @@ func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
 	}
 	check(t, node.Close(patient(t)))
 	status, err := c.Cluster.Status(patient(t), &pb.StatusRequest{})
-	if check(t, err); status.Leases != 0 || status.Unled != 0 {
+	check(t, err)
+	if status.Leases != 0 || status.Unled != 0 {
 		t.Errorf("after Close there are %d leases and %d unled shards", status.Leases, status.Unled)
 	}
 }
 
 func TestEveryServerIsReplaced(t *testing.T) {
-	c, ctx, dir := newCluster(t), patient(t), t.TempDir()
+	c := newCluster(t)
+	ctx := patient(t)
+	dir := t.TempDir()
 	running := c.way()
 	running.StateFile = filepath.Join(dir, "running")
 	node := c.join(t, client.Config{Name: "running", Cluster: running})
 	lease := acquire(t, node, "s")
 
 	off := c.way()
-	off.StateFile, off.Discovery = filepath.Join(dir, "off"), client.File(filepath.Join(dir, "list"))
+	off.StateFile = filepath.Join(dir, "off")
+	off.Discovery = client.File(filepath.Join(dir, "list"))
 	check(t, c.join(t, client.Config{Name: "off", Cluster: off}).Close(ctx))
 
 	conn, err := client.Dial(c.way())
@@ -304,6 +316,7 @@ func TestANodeJoinsAnotherClusterOnlyWhenToldItsID(t *testing.T) {
 
 	way.ID = status.ClusterId
 	check(t, ours.join(t, client.Config{Name: "a", Cluster: way}).Close(patient(t)))
-	way.ID, way.Servers = "", nil
+	way.ID = ""
+	way.Servers = nil
 	ours.join(t, client.Config{Name: "a", Cluster: way})
 }

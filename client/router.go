@@ -63,8 +63,11 @@ func (w *watch) follow(ctx context.Context, server grpc.ClientConnInterface) (ag
 			return passing(err), err
 		}
 		silence.Stop()
-		if opening = append(opening, message.Holders...); message.Revision != 0 {
-			message.Holders, opening, w.after = opening, nil, message.Revision
+		opening = append(opening, message.Holders...)
+		if message.Revision != 0 {
+			message.Holders = opening
+			opening = nil
+			w.after = message.Revision
 			if err := w.each(message); err != nil {
 				return false, err
 			}
@@ -137,7 +140,8 @@ func (r *Router) apply(message *pb.WatchResponse, opening bool) {
 	for _, change := range message.Changes {
 		setRoute(r.routes, change.Lease)
 	}
-	r.revision, r.heard = message.Revision, time.Now()
+	r.revision = message.Revision
+	r.heard = time.Now()
 	if opening || len(message.Changes) > 0 {
 		close(r.changed)
 		r.changed = make(chan struct{})
@@ -165,7 +169,8 @@ func (r *Router) Lookup(shard string) (route Route, held bool) {
 func (r *Router) Await(ctx context.Context, shard string, above uint64) (Route, error) {
 	for {
 		r.mu.RLock()
-		route, changed := r.routes[shard], r.changed
+		route := r.routes[shard]
+		changed := r.changed
 		r.mu.RUnlock()
 		if route.Token > above {
 			return route, nil

@@ -54,7 +54,8 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 
 	if config := n.cfg.Cluster.TLS; config != nil {
 		// gRPC's handshake, since it is gRPC's port.
-		if conn, _, err = credentials.NewTLS(config).ClientHandshake(ctx, dial.Address, conn); err != nil {
+		conn, _, err = credentials.NewTLS(config).ClientHandshake(ctx, dial.Address, conn)
+		if err != nil {
 			return err
 		}
 	}
@@ -62,7 +63,8 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 		return err
 	}
 	go s.sendAll(ctx, conn)
-	in, buf := bufio.NewReaderSize(conn, sessionBuffer), make([]byte, 0, sessionBuffer)
+	in := bufio.NewReaderSize(conn, sessionBuffer)
+	buf := make([]byte, 0, sessionBuffer)
 	for {
 		delivery := &pb.Delivery{}
 		payload, err := frame.Read(in, buf)
@@ -84,7 +86,8 @@ func (s *session) sendAll(ctx context.Context, conn net.Conn) {
 	buf := make([]byte, 0, sessionBuffer)
 	for await(ctx, s.outbox.Ready()) == nil {
 		batch = s.outbox.TakeAll(batch[:0])
-		frames, err := buf, error(nil)
+		frames := buf
+		var err error
 		for i := 0; i < len(batch) && err == nil; i++ {
 			frames, err = frame.AppendMessage(frames, batch[i])
 		}

@@ -15,7 +15,8 @@ import (
 
 // Together the answers are several times what a server keeps for one session.
 func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
-	c, ctx := newCluster(t), patient(t)
+	c := newCluster(t)
+	ctx := patient(t)
 	var broken atomic.Int64
 	way := c.way()
 	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
@@ -35,7 +36,8 @@ func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); broken.Load() > 0 || !lease.Held() {
+	readers.Wait()
+	if broken.Load() > 0 || !lease.Held() {
 		t.Errorf("servers hung up %d times, and the lease says %v", broken.Load(), lease.Err())
 	}
 }

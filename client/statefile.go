@@ -44,7 +44,8 @@ func (c *Cluster) open() (*stateFile, *pb.Configuration, error) {
 	known, err := f.load()
 	if c.ID != "" && (err != nil || known != nil && known.ClusterId != c.ID) {
 		f.log.Warn("the state file is not of the cluster asked for, and will be replaced", "file", f.path, "cluster", c.ID)
-		known, err = nil, nil
+		known = nil
+		err = nil
 	}
 	switch {
 	case err != nil: // To carry on without the id in it would be to join whichever cluster answers.
@@ -80,15 +81,18 @@ func (f *stateFile) save(config *pb.Configuration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	queued := f.pending != nil
-	if f.pending = config; queued || f.path == "" {
+	f.pending = config
+	if queued || f.path == "" {
 		return
 	}
-	previous, written := f.written, make(chan struct{})
+	previous := f.written
+	written := make(chan struct{})
 	var delay time.Duration
 	if f.exists {
 		delay = rand.N(saveWithin)
 	}
-	f.exists, f.written = true, written
+	f.exists = true
+	f.written = written
 	f.timer = time.AfterFunc(delay, func() {
 		defer close(written)
 		if previous != nil {
@@ -132,7 +136,8 @@ func replaceFile(path string, text []byte) error {
 		return err
 	}
 	_, err = f.Write(text)
-	if err = errors.Join(err, f.Chmod(0o644), f.Sync(), f.Close()); err == nil {
+	err = errors.Join(err, f.Chmod(0o644), f.Sync(), f.Close())
+	if err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {

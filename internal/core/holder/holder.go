@@ -114,7 +114,9 @@ func (n *Node) Flush(now mono.Instant) *Effects {
 		n.routing.Route(now) // Last, so that whatever was started above leaves now.
 	}
 	n.out.Wake = n.alarm.At()
-	n.out, n.flushed = n.flushed.emptied(), n.out
+	spare := n.flushed.emptied()
+	n.flushed = n.out
+	n.out = spare
 	return &n.flushed
 }
 

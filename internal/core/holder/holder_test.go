@@ -23,7 +23,9 @@ func settled(t testing.TB, seed uint64, cfg Config) *world {
 		t.Fatal(err)
 	}
 	w.advance(10 * time.Second)
-	w.now, w.began, w.dials = w.wake, w.wake, nil
+	w.now = w.wake
+	w.began = w.wake
+	w.dials = nil
 	return w
 }
 
@@ -79,7 +81,8 @@ func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
 		w.configure(4, "s4", "s5", "s6")
 		w.elect("s4")
 		w.source = []string{"s4", "s5", "s6"}
-		mended, rejoined := w.now, mono.Never
+		mended := w.now
+		rejoined := mono.Never
 		w.tap = func(out *Effects) {
 			if slices.ContainsFunc(out.Finished, func(op *Op) bool { return op.Err == nil }) {
 				rejoined = min(rejoined, w.now)
@@ -88,7 +91,8 @@ func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
 		w.advance(5 * time.Second)
 		slowest = max(slowest, rejoined.Sub(mended))
 	}
-	if t.Logf("the slowest took %v", slowest); slowest > 2*time.Second {
+	t.Logf("the slowest took %v", slowest)
+	if slowest > 2*time.Second {
 		t.Fail()
 	}
 }
@@ -105,11 +109,14 @@ func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 	w.advance(9 * time.Second)
 	clear(w.states)
 
-	sent, reported, mended := 0, 0, w.now
+	sent := 0
+	reported := 0
+	mended := w.now
 	w.tap = func(out *Effects) {
 		for _, send := range out.Sends {
 			if calls := send.Calls.Calls; len(calls[0].GetHeartbeat().GetTokens()) > 0 {
-				if sent++; len(calls) != 1 || len(calls[0].GetHeartbeat().Tokens) != 1 {
+				sent++
+				if len(calls) != 1 || len(calls[0].GetHeartbeat().Tokens) != 1 {
 					t.Errorf("a renewal shares its message: %v", send.Calls)
 				}
 			}
@@ -142,7 +149,8 @@ func TestAClusterWithoutAQuorumIsSentOneCallAtATime(t *testing.T) {
 		}
 	}
 	// Three servers, each with a hint of a second.
-	if w.advance(5 * time.Second); sent == 0 || sent > 3*5 {
+	w.advance(5 * time.Second)
+	if sent == 0 || sent > 3*5 {
 		t.Errorf("%d calls were sent", sent)
 	}
 }
@@ -167,11 +175,13 @@ func TestOpenWritesStayWithinTheWindow(t *testing.T) {
 	}
 	w.settle()
 	w.answer("", "put k1 ", &pb.Answer{})
-	if w.settle(); highest != pb.WriteWindow {
+	w.settle()
+	if highest != pb.WriteWindow {
 		t.Errorf("with write 1 open, write %d was sent", highest)
 	}
 	w.node.Abandon(w.now, ops[0], errors.New("abandoned"))
-	if w.settle(); highest != pb.WriteWindow+2 {
+	w.settle()
+	if highest != pb.WriteWindow+2 {
 		t.Errorf("with write 3 open, the highest sent is %d", highest)
 	}
 }
@@ -182,7 +192,8 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	w.tap = func(out *Effects) {
 		for _, send := range out.Sends {
 			size := proto.Size(send.Calls)
-			if total += size; size > pb.MaxMessageBytes {
+			total += size
+			if size > pb.MaxMessageBytes {
 				t.Errorf("a message has %d bytes", size)
 			}
 		}
@@ -190,14 +201,17 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	for range 20 {
 		w.node.Submit(w.now, put("k", pb.MaxValueBytes))
 	}
-	if w.settle(); total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
+	w.settle()
+	if total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
 		t.Errorf("%d bytes are in flight", total)
 	}
 }
 
 func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
 	w := settled(t, 1, Config{})
-	sent, hasty, patient := put("sent", calls.MaxWriteBytes), put("hasty", 1), put("patient", 1)
+	sent := put("sent", calls.MaxWriteBytes)
+	hasty := put("hasty", 1)
+	patient := put("patient", 1)
 	hasty.Shed = true
 	for _, op := range []*Op{sent, hasty, patient} {
 		w.node.Submit(w.now, op)
@@ -205,7 +219,8 @@ func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
 	w.settle()
 	overloaded := pb.Refuse(pb.Reason_OVERLOADED, "")
 	w.answer("", "put sent ", overloaded.Answer())
-	if w.settle(); !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
+	w.settle()
+	if !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
 		t.Errorf("the writes ended with %v, %v and %v, and only the second should have", sent.Err, hasty.Err, patient.Err)
 	}
 }
@@ -216,7 +231,8 @@ func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
 	w.hold("b", 7)
 	op := put("k", 1)
 	w.node.Submit(w.now, op)
-	if w.settle(); op.Call.SeenRevision != 9 {
+	w.settle()
+	if op.Call.SeenRevision != 9 {
 		t.Errorf("seen_revision is %d", op.Call.SeenRevision)
 	}
 }
@@ -263,7 +279,8 @@ func BenchmarkRenewal(b *testing.B) {
 			b.ResetTimer()
 			for renewed := 0; renewed < b.N; {
 				out := w.node.Flush(w.now)
-				if renewed += len(out.Leases); len(out.Sends) == 0 {
+				renewed += len(out.Leases)
+				if len(out.Sends) == 0 {
 					w.now = out.Wake
 				}
 				for _, send := range out.Sends {

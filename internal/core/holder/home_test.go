@@ -15,7 +15,8 @@ func TestASlowHomeIsLeftUntilItRecovers(t *testing.T) {
 		w.spread = true
 		w.advance(20 * time.Second)
 		home := w.node.routing.Home().Address
-		if w.states[home] = holding; home == w.leader {
+		w.states[home] = holding
+		if home == w.leader {
 			t.Fatal("the test wants a home that is a follower")
 		}
 		arrived := map[*pb.Call]mono.Instant{}
@@ -23,7 +24,8 @@ func TestASlowHomeIsLeftUntilItRecovers(t *testing.T) {
 			const step = 5 * time.Millisecond
 			var atHome time.Duration
 			for range period / step {
-				if w.advance(step); w.node.routing.Active().Address == home {
+				w.advance(step)
+				if w.node.routing.Active().Address == home {
 					atHome += step
 				}
 				w.answerLate(home, lag, arrived)

@@ -106,8 +106,10 @@ func (s *story) callNode() {
 
 func (s *story) start() {
 	cfg := Config{Servers: s.list("servers"), ClusterID: s.text("id"), Positions: true}
-	cfg.Margin, cfg.RenewInterval = s.duration(s.text("margin")), 3*time.Second
-	if cfg.RenewBatch = int(s.number("batch")); s.d.HasArg("phase") {
+	cfg.Margin = s.duration(s.text("margin"))
+	cfg.RenewInterval = 3 * time.Second
+	cfg.RenewBatch = int(s.number("batch"))
+	if s.d.HasArg("phase") {
 		phase := s.duration(s.text("phase"))
 		cfg.RenewPhase = func(string) time.Duration { return phase }
 	}

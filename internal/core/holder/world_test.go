@@ -128,7 +128,8 @@ func (w *world) settle() {
 }
 
 func (w *world) apply(out *Effects) (busy bool) {
-	if w.wake = out.Wake; w.tap != nil {
+	w.wake = out.Wake
+	if w.tap != nil {
 		w.tap(out)
 	}
 	for _, op := range out.Finished {
@@ -152,7 +153,8 @@ func (w *world) apply(out *Effects) (busy bool) {
 	}
 	for _, dial := range out.Dials {
 		w.say("dial %s", dial.Address)
-		w.links, w.dials = append(w.links, &link{Dial: dial, dialed: w.now}), append(w.dials, dialed{w.now, dial.Address})
+		w.links = append(w.links, &link{Dial: dial, dialed: w.now})
+		w.dials = append(w.dials, dialed{w.now, dial.Address})
 	}
 	for _, send := range out.Sends {
 		w.receive(send)
@@ -173,7 +175,8 @@ func (w *world) apply(out *Effects) (busy bool) {
 }
 
 func (w *world) sayFinished(op *Op) {
-	what, outcome := fmt.Sprintf("caller: token %d", op.Token), "ok"
+	what := fmt.Sprintf("caller: token %d", op.Token)
+	outcome := "ok"
 	if op.Call != nil {
 		what = describe(op.Call)
 	} else if op.Token == 0 {
@@ -237,7 +240,8 @@ func describe(call *pb.Call) string {
 	}
 	text := "bid"
 	for _, bid := range call.GetBid().GetBids() {
-		if text += " " + bid.Shard; bid.Decline {
+		text += " " + bid.Shard
+		if bid.Decline {
 			text += "=declined"
 		} else {
 			text += fmt.Sprint("=", bid.Position)
@@ -266,7 +270,8 @@ func (w *world) serve(l *link) bool {
 	view := w.view(l.Address)
 	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent, view.Spread); brief != l.view {
 		w.node.Reached(w.now, l.Session)
-		d.View, l.view = view, brief
+		d.View = view
+		l.view = brief
 	}
 	l.pending = slices.DeleteFunc(l.pending, func(call *pb.Call) bool {
 		answer := w.reflex(state, view, call)
@@ -286,12 +291,15 @@ func (w *world) serve(l *link) bool {
 func (w *world) view(server string) *pb.View {
 	view := &pb.View{Configuration: w.config, Server: serverID(server), Leader: serverID(w.leader), Term: w.term}
 	view.Serving = w.config.Server(view.Server) != nil && w.states[server] != idle
-	view.Silent, view.Spread = w.missed, w.spread
+	view.Silent = w.missed
+	view.Spread = w.spread
 	switch self := []*pb.Server{{Id: view.Server, Address: server, Role: pb.Voter}}; w.states[server] {
 	case foreign:
-		view.Configuration, view.Serving = &pb.Configuration{ClusterId: "theirs", Number: 99, Servers: self}, true
+		view.Configuration = &pb.Configuration{ClusterId: "theirs", Number: 99, Servers: self}
+		view.Serving = true
 	case outdated:
-		view.Configuration, view.Serving = &pb.Configuration{ClusterId: "ours", Number: 1, Servers: self}, true
+		view.Configuration = &pb.Configuration{ClusterId: "ours", Number: 1, Servers: self}
+		view.Serving = true
 	}
 	return view
 }

@@ -309,7 +309,8 @@ func (t *Table) finish(now mono.Instant, op *Op, err error) {
 }
 
 func (t *Table) nextStand(finished *Op) {
-	if first := t.stands.pop(); first != finished {
+	first := t.stands.pop()
+	if first != finished {
 		panic(fmt.Sprintf("%v has finished before %v", finished.Call, first.Call))
 	}
 	if t.stands.len() > 0 {

@@ -19,7 +19,8 @@ func (q *queue[T]) pop() T {
 	if 2*q.head >= len(q.items) {
 		left := copy(q.items, q.all())
 		clear(q.items[left:])
-		q.items, q.head = q.items[:left], 0
+		q.items = q.items[:left]
+		q.head = 0
 	}
 	return v
 }

@@ -52,7 +52,8 @@ func (w *writeWindow) admit() *Op {
 // shed takes out the waiting writes that would rather fail than wait.
 func (w *writeWindow) shed() (hasty []*Op) {
 	for range w.waiting.len() {
-		switch op := w.waiting.pop(); {
+		op := w.waiting.pop()
+		switch {
 		case op.done:
 		case op.Shed:
 			hasty = append(hasty, op)

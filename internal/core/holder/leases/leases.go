@@ -181,7 +181,12 @@ func (b *Book) Renewed(now, sent mono.Instant, tokens, stale []uint64) (resumed 
 	}
 	until := deadline(sent, b.terms.TTL)
 	for _, token := range tokens {
-		if l := b.byToken[token]; l != nil && b.extend(now, l, until) {
+		l := b.byToken[token]
+		if l == nil {
+			continue
+		}
+		began := b.extend(now, l, until)
+		if began {
 			resumed = append(resumed, l.Lease)
 		}
 	}

@@ -27,7 +27,8 @@ const (
 	strangerBackOff = 4 * time.Second
 
 	// Outside sources are asked once the first few addresses have had their turn, and then again.
-	discoverAfter, discoverEvery = 3 * stagger, time.Second
+	discoverAfter = 3 * stagger
+	discoverEvery = time.Second
 
 	// A standby, or a session to a new home, comes within this: 1,000 handshakes a second.
 	minLeisure, maxLeisure = 500 * time.Millisecond, 4500 * time.Millisecond
@@ -90,7 +91,8 @@ func (r *Router) listPlaces(now mono.Instant) {
 			p = old[i]
 		}
 		if member != nil && member.Id != p.member.GetId() {
-			p.failures, p.restAt = 0, 0
+			p.failures = 0
+			p.restAt = 0
 		}
 		p.member = member
 		p.known = member != nil || r.config == nil && slices.Contains(r.cfg.Servers, address)
@@ -107,7 +109,8 @@ func (r *Router) listPlaces(now mono.Instant) {
 // Discovered answers Effects.Discover. The addresses are only places to look: what is found there
 // is judged by its cluster id and configuration number. With none, the earlier ones are kept.
 func (r *Router) Discovered(now mono.Instant, addresses []string) {
-	r.discovering, r.discoverAt = false, now.Add(r.between(discoverEvery/2, discoverEvery))
+	r.discovering = false
+	r.discoverAt = now.Add(r.between(discoverEvery/2, discoverEvery))
 	if len(addresses) > maxDiscovered {
 		addresses = slices.Clone(addresses)
 		r.rng.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
@@ -121,7 +124,8 @@ func (r *Router) Discovered(now mono.Instant, addresses []string) {
 
 // viewed takes a server's view of the cluster, and reports whether its session is worth keeping.
 func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
-	config, first := view.Configuration, s.view == nil
+	config := view.Configuration
+	first := s.view == nil
 	var stranger string
 	switch {
 	case config == nil:
@@ -146,16 +150,19 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		return false
 	}
 	if first || view.Serving != s.serving() {
-		s.doubted, s.probeAt = false, r.nextProbe(now)
+		s.doubted = false
+		s.probeAt = r.nextProbe(now)
 	}
 	for _, other := range r.open {
 		if id := other.view.GetServer(); slices.Contains(view.Silent, id) && !slices.Contains(s.view.GetSilent(), id) {
 			other.probeAt = now // Or a standby could be dead for seconds, and found out only when it is needed.
 		}
 	}
-	s.view, s.member = view, r.config.Server(view.Server)
+	s.view = view
+	s.member = r.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= r.term {
-		r.leader, r.term = view.Leader, view.Term
+		r.leader = view.Leader
+		r.term = view.Term
 	}
 	r.findHome()
 	if !view.Serving {
@@ -168,7 +175,9 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 }
 
 func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
-	r.clusterID, r.config, r.out.Save = config.ClusterId, config, config
+	r.clusterID = config.ClusterId
+	r.config = config
+	r.out.Save = config
 	r.listPlaces(now)
 	for _, s := range r.open {
 		s.member = config.Server(s.view.GetServer())
@@ -216,7 +225,8 @@ func (r *Router) needs() need {
 
 func (r *Router) tendDials(now mono.Instant) {
 	if need := r.needs(); need != r.need {
-		r.need, r.dialAt = need, now
+		r.need = need
+		r.dialAt = now
 		if need != needAny {
 			r.dialAt = now.Add(r.dialGap())
 		} else if len(r.places) > 0 {
@@ -224,7 +234,8 @@ func (r *Router) tendDials(now mono.Instant) {
 		}
 	}
 	if r.need == needAny && !r.discovering && r.alarm.Due(now, r.discoverAt) {
-		r.discovering, r.out.Discover = true, true
+		r.discovering = true
+		r.out.Discover = true
 	}
 	if r.need == needNothing || !r.alarm.Due(now, r.dialAt) {
 		return
@@ -267,9 +278,11 @@ func (r *Router) pickPlace(now mono.Instant, knownOnly bool) (best *place) {
 			continue
 		}
 		if best == nil || r.prefers(p, best) {
-			best, equals = p, 1
+			best = p
+			equals = 1
 		} else if !r.prefers(best, p) {
-			if equals++; r.rng.IntN(equals) == 0 {
+			equals++
+			if r.rng.IntN(equals) == 0 {
 				best = p
 			}
 		}

@@ -28,7 +28,8 @@ func (r *Router) appeal(server *pb.Server) uint64 {
 
 // findHome chooses the server with the most appeal, if any has some.
 func (r *Router) findHome() {
-	r.home, r.spread = nil, r.count(func(s *session) bool { return s.view.GetSpread() }) > 0
+	r.home = nil
+	r.spread = r.count(func(s *session) bool { return s.view.GetSpread() }) > 0
 	for _, server := range r.config.GetServers() {
 		if r.appeal(server) > r.appeal(r.home) {
 			r.home = server
@@ -53,10 +54,13 @@ func (r *Router) timeAnswer(now mono.Instant, s *session, c calls.Copy) {
 	if !probe && calls.PurposeOf(c.Op) != calls.ToRenew || c.Sent < s.timedAt {
 		return
 	}
-	s.last, s.before, s.timedAt = now.Sub(c.Sent), s.last, now
+	s.before = s.last
+	s.last = now.Sub(c.Sent)
+	s.timedAt = now
 	if active := r.active; probe && active != nil && active != s {
 		usual := min(active.last, active.before)
-		active.sluggish, s.sluggish = usual > 2*s.last+sluggishMargin, s.last > 2*usual+sluggishMargin
+		active.sluggish = usual > 2*s.last+sluggishMargin
+		s.sluggish = s.last > 2*usual+sluggishMargin
 	}
 }
 

@@ -23,7 +23,8 @@ func TestHomesAreEvenAndStable(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for i := range nodes {
 		lot := rng.Uint64()
-		was, is := homeIn(all, lot), homeIn(fewer, lot)
+		was := homeIn(all, lot)
+		is := homeIn(fewer, lot)
 		if was != is && was != voters {
 			t.Fatalf("node %d moved from %d to %d, though only %d has gone", i, was, is, voters)
 		}

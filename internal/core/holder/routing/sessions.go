@@ -29,7 +29,8 @@ const (
 	maxRoundTrip = 400 * time.Millisecond
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
 	// If answers have been slow, it is more likely swamped, and gets up to 12 x 400 ms on top.
-	deadSilence, deadRoundTrips = 2500 * time.Millisecond, 12
+	deadSilence    = 2500 * time.Millisecond
+	deadRoundTrips = 12
 	// A server that talks but leaves a call unanswered for this long is broken too.
 	deadCall = 10 * time.Second
 
@@ -92,7 +93,13 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 	}
 	// A server that has no leader still has views to tell of. Only signs of a leader end a silence.
 	led := len(d.Answers)+len(d.Notices) > 0 || d.View.GetTerm() > s.view.GetTerm()
-	if d.View != nil && !r.viewed(now, s, d.View) || s.view == nil {
+	if d.View != nil {
+		kept := r.viewed(now, s, d.View)
+		if !kept {
+			return false
+		}
+	}
+	if s.view == nil {
 		return false
 	}
 	if led {
@@ -123,7 +130,8 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		s.restAt = now.Add(calls.Hint(refusal))
 	default:
 		r.roundTrip += (min(now.Sub(c.Sent), maxRoundTrip) - r.roundTrip) / 8
-		s.doubted, s.place.failures = false, 0
+		s.doubted = false
+		s.place.failures = 0
 		if refusal == nil { // A follower can refuse without asking the leader.
 			r.timeAnswer(now, s, c)
 		}
@@ -268,7 +276,8 @@ func (r *Router) activate(s *session) {
 func (r *Router) probe(now mono.Instant, s *session) {
 	op := calls.NewOp(calls.ToProbe, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
 	r.calls.SendAlone(now, s.stream, op)
-	s.probeAt, s.restAt = r.nextProbe(now), now.Add(probeDoubted)
+	s.probeAt = r.nextProbe(now)
+	s.restAt = now.Add(probeDoubted)
 }
 
 func (s *session) nextTrial() mono.Instant {

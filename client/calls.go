@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
 )
 
 // A waiter is a goroutine that waits for an Op.
@@ -22,7 +23,7 @@ func (n *Node) wakeWaiter(op *Op) {
 		return
 	}
 	delete(n.waiting, op)
-	if g := n.grants[op.Token]; g != nil && !n.closing {
+	if g := n.grants[holder.Token(op.Token)]; g != nil && !n.closing {
 		w.lease = g.current
 		w.retired = g.retired
 	}

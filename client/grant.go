@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"tenure/internal/core/holder"
 )
 
 // A grant is a token that the core renews, and the Leases that have been made of it: one at first,
@@ -62,10 +64,11 @@ func (n *Node) awaitStopped(ctx context.Context, leases []*Lease) error {
 }
 
 func (n *Node) changeLease(e LeaseEvent) {
+	token := holder.Token(e.Token)
 	if e.Change == Granted {
-		n.grants[e.Token] = &grant{}
+		n.grants[token] = &grant{}
 	}
-	g := n.grants[e.Token]
+	g := n.grants[token]
 	switch e.Change {
 	case Granted, Resumed:
 		n.beginLease(g, e)
@@ -78,12 +81,12 @@ func (n *Node) changeLease(e LeaseEvent) {
 	case Lapsed:
 		g.endCurrent(ErrLapsed)
 	case Released:
-		n.voidGrant(e.Token, ErrReleased)
+		n.voidGrant(token, ErrReleased)
 	case Lost:
-		n.voidGrant(e.Token, ErrStaleToken)
+		n.voidGrant(token, ErrStaleToken)
 	case Dropped: // Nothing is released, so each Lease keeps its deadline.
 		g.endCurrent(n.core.Err())
-		n.forgetGrant(e.Token)
+		n.forgetGrant(token)
 	}
 }
 
@@ -91,7 +94,7 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 	if n.closing || g.retired != nil {
 		return
 	}
-	g.current = &Lease{node: n, shard: e.Shard, token: e.Token}
+	g.current = &Lease{node: n, shard: e.Shard, token: holder.Token(e.Token)}
 	g.current.until.Store(int64(e.Deadline))
 	if !e.Awaited && n.cfg.OnLease != nil {
 		n.handle(g.current)
@@ -112,7 +115,7 @@ func (n *Node) extendLease(g *grant, e LeaseEvent) {
 }
 
 // voidGrant takes all their time from the Leases of a token whose shard may go to another node.
-func (n *Node) voidGrant(token uint64, cause error) {
+func (n *Node) voidGrant(token holder.Token, cause error) {
 	g := n.grants[token]
 	if g.current != nil {
 		g.current.void(cause)
@@ -123,7 +126,7 @@ func (n *Node) voidGrant(token uint64, cause error) {
 	n.forgetGrant(token)
 }
 
-func (n *Node) forgetGrant(token uint64) {
+func (n *Node) forgetGrant(token holder.Token) {
 	if retired := n.grants[token].retired; retired != nil {
 		close(retired)
 	}

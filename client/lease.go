@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
 )
 
 // A Lease is the right to lead a shard, for one unbroken stretch of time. Once it has ended it
@@ -21,7 +22,7 @@ import (
 type Lease struct {
 	node  *Node
 	shard string
-	token uint64
+	token holder.Token
 
 	// until is the deadline, negated once the Lease has ended, and zero once it is void.
 	until atomic.Int64
@@ -62,7 +63,7 @@ func (n *Node) Acquire(ctx context.Context, shard string) (*Lease, error) {
 func (l *Lease) Shard() string { return l.shard }
 
 // Token is higher than that of every earlier holder of the shard. See [Guard].
-func (l *Lease) Token() uint64 { return l.token }
+func (l *Lease) Token() uint64 { return uint64(l.token) }
 
 // Held reports whether the node may act as the shard's leader. It reads the clock and waits for
 // nothing, so it is right even just after the process was frozen or the machine suspended.
@@ -159,7 +160,7 @@ func (l *Lease) Release(ctx context.Context) error {
 	}
 }
 
-func (n *Node) release(ctx context.Context, token uint64) error {
+func (n *Node) release(ctx context.Context, token holder.Token) error {
 	_, err := n.run(ctx, func(now Instant) *Op { return n.core.Release(now, token) })
 	if errors.Is(err, ErrStaleToken) {
 		return nil // An earlier copy released it, or it had expired. It is gone either way.
@@ -178,7 +179,7 @@ func IfRevision(revision uint64) Condition { return Condition{revision} }
 // It takes at most one Condition.
 func (l *Lease) Put(ctx context.Context, key string, value []byte, only ...Condition) (revision uint64, err error) {
 	put := &pb.PutRequest{
-		Shard: l.shard, Token: l.token, Node: l.node.Name(), Incarnation: l.node.incarnation, Key: key,
+		Shard: l.shard, Token: l.Token(), Node: l.node.Name(), Incarnation: l.node.Incarnation(), Key: key,
 		Value: bytes.Clone(value), // A copy of the request can outlive this call.
 	}
 	return l.write(ctx, &pb.Call{Request: &pb.Call_Put{Put: put}}, &put.IfRevision, only)
@@ -186,7 +187,7 @@ func (l *Lease) Put(ctx context.Context, key string, value []byte, only ...Condi
 
 // Delete removes a key, as Put writes one. It is no error if the key is absent.
 func (l *Lease) Delete(ctx context.Context, key string, only ...Condition) (revision uint64, err error) {
-	del := &pb.DeleteRequest{Shard: l.shard, Token: l.token, Node: l.node.Name(), Incarnation: l.node.incarnation, Key: key}
+	del := &pb.DeleteRequest{Shard: l.shard, Token: l.Token(), Node: l.node.Name(), Incarnation: l.node.Incarnation(), Key: key}
 	return l.write(ctx, &pb.Call{Request: &pb.Call_Delete{Delete: del}}, &del.IfRevision, only)
 }
 

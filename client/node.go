@@ -20,7 +20,7 @@ import (
 // the lock, tells the deciding core, and carries out the effects, none of which blocks.
 type Node struct {
 	cfg         Config
-	incarnation uint64 // Set before joined is closed.
+	incarnation holder.Incarnation // Set before joined is closed.
 	joined      chan struct{}
 	life        context.Context // Ends with the Node, and with the same cause.
 	end         context.CancelCauseFunc
@@ -32,7 +32,7 @@ type Node struct {
 	wake     Instant
 	sessions map[holder.SessionID]*session
 	waiting  map[*Op]*waiter
-	grants   map[uint64]*grant        // By token.
+	grants   map[holder.Token]*grant
 	handlers map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
 	closing  bool
 	trouble  error // The latest.
@@ -55,7 +55,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 	n := &Node{
 		cfg: cfg, core: core, file: file, joined: make(chan struct{}),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
-		grants: map[uint64]*grant{}, handlers: map[string]chan struct{}{},
+		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
 	}
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.step(func(Instant) { n.timer = time.AfterFunc(time.Hour, n.tick) })
@@ -82,7 +82,7 @@ func withTrouble(err, trouble error) error {
 func (n *Node) Name() string { return n.cfg.Name }
 
 // Incarnation tells this process from others that have had the node's name.
-func (n *Node) Incarnation() uint64 { return n.incarnation }
+func (n *Node) Incarnation() uint64 { return uint64(n.incarnation) }
 
 // Done is closed when the Node has ended, and with it every lease.
 func (n *Node) Done() <-chan struct{} { return n.life.Done() }

@@ -148,7 +148,7 @@ func (r *run) work() {
 				n.WriteOnce(r.victim(r.Leader()), r.write(c).Call, dice < 40)
 			}
 		case dice < 55 && len(acting) > 0:
-			h.Release(now, pick(r, acting...).Token)
+			h.Release(now, holder.Token(pick(r, acting...).Token))
 		case dice < 65:
 			h.Acquire(now, r.shard())
 		case dice < 90:

@@ -38,11 +38,13 @@ func emptied[T any](s []T) []T {
 
 // What a caller needs of the parts, so that it imports none of them.
 type (
-	Op         = calls.Op
-	Send       = calls.Send
-	SessionID  = calls.SessionID
-	Dial       = routing.Dial
-	LeaseEvent = leases.Event
+	Op          = calls.Op
+	Send        = calls.Send
+	SessionID   = calls.SessionID
+	Dial        = routing.Dial
+	LeaseEvent  = leases.Event
+	Token       = leases.Token
+	Incarnation = calls.Incarnation
 )
 
 const (

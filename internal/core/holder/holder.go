@@ -91,7 +91,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 }
 
 // Incarnation is zero until the node has registered. Shards cannot be asked for before that.
-func (n *Node) Incarnation() uint64 { return n.calls.Incarnation() }
+func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
 
 // Err is nil until the Node has ended. After that it does nothing more.
 func (n *Node) Err() error { return n.err }
@@ -136,7 +136,7 @@ func (n *Node) Acquire(now mono.Instant, shard string) *Op {
 // Release stops acting on a token and then gives it back, however long that takes. The Op finishes
 // when the token is dead, which a refusal as STALE_TOKEN also shows. For a token that the Node no
 // longer renews, it finishes at once.
-func (n *Node) Release(now mono.Instant, token uint64) *Op {
+func (n *Node) Release(now mono.Instant, token Token) *Op {
 	if l, ok := n.leases.Find(token); ok {
 		return n.grants.Release(now, l)
 	}
@@ -174,7 +174,7 @@ func (n *Node) refusal(now mono.Instant, op *Op, before stage) error {
 	if n.stage >= before {
 		return cmp.Or(n.err, ErrClosed)
 	}
-	if _, renewing := n.leases.Find(op.Call.GetRelease().GetToken()); renewing {
+	if _, renewing := n.leases.Find(Token(op.Call.GetRelease().GetToken())); renewing {
 		return pb.Refuse(pb.Reason_INVALID, "the node is acting on that token; release it through its lease")
 	}
 	if refusal := n.calls.Refusal(now, op); refusal != nil {
@@ -223,7 +223,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass)...)
 		n.candidacy.Invited(notice.Invite)
 		for _, token := range notice.Yield {
-			n.leases.Yield(now, token)
+			n.leases.Yield(now, Token(token))
 		}
 	}
 }
@@ -250,7 +250,7 @@ func (n *Node) superseded(op *Op) bool {
 		return false
 	}
 	name, incarnation := op.Call.Actor()
-	return name == n.calls.Node() && incarnation == n.calls.Incarnation()
+	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
 }
 
 // finished takes an Op that has just finished to the part that started it.
@@ -274,7 +274,7 @@ func (n *Node) registered(now mono.Instant, op *Op) {
 		n.end(now, fmt.Errorf("register %s: %w", n.calls.Node(), op.Err))
 		return
 	}
-	n.calls.Registered(op.Answer.GetRegister().GetIncarnation())
+	n.calls.Registered(Incarnation(op.Answer.GetRegister().GetIncarnation()))
 	n.heartbeats.Start(now, n.rng)
 }
 

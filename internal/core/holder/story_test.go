@@ -75,7 +75,7 @@ func (s *story) callNode() {
 	case "abandon":
 		s.node.Abandon(s.now, s.last, errors.New("abandoned"))
 	case "release":
-		s.node.Release(s.now, s.number("token"))
+		s.node.Release(s.now, Token(s.number("token")))
 	case "put":
 		s.last = put(s.word(0), 1)
 		s.last.Shed = s.d.HasArg("shed")

@@ -75,7 +75,7 @@ func (n *Node) Kill() {
 }
 
 func (n *Node) flush() {
-	n.incarnation = n.holder.Incarnation()
+	n.incarnation = uint64(n.holder.Incarnation())
 	fx := n.holder.Flush(n.Clock())
 	n.open = append(n.open, fx.Started...)
 	for _, op := range fx.Finished {
@@ -155,7 +155,7 @@ func (n *Node) act(event holder.LeaseEvent) {
 		n.logf("%s %v, token %d", event.Shard, event.Change, event.Token)
 	}
 	if event.Change == holder.Yield {
-		n.soon(func(h *holder.Node, now mono.Instant) { h.Release(now, event.Token) })
+		n.soon(func(h *holder.Node, now mono.Instant) { h.Release(now, holder.Token(event.Token)) })
 		return
 	}
 	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.Token == event.Token })

@@ -33,6 +33,13 @@ const (
 	minHint, maxHint = 20 * time.Millisecond, 2 * time.Second
 )
 
+// An Incarnation is one process of a node. Like a token it is the revision that made it, so on the wire
+// nothing but the field tells the three apart.
+type Incarnation uint64
+
+// A revision counts the commands that the cluster has applied.
+type revision uint64
+
 // Config is what a Table needs to know.
 type Config struct {
 	Node string
@@ -59,8 +66,8 @@ type Table struct {
 	alarm *mono.Alarm
 	out   *Traffic
 
-	incarnation  uint64 // Zero until the node has registered.
-	seenRevision uint64
+	incarnation  Incarnation // Zero until the node has registered.
+	seenRevision revision    // The highest in any answer.
 
 	mortal     queue[*Op] // In the order in which they will be given up.
 	immortal   []*Op
@@ -81,11 +88,11 @@ func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
 }
 
 // Node and Incarnation say in whose name the calls are made. The incarnation is zero until Registered.
-func (t *Table) Node() string        { return t.cfg.Node }
-func (t *Table) Incarnation() uint64 { return t.incarnation }
+func (t *Table) Node() string             { return t.cfg.Node }
+func (t *Table) Incarnation() Incarnation { return t.incarnation }
 
 // Registered sets the incarnation, once: request ids mean nothing under another.
-func (t *Table) Registered(incarnation uint64) {
+func (t *Table) Registered(incarnation Incarnation) {
 	if t.incarnation != 0 {
 		panic(fmt.Sprintf("incarnation %d has registered again, as %d", t.incarnation, incarnation))
 	}
@@ -199,7 +206,7 @@ const (
 func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 	op := c.Op
 	refusal := answer.GetRefusal()
-	t.seenRevision = max(t.seenRevision, answer.Revision)
+	t.seenRevision = max(t.seenRevision, revision(answer.Revision))
 	if !refusal.GetReason().Transient() {
 		t.throttles[classOf(op.Call)].served(now)
 	}

@@ -189,7 +189,7 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op) *pb.Call {
 		call = &pb.Call{Request: call.Request} // The first may still be waiting to be encoded.
 	}
 	call.Id = s.retired + uint64(s.copies.len())
-	call.SeenRevision = t.seenRevision
+	call.SeenRevision = uint64(t.seenRevision)
 	call.Shed = op.Shed
 	return call
 }

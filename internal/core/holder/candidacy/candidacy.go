@@ -49,7 +49,7 @@ func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *calls.Op {
 	c.lastStand++
 	return calls.NewOp(calls.ToStand, &pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{
-		Node: c.calls.Node(), Incarnation: c.calls.Incarnation(),
+		Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation()),
 		Candidacies: candidacies, Withdrawn: withdraw, RequestId: c.lastStand,
 	}}})
 }
@@ -131,7 +131,7 @@ func (c *Candidate) SendBids(now mono.Instant) {
 	if len(c.canvassed) > 0 && !c.alarm.Due(now, c.bidAt) {
 		return
 	}
-	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: c.calls.Incarnation()}
+	request := &pb.BidRequest{Node: c.calls.Node(), Incarnation: uint64(c.calls.Incarnation())}
 	for _, shard := range slices.Sorted(maps.Keys(c.bids))[:min(len(c.bids), pb.MaxShards)] {
 		request.Bids = append(request.Bids, c.bids[shard])
 		delete(c.bids, shard)

@@ -63,7 +63,7 @@ func (b *Broker) Acquire(now mono.Instant, op *calls.Op, shard string) {
 		return
 	}
 	if token, held := b.book.Held(now, shard); held {
-		op.Token = token
+		op.Token = uint64(token)
 		b.calls.Report(now, op, nil)
 		return
 	}
@@ -85,7 +85,7 @@ func (b *Broker) seek(shard string) *acquisition {
 func (b *Broker) ask(now mono.Instant, a *acquisition) {
 	b.lastRequest++
 	a.call = calls.NewOp(calls.ToAcquire, &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{
-		Shard: a.shard, Node: b.calls.Node(), Incarnation: b.calls.Incarnation(),
+		Shard: a.shard, Node: b.calls.Node(), Incarnation: uint64(b.calls.Incarnation()),
 		Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest,
 	}}})
 	b.calls.Start(now, a.call)
@@ -118,7 +118,7 @@ func (b *Broker) Accept(now mono.Instant, invitations iter.Seq[string]) {
 	}
 	b.lastRequest++
 	call := calls.NewOp(calls.ToAccept, &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
-		Shards: shards, Node: b.calls.Node(), Incarnation: b.calls.Incarnation(),
+		Shards: shards, Node: b.calls.Node(), Incarnation: uint64(b.calls.Incarnation()),
 		Ttl: durationpb.New(b.ttl), RequestId: b.lastRequest,
 	}}})
 	for _, shard := range shards {
@@ -182,7 +182,7 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 		case call.Err != nil:
 			b.fail(now, a, call)
 		case token != 0:
-			b.granted(now, a, leases.Grant{Lease: leases.Lease{Shard: shard, Token: token}, From: call.Sent})
+			b.granted(now, a, leases.Grant{Lease: leases.Lease{Shard: shard, Token: leases.Token(token)}, From: call.Sent})
 		}
 		if a.wanted() {
 			b.ask(now, a)
@@ -238,7 +238,7 @@ func (b *Broker) HandOver(now mono.Instant, l leases.Lease) {
 		b.book.MarkAwaited(l.Token)
 	}
 	for _, w := range a.waiters {
-		w.Token = l.Token
+		w.Token = uint64(l.Token)
 	}
 	b.finishWaiters(now, a, nil)
 }
@@ -247,8 +247,9 @@ func (b *Broker) HandOver(now mono.Instant, l leases.Lease) {
 // the new call will find its grant.
 func (b *Broker) AnsweredLate(now mono.Instant, call *pb.Call, answer *pb.Answer) {
 	for shard, token := range Won(call, answer) {
-		if _, renewing := b.book.Find(token); token != 0 && !renewing && b.acquiring[shard] == nil {
-			b.Release(now, leases.Lease{Shard: shard, Token: token})
+		l := leases.Lease{Shard: shard, Token: leases.Token(token)}
+		if _, renewing := b.book.Find(l.Token); l.Token != 0 && !renewing && b.acquiring[shard] == nil {
+			b.Release(now, l)
 		}
 	}
 }
@@ -257,7 +258,7 @@ func (b *Broker) AnsweredLate(now mono.Instant, call *pb.Call, answer *pb.Answer
 func (b *Broker) Release(now mono.Instant, l leases.Lease) *calls.Op {
 	release := b.book.Surrender(now, l)
 	release.Node = b.calls.Node()
-	release.Incarnation = b.calls.Incarnation()
+	release.Incarnation = uint64(b.calls.Incarnation())
 	op := calls.NewOp(calls.ToRelease, &pb.Call{Request: &pb.Call_Release{Release: release}})
 	b.calls.Start(now, op)
 	return op
@@ -274,6 +275,6 @@ func (b *Broker) ReleaseAll(now mono.Instant) {
 func (b *Broker) Released(op *calls.Op) {
 	if op.Err == nil || errors.Is(op.Err, errStaleToken) {
 		r := op.Call.GetRelease()
-		b.book.Dead(leases.Lease{Shard: r.Shard, Token: r.Token})
+		b.book.Dead(leases.Lease{Shard: r.Shard, Token: leases.Token(r.Token)})
 	}
 }

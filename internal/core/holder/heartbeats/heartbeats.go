@@ -34,13 +34,13 @@ type Sender struct {
 
 	next mono.Instant // Never, until Start.
 	// The latest unfinished heartbeat, by its first token. Zero stands for none.
-	latest map[uint64]*calls.Op
+	latest map[leases.Token]*calls.Op
 }
 
 // New returns a Sender that sends nothing until Start.
 func New(cfg Config, alarm *mono.Alarm, table *calls.Table, book *leases.Book) *Sender {
 	cfg.RenewBatch = min(cmp.Or(cfg.RenewBatch, pb.MaxRenewals), pb.MaxRenewals)
-	return &Sender{cfg: cfg, alarm: alarm, calls: table, book: book, next: mono.Never, latest: map[uint64]*calls.Op{}}
+	return &Sender{cfg: cfg, alarm: alarm, calls: table, book: book, next: mono.Never, latest: map[leases.Token]*calls.Op{}}
 }
 
 // Start sends a heartbeat at once, which gives notices a way to the node. The next comes at a random
@@ -107,7 +107,7 @@ func (s *Sender) renew(now, due mono.Instant, tokens []uint64) {
 // it lasts.
 func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
 	op := calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{
-		Node: s.calls.Node(), Incarnation: s.calls.Incarnation(), Tokens: tokens,
+		Node: s.calls.Node(), Incarnation: uint64(s.calls.Incarnation()), Tokens: tokens,
 	}}})
 	op.Due = due
 	if old := s.latest[firstToken(op)]; old != nil && slices.Equal(old.Call.GetHeartbeat().Tokens, tokens) {
@@ -126,12 +126,12 @@ func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed []leases.Leas
 	if op.Err != nil {
 		return nil
 	}
-	return s.book.Renewed(now, op.Sent, op.Call.GetHeartbeat().Tokens, op.Answer.GetHeartbeat().GetStale())
+	return s.book.Renewed(now, op.Sent, op.Call.GetHeartbeat(), op.Answer.GetHeartbeat())
 }
 
-func firstToken(op *calls.Op) uint64 {
+func firstToken(op *calls.Op) leases.Token {
 	if tokens := op.Call.GetHeartbeat().Tokens; len(tokens) > 0 {
-		return tokens[0]
+		return leases.Token(tokens[0])
 	}
 	return 0
 }

@@ -53,22 +53,26 @@ type Book struct {
 	terms  Terms
 	events *[]Event
 
-	byToken   map[uint64]*lease
+	byToken   map[Token]*lease
 	byShard   map[string]*lease
 	schedule  schedule
 	nextLapse mono.Instant // No lease lapses before this.
 
 	// The highest token of each shard that is spent and may still be live.
-	spent map[string]uint64
+	spent map[string]Token
 	// Once a token is known to be dead, only a call that is already under way can return it. So each
 	// shard that is sought has the highest token that was spent at any time during the search.
-	sought map[string]uint64
+	sought map[string]Token
 }
+
+// A Token fences off earlier holders of a shard. Each grant raises it; a renewal keeps it. It is a plain
+// number on the wire, and in what applications are shown.
+type Token uint64
 
 // A Lease names a token and its shard.
 type Lease struct {
 	Shard string
-	Token uint64
+	Token Token
 }
 
 type lease struct {
@@ -85,8 +89,8 @@ type lease struct {
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
 		terms: terms, events: events,
-		byToken: map[uint64]*lease{}, byShard: map[string]*lease{},
-		spent: map[string]uint64{}, sought: map[string]uint64{},
+		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
+		spent: map[string]Token{}, sought: map[string]Token{},
 	}
 }
 
@@ -94,7 +98,7 @@ func New(terms Terms, events *[]Event) *Book {
 func (b *Book) stopAt(deadline mono.Instant) mono.Instant { return deadline.Add(-b.terms.Margin) }
 
 // Held returns the token under which the node may act on a shard now, if there is one.
-func (b *Book) Held(now mono.Instant, shard string) (token uint64, ok bool) {
+func (b *Book) Held(now mono.Instant, shard string) (token Token, ok bool) {
 	if l := b.byShard[shard]; l != nil && now < b.stopAt(l.deadline) {
 		return l.Token, true
 	}
@@ -102,7 +106,7 @@ func (b *Book) Held(now mono.Instant, shard string) (token uint64, ok bool) {
 }
 
 // Find returns the lease that has the token, even if it has lapsed.
-func (b *Book) Find(token uint64) (Lease, bool) {
+func (b *Book) Find(token Token) (Lease, bool) {
 	if l := b.byToken[token]; l != nil {
 		return l.Lease, true
 	}
@@ -171,17 +175,17 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	return true
 }
 
-// Renewed takes the answer to a renewal of tokens, all of which it renewed but for the stale ones. It
+// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale ones. It
 // returns the leases that had lapsed, and have resumed.
-func (b *Book) Renewed(now, sent mono.Instant, tokens, stale []uint64) (resumed []Lease) {
-	for _, token := range stale {
-		if l := b.byToken[token]; l != nil {
+func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, response *pb.HeartbeatResponse) (resumed []Lease) {
+	for _, token := range response.GetStale() {
+		if l := b.byToken[Token(token)]; l != nil {
 			b.forget(now, l, Lost)
 		}
 	}
 	until := deadline(sent, b.terms.TTL)
-	for _, token := range tokens {
-		l := b.byToken[token]
+	for _, token := range beat.Tokens {
+		l := b.byToken[Token(token)]
 		if l == nil {
 			continue
 		}
@@ -246,7 +250,7 @@ func (b *Book) Surrender(now mono.Instant, given Lease) *pb.ReleaseRequest {
 		b.forget(now, l, Released)
 	}
 	b.spend(given)
-	return &pb.ReleaseRequest{Shard: given.Shard, Token: given.Token}
+	return &pb.ReleaseRequest{Shard: given.Shard, Token: uint64(given.Token)}
 }
 
 // spend makes sure that a token is never acted on again. A copy of its release can arrive at any
@@ -266,7 +270,7 @@ func (b *Book) Dead(l Lease) {
 }
 
 // Yield passes on that the coordinator wants a token released. It takes nothing away.
-func (b *Book) Yield(now mono.Instant, token uint64) {
+func (b *Book) Yield(now mono.Instant, token Token) {
 	if l := b.byToken[token]; l != nil && !l.yielding {
 		l.yielding = true
 		b.tell(now, l, Yield)
@@ -293,13 +297,13 @@ func (b *Book) tell(now mono.Instant, l *lease, c Change) {
 	if c.permits() && (l.lapsed || now >= b.stopAt(l.deadline) || l.deadline > deadline(now, b.terms.TTL)) {
 		panic(fmt.Sprintf("%+v is %v at %d", *l, c, now))
 	}
-	*b.events = append(*b.events, Event{Change: c, Shard: l.Shard, Token: l.Token, At: now, Deadline: l.deadline})
+	*b.events = append(*b.events, Event{Change: c, Shard: l.Shard, Token: uint64(l.Token), At: now, Deadline: l.deadline})
 }
 
 // MarkAwaited notes, on the event with which a lease has just begun, that a caller is being given it.
-func (b *Book) MarkAwaited(token uint64) {
+func (b *Book) MarkAwaited(token Token) {
 	for i, e := range slices.Backward(*b.events) {
-		if e.Token == token && (e.Change == Granted || e.Change == Resumed) {
+		if Token(e.Token) == token && (e.Change == Granted || e.Change == Resumed) {
 			(*b.events)[i].Awaited = true
 			return
 		}

@@ -27,11 +27,12 @@ func (b *Book) Next() (l Lease, due mono.Instant, ok bool) {
 	return b.schedule[0].Lease, b.schedule[0].renewAt, true
 }
 
-// TakeDue returns the tokens that are due for renewal before limit, and makes them due again at next.
+// TakeDue returns the tokens that are due for renewal before limit, as a heartbeat carries them, and makes
+// them due again at next.
 func (b *Book) TakeDue(limit, next mono.Instant) (tokens []uint64) {
 	for len(b.schedule) > 0 && b.schedule[0].renewAt < limit {
 		l := b.schedule[0]
-		tokens = append(tokens, l.Token)
+		tokens = append(tokens, uint64(l.Token))
 		l.renewAt = next
 		heap.Fix(&b.schedule, 0)
 	}

@@ -23,13 +23,13 @@ import (
 const (
 	// A server answers or refuses within 2 s. A connection that stays silent for longer is dropped.
 	attemptTimeout = 2500 * time.Millisecond
-	// How long the search for the leader waits for it to speak up before settling for any member.
+	// How long the search for the leader waits for it to speak up before any member will do.
 	leaderGrace = 300 * time.Millisecond
-	// Without a hint, the pause between attempts doubles between these, less up to half.
-	minPause, maxPause = 25 * time.Millisecond, time.Second
+	// Without a hint, the backoff between attempts doubles between these, less up to half.
+	minBackoff, maxBackoff = 25 * time.Millisecond, time.Second
 )
 
-// A Conn carries plain calls to the cluster's leader, wherever that is. It is for operators and
+// A Conn carries unary calls to the cluster's leader, wherever that is. It is for operators and
 // readers: give it to the generated clients, as in tenurev1.NewLeaseServiceClient(conn). It is safe
 // for concurrent use.
 //
@@ -92,7 +92,7 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 	if c.channels[address] == nil {
 		channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect),
 			grpc.WithConnectParams(grpc.ConnectParams{
-				Backoff:           backoff.Config{BaseDelay: minPause, Multiplier: 2, Jitter: 0.3, MaxDelay: maxPause},
+				Backoff:           backoff.Config{BaseDelay: minBackoff, Multiplier: 2, Jitter: 0.3, MaxDelay: maxBackoff},
 				MinConnectTimeout: 2 * attemptTimeout,
 			}))
 		if err != nil {
@@ -173,7 +173,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 			failures = 0 // A stream that has lasted is not one of a series.
 		}
 		select {
-		case <-time.After(pause(failures, pb.RefusalOf(err))):
+		case <-time.After(retryDelay(failures, pb.RefusalOf(err))):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
@@ -189,14 +189,14 @@ func giveUp(why, trouble error) error {
 	return withTrouble(why, trouble)
 }
 
-func pause(failures int, refusal *pb.Refusal) time.Duration {
+func retryDelay(failures int, refusal *pb.Refusal) time.Duration {
 	switch {
 	case refusal.GetLeader() != "" && failures < 2:
 		return 0
 	case refusal.GetRetryAfter() != nil:
-		return max(refusal.RetryAfter.AsDuration(), minPause)
+		return max(refusal.RetryAfter.AsDuration(), minBackoff)
 	}
-	longest := min(minPause<<min(failures, 8), maxPause)
+	longest := min(minBackoff<<min(failures, 8), maxBackoff)
 	return longest - rand.N(longest/2)
 }
 

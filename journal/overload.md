@@ -25,7 +25,7 @@ The lab cannot send five times what four cores take in small writes. So we gave 
 | **the server says so, and the node halves** | one signal, which is already in the protocol |
 
 So a poller that has not caught up for 100 ms refuses reads and writes as it decodes them. A refused node halves the number that it has on its
-way, and adds one for each round trip, as TCP does (`holder/calls/throttle.go`). And the leader marks nobody while an entry has waited 250 ms:
+way, and adds one for each round trip, as TCP does (`holder/calls/aimd.go`). And the leader marks nobody while an entry has waited 250 ms:
 marks only save time after an election, so they can wait.
 
 ## The numbers

@@ -64,7 +64,7 @@ func (c *Config) calls() calls.Config {
 func (c *Config) heartbeats() heartbeats.Config {
 	return heartbeats.Config{
 		Interval: c.HeartbeatInterval, RenewInterval: c.RenewInterval, TTL: c.TTL,
-		RenewBatch: c.RenewBatch, Riding: c.RenewPhase == nil,
+		RenewBatch: c.RenewBatch, Piggybacked: c.RenewPhase == nil,
 	}
 }
 

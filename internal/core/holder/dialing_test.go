@@ -38,7 +38,7 @@ func TestHearsayDoesNotKeepANodeFromTheServersThatItKnows(t *testing.T) {
 		for _, addresses := range []int{64, 1000} {
 			var slowest time.Duration
 			for seed := range uint64(20) {
-				w := settled(t, seed, Config{})
+				w := warmedUp(t, seed, Config{})
 				if seed%2 == 1 { // It has yet to hear of any configuration.
 					w, _ = newWorld(seed, Config{Servers: []string{"s1", "s2", "s3"}, ClusterID: "ours"})
 				}
@@ -57,7 +57,7 @@ func TestHearsayDoesNotKeepANodeFromTheServersThatItKnows(t *testing.T) {
 }
 
 func TestAServerAtTheEndOfALongListIsFound(t *testing.T) {
-	w := settled(t, 1, Config{})
+	w := warmedUp(t, 1, Config{})
 	w.states["s1"], w.states["s2"], w.states["s3"] = down, down, down
 	w.configure(4, "s4")
 	w.elect("s4")

@@ -48,17 +48,17 @@ type Node struct {
 	candidacy  *candidacy.Candidate
 
 	rng   *rand.Rand
-	stage stage
+	state state
 	err   error // Why it has ended.
 
 	alarm        mono.Alarm
 	out, flushed Effects
 }
 
-type stage int
+type state int
 
 const (
-	running   stage = iota
+	running   state = iota
 	withdrawn       // It takes no new shards.
 	finishing       // It waits for its open calls.
 	releasing       // It waits for its releases.
@@ -101,7 +101,7 @@ func (n *Node) Err() error { return n.err }
 func (n *Node) Flush(now mono.Instant) *Effects {
 	n.alarm.Clear()
 	n.windDown(now)
-	if n.stage != ended {
+	if n.state != ended {
 		n.alarm.Set(n.leases.Lapse(now))
 		n.heartbeats.Tick(now)
 		for op := n.calls.Expire(now); op != nil; op = n.calls.Expire(now) {
@@ -169,9 +169,9 @@ func (n *Node) Submit(now mono.Instant, op *Op) {
 	}
 }
 
-// refusal says why a caller's Op is not taken up: it comes at or after a stage, is wrong, or is one too many.
-func (n *Node) refusal(now mono.Instant, op *Op, before stage) error {
-	if n.stage >= before {
+// refusal says why a caller's Op is not taken up: it comes at or after a state, is wrong, or is one too many.
+func (n *Node) refusal(now mono.Instant, op *Op, before state) error {
+	if n.state >= before {
 		return cmp.Or(n.err, ErrClosed)
 	}
 	if _, renewing := n.leases.Find(Token(op.Call.GetRelease().GetToken())); renewing {
@@ -215,7 +215,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	}
 	for _, answer := range d.Answers {
 		n.answered(now, id, answer)
-		if n.stage == ended {
+		if n.state == ended {
 			return
 		}
 	}
@@ -285,7 +285,7 @@ func (n *Node) renewed(now mono.Instant, op *Op) {
 			n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
 		}
 		for _, resumed := range n.heartbeats.Finished(now, op) {
-			n.grants.HandOver(now, resumed)
+			n.grants.GiveToWaiters(now, resumed)
 		}
 	}
 }
@@ -294,9 +294,9 @@ func (n *Node) renewed(now mono.Instant, op *Op) {
 
 // WithdrawAll ends every candidacy for good. The Node keeps the leases that it has, and takes no more.
 func (n *Node) WithdrawAll(now mono.Instant) {
-	if n.stage == running {
+	if n.state == running {
 		n.candidacy.WithdrawAll(now)
-		n.stage = withdrawn
+		n.state = withdrawn
 	}
 }
 
@@ -304,15 +304,15 @@ func (n *Node) WithdrawAll(now mono.Instant) {
 // and ends with ErrClosed. The application must have stopped acting on them.
 func (n *Node) Close(now mono.Instant) {
 	n.WithdrawAll(now)
-	n.stage = max(n.stage, finishing)
+	n.state = max(n.state, finishing)
 }
 
 func (n *Node) windDown(now mono.Instant) {
-	if n.stage == finishing && n.calls.Idle() {
-		n.stage = releasing
+	if n.state == finishing && n.calls.Idle() {
+		n.state = releasing
 		n.grants.ReleaseAll(now)
 	}
-	if n.stage == releasing && n.calls.Idle() {
+	if n.state == releasing && n.calls.Idle() {
 		n.end(now, ErrClosed)
 	}
 }
@@ -321,10 +321,10 @@ func (n *Node) windDown(now mono.Instant) {
 func (n *Node) Drop(now mono.Instant) { n.end(now, ErrClosed) }
 
 func (n *Node) end(now mono.Instant, err error) {
-	if n.stage == ended {
+	if n.state == ended {
 		return
 	}
-	n.stage = ended
+	n.state = ended
 	n.err = err
 	n.leases.DropAll(now)
 	n.routing.HangUpAll()

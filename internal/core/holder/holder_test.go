@@ -15,8 +15,8 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// settled returns a node that has been running for long enough to have the sessions that it wants.
-func settled(t testing.TB, seed uint64, cfg Config) *world {
+// warmedUp returns a node that has been running for long enough to have the sessions that it wants.
+func warmedUp(t testing.TB, seed uint64, cfg Config) *world {
 	cfg.Servers = []string{"s1", "s2", "s3"}
 	w, err := newWorld(seed, cfg)
 	if err != nil {
@@ -34,7 +34,7 @@ const fleet = 400
 func TestStandbysAreSpreadEvenly(t *testing.T) {
 	active, standby := map[string]int{}, map[string]int{}
 	for seed := range uint64(fleet) {
-		sessions := settled(t, seed, Config{}).sessions()
+		sessions := warmedUp(t, seed, Config{}).sessions()
 		if len(sessions) != 2 {
 			t.Fatalf("seed %d has sessions %v", seed, sessions)
 		}
@@ -49,7 +49,7 @@ func TestStandbysAreSpreadEvenly(t *testing.T) {
 func TestLosingTheLeaderCausesNoStormOfHandshakes(t *testing.T) {
 	var perHalfSecond [20]int
 	for seed := range uint64(fleet) {
-		w := settled(t, seed, Config{})
+		w := warmedUp(t, seed, Config{})
 		w.states["s1"], w.states["s2"], w.states["s3"] = silent, holding, holding
 		w.node.Submit(w.now, &Op{Call: &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: "a"}}}})
 		w.advance(600 * time.Millisecond) // An election with one split vote.
@@ -74,7 +74,7 @@ func TestLosingTheLeaderCausesNoStormOfHandshakes(t *testing.T) {
 func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
 	var slowest time.Duration
 	for seed := range uint64(fleet) {
-		w := settled(t, seed, Config{})
+		w := warmedUp(t, seed, Config{})
 		w.states["s1"], w.states["s2"], w.states["s3"] = silent, silent, silent
 		w.advance(30*time.Second + time.Duration(seed)*10*time.Millisecond)
 		// A connection that was made before or during the outage never recovers.
@@ -99,7 +99,7 @@ func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
 
 func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 	const leases = 30
-	w := settled(t, 1, Config{RenewBatch: 1, RenewInterval: 3 * time.Second, RenewPhase: func(shard string) time.Duration {
+	w := warmedUp(t, 1, Config{RenewBatch: 1, RenewInterval: 3 * time.Second, RenewPhase: func(shard string) time.Duration {
 		return time.Duration(len(shard)) * 100 * time.Millisecond
 	}})
 	for i := range leases {
@@ -136,7 +136,7 @@ func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 }
 
 func TestAClusterWithoutAQuorumIsSentOneCallAtATime(t *testing.T) {
-	w := settled(t, 1, Config{RenewBatch: 1})
+	w := warmedUp(t, 1, Config{RenewBatch: 1})
 	for i := range 30 {
 		w.hold(fmt.Sprint(i), uint64(i+1))
 	}
@@ -156,7 +156,7 @@ func TestAClusterWithoutAQuorumIsSentOneCallAtATime(t *testing.T) {
 }
 
 func TestOpenWritesStayWithinTheWindow(t *testing.T) {
-	w := settled(t, 1, Config{})
+	w := warmedUp(t, 1, Config{})
 	var highest uint64
 	w.tap = func(out *Effects) {
 		for _, send := range out.Sends {
@@ -173,21 +173,21 @@ func TestOpenWritesStayWithinTheWindow(t *testing.T) {
 	if last := ops[calls.MaxUnfinished]; !errors.Is(last.Err, pb.Refuse(pb.Reason_OVERLOADED, "")) || last.Uncertain() {
 		t.Errorf("one write too many ended with %v", last.Err)
 	}
-	w.settle()
+	w.quiesce()
 	w.answer("", "put k1 ", &pb.Answer{})
-	w.settle()
+	w.quiesce()
 	if highest != pb.WriteWindow {
 		t.Errorf("with write 1 open, write %d was sent", highest)
 	}
 	w.node.Abandon(w.now, ops[0], errors.New("abandoned"))
-	w.settle()
+	w.quiesce()
 	if highest != pb.WriteWindow+2 {
 		t.Errorf("with write 3 open, the highest sent is %d", highest)
 	}
 }
 
 func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
-	w := settled(t, 1, Config{})
+	w := warmedUp(t, 1, Config{})
 	total := 0
 	w.tap = func(out *Effects) {
 		for _, send := range out.Sends {
@@ -201,14 +201,14 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	for range 20 {
 		w.node.Submit(w.now, put("k", pb.MaxValueBytes))
 	}
-	w.settle()
+	w.quiesce()
 	if total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
 		t.Errorf("%d bytes are in flight", total)
 	}
 }
 
 func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
-	w := settled(t, 1, Config{})
+	w := warmedUp(t, 1, Config{})
 	sent := put("sent", calls.MaxWriteBytes)
 	hasty := put("hasty", 1)
 	patient := put("patient", 1)
@@ -216,29 +216,29 @@ func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
 	for _, op := range []*Op{sent, hasty, patient} {
 		w.node.Submit(w.now, op)
 	}
-	w.settle()
+	w.quiesce()
 	overloaded := pb.Refuse(pb.Reason_OVERLOADED, "")
 	w.answer("", "put sent ", overloaded.Answer())
-	w.settle()
+	w.quiesce()
 	if !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
 		t.Errorf("the writes ended with %v, %v and %v, and only the second should have", sent.Err, hasty.Err, patient.Err)
 	}
 }
 
 func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
-	w := settled(t, 1, Config{})
+	w := warmedUp(t, 1, Config{})
 	w.hold("a", 9)
 	w.hold("b", 7)
 	op := put("k", 1)
 	w.node.Submit(w.now, op)
-	w.settle()
+	w.quiesce()
 	if op.Call.SeenRevision != 9 {
 		t.Errorf("seen_revision is %d", op.Call.SeenRevision)
 	}
 }
 
 func TestACallIsGivenUpAfterATTL(t *testing.T) {
-	w := settled(t, 1, Config{TTL: 4 * time.Second})
+	w := warmedUp(t, 1, Config{TTL: 4 * time.Second})
 	w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
 	op := put("k", 1)
 	w.node.Submit(w.now, op)
@@ -267,9 +267,9 @@ func TestAConfigThatCannotWorkIsRefused(t *testing.T) {
 // BenchmarkRenewal is the deciding cost of one lease's renewal, from falling due to its answer.
 func BenchmarkRenewal(b *testing.B) {
 	phase := func(string) time.Duration { return rand.N(time.Hour) }
-	for name, cfg := range map[string]Config{"riding": {}, "alone": {RenewBatch: 1, RenewPhase: phase}} {
+	for name, cfg := range map[string]Config{"piggybacked": {}, "alone": {RenewBatch: 1, RenewPhase: phase}} {
 		b.Run(name, func(b *testing.B) {
-			w := settled(b, 1, cfg)
+			w := warmedUp(b, 1, cfg)
 			for i := range 300 {
 				w.hold(fmt.Sprint(i), uint64(i+1))
 			}

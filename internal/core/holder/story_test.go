@@ -24,7 +24,7 @@ func TestStories(t *testing.T) {
 			s.d = d
 			s.play()
 			if d.Cmd != "start" && d.Cmd != "given" && d.Cmd != "freeze" {
-				s.settle()
+				s.quiesce()
 			}
 			defer s.log.Reset()
 			return s.log.String()
@@ -135,7 +135,7 @@ func (s *story) joined() {
 	if s.d.HasArg("phase") {
 		s.advance(3*time.Second - time.Duration(s.now%mono.Instant(3*time.Second)))
 	}
-	s.settle()
+	s.quiesce()
 	s.began = s.now
 	s.log.Reset()
 }

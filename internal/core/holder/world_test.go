@@ -103,7 +103,7 @@ func (w *world) show(t mono.Instant) string { return fmt.Sprintf("%.3f", t.Sub(w
 // advance lets time pass, waking the Node only when it has asked to be.
 func (w *world) advance(d time.Duration) {
 	end := w.now.Add(d)
-	for w.settle(); w.now < end; w.settle() {
+	for w.quiesce(); w.now < end; w.quiesce() {
 		next := min(end, w.wake)
 		for _, l := range w.links {
 			if l.view == "" && w.states[l.Address] == silent {
@@ -117,8 +117,8 @@ func (w *world) advance(d time.Duration) {
 	}
 }
 
-// settle lets the Node and the servers talk until neither has more to say.
-func (w *world) settle() {
+// quiesce lets the Node and the servers talk until neither has more to say.
+func (w *world) quiesce() {
 	for busy := true; busy; {
 		busy = w.apply(w.node.Flush(w.now))
 		for _, l := range slices.Clone(w.links) {
@@ -343,9 +343,9 @@ func grant(token uint64) *pb.Answer {
 // hold has the Node acquire a shard with the given token.
 func (w *world) hold(shard string, token uint64) {
 	w.node.Acquire(w.now, shard)
-	w.settle()
+	w.quiesce()
 	w.answer("", "acquire "+shard, grant(token))
-	w.settle()
+	w.quiesce()
 }
 
 func put(key string, size int) *Op {

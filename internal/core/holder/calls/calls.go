@@ -76,10 +76,10 @@ type Table struct {
 	writes writeWindow
 	stands queue[*Op] // Only the first is under way, so they apply in order.
 
-	ready     [classes]queue[*Op]
-	throttles [classes]throttle
-	streams   streamSet    // Those that are open...
-	owed      [classes]int // ...and how many answers they owe between them.
+	ready   [classes]queue[*Op]
+	windows [classes]aimdWindow
+	streams streamSet    // Those that are open...
+	owed    [classes]int // ...and how many answers they owe between them.
 }
 
 // New returns a Table that notes in out what it does.
@@ -111,7 +111,7 @@ func (t *Table) Refusal(now mono.Instant, op *Op) *pb.Refusal {
 		return nil
 	case op.Shed:
 		c := classOf(op.Call)
-		if pause := t.throttles[c].delay(now, t.ready[c].len()); pause > 0 {
+		if pause := t.windows[c].delay(now, t.ready[c].len()); pause > 0 {
 			return pb.Refuse(pb.Reason_OVERLOADED, "the cluster has asked for a pause").After(pause)
 		}
 	}
@@ -208,7 +208,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 	refusal := answer.GetRefusal()
 	t.seenRevision = max(t.seenRevision, revision(answer.Revision))
 	if !refusal.GetReason().Transient() {
-		t.throttles[classOf(op.Call)].served(now)
+		t.windows[classOf(op.Call)].served(now)
 	}
 	switch {
 	case op.purpose == ToProbe:
@@ -237,7 +237,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 
 // backOff obeys the hint of an overloaded server, and fails the writes that would rather not wait.
 func (t *Table) backOff(now mono.Instant, c Class, refusal *pb.Refusal) {
-	t.throttles[c].overloaded(now, Hint(refusal), t.owed[c])
+	t.windows[c].overloaded(now, Hint(refusal), t.owed[c])
 	if c == writing {
 		for _, op := range t.writes.shed() {
 			t.finish(now, op, refusal)
@@ -250,7 +250,7 @@ func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
 		op.Unaccounted = true
 		// The first is usually a change of leader that is over already.
 		if op.refusal != nil {
-			t.throttles[classOf(op.Call)].hold(now, Hint(refusal))
+			t.windows[classOf(op.Call)].hold(now, Hint(refusal))
 		}
 	}
 	op.refusal = refusal

@@ -141,7 +141,7 @@ func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
 		for q := &t.ready[c]; q.len() > 0; {
 			op := q.first()
 			wanted := !op.done && !op.overtaken
-			if wanted && !(admits(c) && t.unthrottled(now, s, c)) {
+			if wanted && !(admits(c) && t.windowAllows(now, s, c)) {
 				break
 			}
 			q.pop()
@@ -153,9 +153,9 @@ func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
 	}
 }
 
-func (t *Table) unthrottled(now mono.Instant, s *Stream, c Class) bool {
-	throttle := &t.throttles[c]
-	return t.alarm.Due(now, throttle.heldUntil) && (c == Vital || throttle.allows(s.owed[c]))
+func (t *Table) windowAllows(now mono.Instant, s *Stream, c Class) bool {
+	window := &t.windows[c]
+	return t.alarm.Due(now, window.heldUntil) && (c == Vital || window.allows(s.owed[c]))
 }
 
 // SendAlone puts a copy of an Op on a stream at once, in a message of its own.

@@ -3,7 +3,7 @@ package calls
 import pb "tenure/api/tenure/v1"
 
 // MaxWriteBytes is about how much a renewal queues behind on its stream. That is 8 ms at a gigabit, but most
-// of a second at a swamped server, which reads 64 KB from each node in turn.
+// of a second at a saturated server, which reads 64 KB from each node in turn.
 const MaxWriteBytes = pb.MaxValueBytes
 
 // A writeWindow gives writes their request ids. The server remembers the outcomes of just the window's

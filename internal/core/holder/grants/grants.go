@@ -221,15 +221,15 @@ func (b *Broker) granted(now mono.Instant, a *acquisition, g leases.Grant) {
 	case a.wanted() || renewing:
 		began := b.book.Take(now, g)
 		if began {
-			b.HandOver(now, g.Lease)
+			b.GiveToWaiters(now, g.Lease)
 		}
 	default:
 		b.Release(now, g.Lease)
 	}
 }
 
-// HandOver gives a lease that has just begun or resumed to whoever waits for its shard.
-func (b *Broker) HandOver(now mono.Instant, l leases.Lease) {
+// GiveToWaiters gives a lease that has just begun or resumed to whoever waits for its shard.
+func (b *Broker) GiveToWaiters(now mono.Instant, l leases.Lease) {
 	a := b.acquiring[l.Shard]
 	if a == nil {
 		return

@@ -22,7 +22,7 @@ import (
 type Config struct {
 	Interval, RenewInterval, TTL time.Duration
 	RenewBatch                   int  // The most tokens in one call. Zero means as many as are allowed.
-	Riding                       bool // Renewals wait for a heartbeat.
+	Piggybacked                  bool // Renewals wait for a heartbeat.
 }
 
 // A Sender starts a node's heartbeats.
@@ -67,7 +67,7 @@ func (s *Sender) Tick(now mono.Instant) {
 		at := s.next
 		s.next = s.following(now, at, s.cfg.Interval)
 		var tokens []uint64
-		if s.cfg.Riding {
+		if s.cfg.Piggybacked {
 			tokens = s.takeDue(now, at, at.Add(s.cfg.Interval))
 		}
 		if len(tokens) == 0 {
@@ -75,7 +75,7 @@ func (s *Sender) Tick(now mono.Instant) {
 		}
 		s.renew(now, at, tokens)
 	}
-	for !s.cfg.Riding {
+	for !s.cfg.Piggybacked {
 		_, at, _ := s.book.Next()
 		if !s.alarm.Due(now, at) {
 			return

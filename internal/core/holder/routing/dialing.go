@@ -22,16 +22,16 @@ const (
 	openTimeout = 8 * time.Second
 
 	// An address that fails is left alone for a time that doubles between these, less up to half.
-	minBackOff, maxBackOff = 50 * time.Millisecond, time.Second
+	minBackoff, maxBackoff = 50 * time.Millisecond, time.Second
 	// One where a stranger answers is left for longer, because each try costs it a handshake.
-	strangerBackOff = 4 * time.Second
+	strangerBackoff = 4 * time.Second
 
 	// Outside sources are asked once the first few addresses have had their turn, and then again.
 	discoverAfter = 3 * stagger
 	discoverEvery = time.Second
 
 	// A standby, or a session to a new home, comes within this: 1,000 handshakes a second.
-	minLeisure, maxLeisure = 500 * time.Millisecond, 4500 * time.Millisecond
+	minJitter, maxJitter = 500 * time.Millisecond, 4500 * time.Millisecond
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second
 
@@ -63,7 +63,7 @@ type place struct {
 	server   uint64       // Who last answered there.
 	learned  mono.Instant // When it was first heard of.
 	failures int          // Since a server there last served.
-	restAt   mono.Instant // It is left alone until then.
+	retryAt  mono.Instant // It is left alone until then.
 }
 
 // A need is a reason to open a session.
@@ -92,7 +92,7 @@ func (r *Router) listPlaces(now mono.Instant) {
 		}
 		if member != nil && member.Id != p.member.GetId() {
 			p.failures = 0
-			p.restAt = 0
+			p.retryAt = 0
 		}
 		p.member = member
 		p.known = member != nil || r.config == nil && slices.Contains(r.cfg.Servers, address)
@@ -150,7 +150,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		return false
 	}
 	if first || view.Serving != s.serving() {
-		s.doubted = false
+		s.suspected = false
 		s.probeAt = r.nextProbe(now)
 	}
 	for _, other := range r.open {
@@ -185,12 +185,12 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 }
 
 func (r *Router) backOff(now mono.Instant, p *place, why error) {
-	rest := min(minBackOff<<min(p.failures, 8), maxBackOff)
+	backoff := min(minBackoff<<min(p.failures, 8), maxBackoff)
 	if errors.Is(why, ErrStranger) {
-		rest = strangerBackOff
+		backoff = strangerBackoff
 	}
 	p.failures++
-	p.restAt = now.Add(r.between(rest/2, rest))
+	p.retryAt = now.Add(r.between(backoff/2, backoff))
 	if r.need == needAny {
 		r.dialAt = now
 	}
@@ -266,7 +266,7 @@ func (r *Router) dialGap() time.Duration {
 	case needRefuge:
 		return r.between(stagger, maxRefugeDelay)
 	}
-	return r.between(minLeisure, maxLeisure)
+	return r.between(minJitter, maxJitter)
 }
 
 // pickPlace returns the most promising address that is free to be dialed. Chance decides between
@@ -274,7 +274,7 @@ func (r *Router) dialGap() time.Duration {
 func (r *Router) pickPlace(now mono.Instant, knownOnly bool) (best *place) {
 	equals := 0
 	for _, p := range r.places {
-		if knownOnly && !p.known || !r.suits(p) || r.count(func(s *session) bool { return s.at(p) }) > 0 || !r.alarm.Due(now, p.restAt) {
+		if knownOnly && !p.known || !r.suits(p) || r.count(func(s *session) bool { return s.at(p) }) > 0 || !r.alarm.Due(now, p.retryAt) {
 			continue
 		}
 		if best == nil || r.prefers(p, best) {
@@ -321,9 +321,9 @@ func (r *Router) prefers(p, q *place) bool {
 	return r.standing(p.member) > r.standing(q.member)
 }
 
-// beyondCut reports whether a stranded server cannot hear the one at p. If there is a majority, it is there.
+// beyondCut reports whether a server that has lost quorum cannot hear the one at p. If there is a majority, it is there.
 func (r *Router) beyondCut(p *place) bool {
-	return r.count(func(s *session) bool { return s.stranded() && slices.Contains(s.view.Silent, p.member.GetId()) }) > 0
+	return r.count(func(s *session) bool { return s.lostQuorum() && slices.Contains(s.view.Silent, p.member.GetId()) }) > 0
 }
 
 // standing ranks servers by how much a session to them is worth.

@@ -39,16 +39,16 @@ func (r *Router) findHome() {
 
 func (r *Router) atHome(s *session) bool { return s.view != nil && s.view.Server == r.home.GetId() }
 
-// A pace is how long a session's answers take, when they wait for no disk. A slow leader slows every
+// A latency is how long a session's answers take, when they wait for no disk. A slow leader slows every
 // session alike, but a slow follower only its own, and the nodes at home there should go round it.
-type pace struct {
+type latency struct {
 	last, before time.Duration
 	timedAt      mono.Instant
 	sluggish     bool
 }
 
 // timeAnswer compares sessions when a probe comes back, since only then are both figures fresh. The active
-// one is judged by the better of two waits that do not overlap, so that one election condemns nobody.
+// one is judged by the better of two waits that do not overlap, so that one election does not make it sluggish.
 func (r *Router) timeAnswer(now mono.Instant, s *session, c calls.Copy) {
 	probe := calls.PurposeOf(c.Op) == calls.ToProbe
 	if !probe && calls.PurposeOf(c.Op) != calls.ToRenew || c.Sent < s.timedAt {

@@ -50,14 +50,14 @@ type Router struct {
 	heart Heart
 	out   *Orders
 
-	open   []*session
-	active *session
-	proven bool // The active session has served since it took over from one that failed.
+	open     []*session
+	active   *session
+	verified bool // The active session has served since it took over from one that failed.
 
 	leader, term uint64     // From the view with the highest term.
 	spread       bool       // Some session's view says so.
 	home         *pb.Server // Where the calls should go, if it is well; see home.go.
-	basePatience time.Duration
+	baseTimeout  time.Duration
 	roundTrip    time.Duration
 
 	clusterID  string
@@ -76,7 +76,7 @@ type Router struct {
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
 func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, out *Orders) *Router {
 	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, out: out, clusterID: cfg.ClusterID}
-	r.basePatience = r.between(minPatience, maxPatience)
+	r.baseTimeout = r.between(minTimeout, maxTimeout)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
 		r.config = known
@@ -97,16 +97,16 @@ func (r *Router) Route(now mono.Instant) {
 	r.watchSilence()
 }
 
-// admits gives the active session only vital calls until it has shown that it serves. One in doubt, which
+// admits gives the active session only vital calls until it has shown that it serves. A suspected one, which
 // is active for want of a better, gets one at a time: a cluster in trouble is spared the backlog.
 func (r *Router) admits(now mono.Instant, c calls.Class) bool {
 	switch s := r.active; {
 	case s == nil:
 		return false
-	case s.doubted:
-		return c == calls.Vital && s.idle() && r.alarm.Due(now, s.restAt)
+	case s.suspected:
+		return c == calls.Vital && s.idle() && r.alarm.Due(now, s.retryAt)
 	}
-	return c == calls.Vital || r.proven
+	return c == calls.Vital || r.verified
 }
 
 // HangUpAll ends every session.

@@ -13,22 +13,22 @@ import (
 // A session is judged by its silence: how long it has owed answers and delivered nothing at all. A
 // busy server keeps delivering something, so overload is not doubled by sending everything twice.
 const (
-	// The active session is doubted after a silence drawn from this range, plus two round trips. A
+	// The active session is suspected after a silence drawn from this range, plus two round trips. A
 	// heartbeat waits for no disk, and gets half: the calls are then at a follower before an election ends.
-	minPatience, maxPatience = 100 * time.Millisecond, 150 * time.Millisecond
+	minTimeout, maxTimeout = 100 * time.Millisecond, 150 * time.Millisecond
 	// A session that has just taken over may be holding our calls through an election, of up to
-	// 300 ms, and perhaps a second one. Doubting it makes the whole fleet dial, so it gets this long
+	// 300 ms, and perhaps a second one. Suspecting it makes the whole fleet dial, so it gets this long
 	// on top. That leaves more than half of the promised 2 s for a third server.
-	electionPatience = 550 * time.Millisecond
+	electionAllowance = 550 * time.Millisecond
 	// While the fleet is spread, most of it is with followers, which fall silent for every election. Were
-	// they all doubted, the copies and the dials would fill links that are known to be narrow.
-	relayPatience = 250 * time.Millisecond
+	// they all suspected, the copies and the dials would fill links that are known to be narrow.
+	relayAllowance = 250 * time.Millisecond
 	// A leader that another session says has been replaced gets only this: if it lives, it is relaying.
-	deposedPatience = 20 * time.Millisecond
+	deposedTimeout = 20 * time.Millisecond
 	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
 	maxRoundTrip = 400 * time.Millisecond
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
-	// If answers have been slow, it is more likely swamped, and gets up to 12 x 400 ms on top.
+	// If answers have been slow, it is more likely saturated, and gets up to 12 x 400 ms on top.
 	deadSilence    = 2500 * time.Millisecond
 	deadRoundTrips = 12
 	// A server that talks but leaves a call unanswered for this long is broken too.
@@ -36,8 +36,8 @@ const (
 
 	// An idle session is tried this often on average: 800 reads a second from 4,000 nodes.
 	probeEvery = 5 * time.Second
-	// One in doubt is tried as often as its hints allow, or this.
-	probeDoubted = 200 * time.Millisecond
+	// A suspected one is tried as often as its hints allow, or this.
+	probeSuspected = 200 * time.Millisecond
 )
 
 var errSilent = errors.New("it does not answer")
@@ -52,18 +52,18 @@ type session struct {
 	view       *pb.View   // Nil until it is established.
 	member     *pb.Server // Its server in the newest configuration, if it is there.
 
-	doubted bool         // It fell silent or could not reach a leader, and has not served since.
-	restAt  mono.Instant // While in doubt, it is sent nothing before this.
-	probeAt mono.Instant
-	pace
+	suspected bool         // It fell silent or could not reach a leader, and has not served since.
+	retryAt   mono.Instant // While suspected, it is sent nothing before this.
+	probeAt   mono.Instant
+	latency
 }
 
 func (s *session) serving() bool { return s.view.GetServing() }
-func (s *session) healthy() bool { return s.serving() && s.member != nil && !s.doubted }
+func (s *session) healthy() bool { return s.serving() && s.member != nil && !s.suspected }
 func (s *session) idle() bool    { return s.stream.Idle() }
 
-// stranded reports whether the session's server says that most of the voters are silent.
-func (s *session) stranded() bool {
+// lostQuorum reports whether the session's server says that most of the voters are silent.
+func (s *session) lostQuorum() bool {
 	margin := 0
 	for _, server := range s.view.GetConfiguration().GetServers() {
 		if server.Role == pb.Voter && slices.Contains(s.view.Silent, server.Id) {
@@ -105,8 +105,8 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 	if led {
 		s.stream.Heard(now)
 	}
-	if d.View != nil && s.stranded() {
-		r.doubt(s)
+	if d.View != nil && s.lostQuorum() {
+		r.suspect(s)
 	}
 	return true
 }
@@ -126,20 +126,20 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	switch refusal.GetReason() {
 	case pb.Reason_OUTCOME_UNKNOWN:
 	case pb.Reason_NOT_LEADER, pb.Reason_NO_QUORUM:
-		r.doubt(s)
-		s.restAt = now.Add(calls.Hint(refusal))
+		r.suspect(s)
+		s.retryAt = now.Add(calls.Hint(refusal))
 	default:
 		r.roundTrip += (min(now.Sub(c.Sent), maxRoundTrip) - r.roundTrip) / 8
-		s.doubted = false
+		s.suspected = false
 		s.place.failures = 0
 		if refusal == nil { // A follower can refuse without asking the leader.
 			r.timeAnswer(now, s, c)
 		}
-		if s != r.active && r.active != nil && !r.proven && s.healthy() {
-			r.doubt(r.active) // Whichever answers first wins.
+		if s != r.active && r.active != nil && !r.verified && s.healthy() {
+			r.suspect(r.active) // Whichever answers first wins.
 			r.activate(s)
 		}
-		r.proven = r.proven || s == r.active
+		r.verified = r.verified || s == r.active
 	}
 }
 
@@ -164,15 +164,15 @@ func (r *Router) hangUp(s *session) {
 	r.out.Hangups = append(r.out.Hangups, s.id)
 }
 
-func (r *Router) doubt(s *session) {
-	if s.serving() && !s.doubted {
-		s.doubted = true
+func (r *Router) suspect(s *session) {
+	if s.serving() && !s.suspected {
+		s.suspected = true
 		r.calls.Hedge(s.stream)
 	}
 }
 
-// verdictAt is when the session is next doubted or given up, unless it delivers something.
-func (r *Router) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
+// verdictAt is when the session is next suspected or given up, unless it delivers something.
+func (r *Router) verdictAt(s *session) (suspectAt, deadAt mono.Instant) {
 	switch {
 	case s.view == nil:
 		return mono.Never, s.dialed.Add(openTimeout)
@@ -182,41 +182,41 @@ func (r *Router) verdictAt(s *session) (doubtAt, deadAt mono.Instant) {
 	quietSince := s.stream.QuietSince()
 	beatSent, beatUnheard := s.stream.UnheardBeat()
 	deadAt = min(quietSince.Add(deadSilence+deadRoundTrips*r.roundTrip), s.stream.OwedSince().Add(deadCall))
-	patience := r.basePatience + 2*r.roundTrip
+	timeout := r.baseTimeout + 2*r.roundTrip
 	switch {
-	case s.doubted || !s.serving():
+	case s.suspected || !s.serving():
 		return mono.Never, deadAt
 	case s.view.Server == s.view.Leader && s.view.Term < r.term:
-		patience = deposedPatience + 2*r.roundTrip
-	case s != r.active || !r.proven:
-		patience += electionPatience
+		timeout = deposedTimeout + 2*r.roundTrip
+	case s != r.active || !r.verified:
+		timeout += electionAllowance
 	case r.spread && s.view.Server != r.leader:
-		patience += relayPatience
+		timeout += relayAllowance
 	case beatUnheard:
-		return min(quietSince.Add(patience), beatSent.Add(patience-r.basePatience/2)), deadAt
+		return min(quietSince.Add(timeout), beatSent.Add(timeout-r.baseTimeout/2)), deadAt
 	}
-	return quietSince.Add(patience), deadAt
+	return quietSince.Add(timeout), deadAt
 }
 
 func (r *Router) watchSilence() {
 	for _, s := range r.open {
-		doubtAt, deadAt := r.verdictAt(s)
-		r.alarm.Set(min(doubtAt, deadAt))
+		suspectAt, deadAt := r.verdictAt(s)
+		r.alarm.Set(min(suspectAt, deadAt))
 	}
 }
 
 func (r *Router) tendSessions(now mono.Instant) {
 	for _, s := range slices.Backward(r.open) {
-		if doubtAt, deadAt := r.verdictAt(s); now >= deadAt {
+		if suspectAt, deadAt := r.verdictAt(s); now >= deadAt {
 			r.fail(now, s, errSilent)
-		} else if now >= doubtAt {
+		} else if now >= suspectAt {
 			r.challenge(now, s)
 		}
 	}
 	if best := r.best(); best != r.active {
 		r.activate(best)
 		if best != nil && !r.calls.Waiting(calls.Vital) {
-			r.heart.Beat(now) // For it to prove itself with, and to draw the leader's notices to it.
+			r.heart.Beat(now) // To verify it with, and to draw the leader's notices to it.
 		}
 	}
 	r.prune()
@@ -227,7 +227,7 @@ func (r *Router) tendSessions(now mono.Instant) {
 	}
 }
 
-// challenge doubts a silent session. The active one races its successor for a heartbeat, which
+// challenge suspects a silent session. The active one races its successor for a heartbeat, which
 // waits for no disk: if it was only slow, it wins, and nothing heavier has been sent twice.
 func (r *Router) challenge(now mono.Instant, s *session) {
 	if s == r.active {
@@ -236,7 +236,7 @@ func (r *Router) challenge(now mono.Instant, s *session) {
 			r.calls.SendAlone(now, s.stream, beat)
 		}
 	}
-	r.doubt(s)
+	r.suspect(s)
 }
 
 // best returns the session that should carry the calls, or nil if none can.
@@ -264,7 +264,7 @@ func (r *Router) outranks(s, other *session) bool {
 // activate moves to s what any other session owes. Even one that seems healthy may be to a leader
 // that has just died: s can have news of the election before the silence has been noticed.
 func (r *Router) activate(s *session) {
-	r.proven = r.proven && r.active != nil && r.active.healthy()
+	r.verified = r.verified && r.active != nil && r.active.healthy()
 	r.active = s
 	for _, other := range r.open {
 		r.calls.Hedge(other.stream)
@@ -277,12 +277,12 @@ func (r *Router) probe(now mono.Instant, s *session) {
 	op := calls.NewOp(calls.ToProbe, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
 	r.calls.SendAlone(now, s.stream, op)
 	s.probeAt = r.nextProbe(now)
-	s.restAt = now.Add(probeDoubted)
+	s.retryAt = now.Add(probeSuspected)
 }
 
 func (s *session) nextTrial() mono.Instant {
-	if s.doubted {
-		return s.restAt
+	if s.suspected {
+		return s.retryAt
 	}
 	return s.probeAt
 }

@@ -1,0 +1,178 @@
+package leases_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/mono"
+)
+
+const (
+	shard = "a"
+	ttl   = 10 * time.Second
+)
+
+// A leader is the cluster, for one shard and one node. It ends a lease as early as it may.
+type leader struct {
+	live, last leases.Token
+	expires    mono.Instant
+}
+
+func (l *leader) tick(now mono.Instant) {
+	if now >= l.expires {
+		l.live = 0
+	}
+}
+
+func (l *leader) grant(now mono.Instant) leases.Token {
+	if l.live == 0 {
+		l.last++
+		l.live = l.last
+	}
+	l.expires = now.Add(ttl)
+	return l.live
+}
+
+// An adversary stands for the rest of the holder and the network. It keeps to the two facts that the Book
+// relies on. Otherwise it does anything at any time, and delays, loses and repeats what it likes.
+type adversary struct {
+	*rand.Rand
+	now    mono.Instant
+	book   *leases.Book
+	leader leader
+	search int // Odd while the shard is sought.
+	// What may happen at any later time, any number of times. Only the latest few are drawn from.
+	possible []func()
+}
+
+func (a *adversary) may(happen func()) { a.possible = append(a.possible, happen) }
+
+func (a *adversary) step() {
+	switch dice := a.IntN(20); {
+	case dice < 3:
+		a.now = a.now.Add(time.Duration(a.Int64N(int64(ttl / 3))))
+		a.leader.tick(a.now)
+	case dice == 3:
+		a.book.Lapse(a.now)
+	case dice == 4:
+		a.toggleSearch()
+	case dice == 5:
+		a.acquire()
+	case dice == 6:
+		a.accept()
+	case dice == 7:
+		a.renew(a.someToken())
+	case dice == 8:
+		a.release(a.someToken())
+	case len(a.possible) > 0:
+		recent := a.possible[max(0, len(a.possible)-12):]
+		recent[a.IntN(len(recent))]()
+	}
+}
+
+func (a *adversary) someToken() leases.Token {
+	return a.leader.last - min(a.leader.last, leases.Token(a.IntN(2)))
+}
+
+func (a *adversary) toggleSearch() {
+	a.search++
+	if a.search%2 == 1 {
+		a.book.Seek(shard)
+	} else {
+		a.book.StopSeeking(shard)
+	}
+}
+
+// answer lets a grant arrive, if the call was made during a search that is still on.
+func (a *adversary) answer(search int, token leases.Token, from mono.Instant) {
+	a.may(func() {
+		g := leases.Grant{Lease: leases.Lease{Shard: shard, Token: token}, From: from}
+		if search == a.search && search%2 == 1 && a.book.Judge(a.now, g) == leases.Usable {
+			a.book.Take(a.now, g)
+		}
+	})
+}
+
+func (a *adversary) acquire() {
+	search := a.search
+	sent := a.now
+	a.may(func() { a.answer(search, a.leader.grant(a.now), sent) })
+}
+
+// accept makes a call whose first copy to arrive may win the shard, and whose others only say so again.
+func (a *adversary) accept() {
+	call := &pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{}}}
+	search := a.search
+	firstSent := a.now
+	var won leases.Token
+	a.may(func() {
+		sent := a.now
+		a.may(func() {
+			if won == 0 && a.leader.live == 0 {
+				won = a.leader.grant(a.now)
+			}
+			if won != 0 && won == a.leader.live {
+				a.answer(search, won, leases.CountedFrom(call, firstSent, sent))
+			}
+		})
+	})
+}
+
+func (a *adversary) renew(token leases.Token) {
+	beat := &pb.HeartbeatRequest{Tokens: []uint64{uint64(token)}}
+	sent := a.now
+	a.may(func() {
+		response := &pb.HeartbeatResponse{Stale: beat.Tokens}
+		if token != 0 && token == a.leader.live {
+			a.leader.grant(a.now)
+			response.Stale = nil
+		}
+		a.may(func() { a.book.Renewed(a.now, sent, beat, response) })
+	})
+}
+
+func (a *adversary) release(token leases.Token) {
+	l := leases.Lease{Shard: shard, Token: token}
+	request := a.book.Surrender(a.now, l)
+	a.may(func() {
+		if leases.Token(request.Token) == a.leader.live {
+			a.leader.live = 0
+		}
+		a.may(func() { a.book.Dead(l) })
+	})
+}
+
+func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {
+	seen := map[leases.Change]int{}
+	for seed := range uint64(2000) {
+		var events []leases.Event
+		terms := leases.Terms{TTL: ttl, Margin: time.Duration(seed%3) * time.Second, RenewInterval: time.Second}
+		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 0)), book: leases.New(terms, &events)}
+		var acting leases.Event
+		for range 1000 {
+			a.step()
+			for _, e := range events {
+				seen[e.Change]++
+				if acting.Deadline > e.At && e.Token != acting.Token {
+					t.Fatalf("seed %d: %+v came while the node was acting on %+v", seed, e, acting)
+				}
+				acting = e // After Lapsed it goes on acting, for as long as its margin lasts.
+				if e.Change == leases.Released || e.Change == leases.Lost {
+					acting = leases.Event{}
+				}
+			}
+			events = events[:0]
+			if a.now < acting.Deadline && leases.Token(acting.Token) != a.leader.live {
+				t.Fatalf("seed %d: at %d the node acts on %+v, and the leader has %+v", seed, a.now, acting, a.leader)
+			}
+		}
+	}
+	for _, c := range []leases.Change{leases.Granted, leases.Renewed, leases.Lapsed, leases.Resumed, leases.Released, leases.Lost} {
+		if seen[c] < 100 {
+			t.Errorf("only %d leases were %v", seen[c], c)
+		}
+	}
+}

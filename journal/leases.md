@@ -1,5 +1,7 @@
 # How a lease is kept
 
+What this page calls a *mark* is now a *suspicion*: the commands are `Suspect` and `Clear`.
+
 ## The problem
 
 40,000 renewals a second must be answered quickly through elections and slow disks, and no shard may ever have

@@ -60,3 +60,23 @@ We took it for queueing in the node, and meant to send such writes first. But th
 | the same, with the VM to itself | 0.20 s | 0.43 s |
 
 Refusals now come back so fast that the lab often cannot keep up with its own flood, and the run is void.
+
+## One policy, and the simulator runs it
+
+By then calls were refused in five places: as they were read, at the inbox, in the replica, before the log, and at a session's unsent answers.
+Three were in the server, where the simulator could not reach them, and its few nodes never came near the other two.
+
+The rules are now `internal/core/backpressure`, which is told how long a queue is and owns none. We first meant to move the queues there too. But the
+server's are shared between goroutines and the simulator's are not, so only the rules could be the same. The simulator has gained an inbox, which
+reorders calls by class as the real one does, and in three runs of ten it draws bounds as small as one call.
+
+Two things changed on the way.
+
+- **A queue refuses once it is full, and not if the call would overfill it.** Otherwise a bound below a call's weight starves that call for good.
+  The real bounds are far above any weight, so this costs them at most one call more.
+- **The log's backlog had included the cache of applied entries.** With a small bound, seed 29 refused every write for ever. The real bound is larger than
+  the cache, so no real server did; but it was right only by that accident. The leader now counts what it has proposed and not applied.
+
+The small bounds stay in force while the simulator requires a write within 2 s and the end of the reshape. At first they also stayed while it required
+every node to be served within 6 s, and a seed failed: its nodes had queued reads for up to 12 s, and were being served about ten a second. That is overload,
+under which no promise says how long a call waits in its node. So that last stage runs at the real bounds, as it did before.

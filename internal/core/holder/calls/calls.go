@@ -7,7 +7,7 @@
 // It does not know what an answer means, nor which stream is best. A method that finishes an Op of the
 // node's own gives that Op back, for the caller to take to whichever part has its Purpose.
 //
-// Every copy is made by copyFor, and every copy after the first is asked for by resend.
+// Every copy is made by copyFor, and only resend queues an Op for a second one.
 package calls
 
 import (

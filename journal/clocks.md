@@ -20,3 +20,14 @@ Corrected, the run passes with an allowance of 2.5 ms for each machine, and even
 
 That 2.5 ms was then the resolution. The machines drift apart by up to 19 ms in eight minutes, and one offset stands for a whole run, so an overlap under about 25 ms
 could still be missed. A drift for each machine, from a measurement before and one after, would narrow that.
+
+## Each machine now measures its own
+
+A file of offsets had to be made by hand, with a script that was not kept. So on [many machines](many-machines.md) the lab sets each clock by the first host's and
+compares the two every second, over UDP. The reference was read between the question and the answer, so half the round trip bounds the error, however unequal the two
+ways are. The judge interpolates between the readings, which takes out the drift.
+
+One slow exchange would then have set the allowance for the whole run, and exchanges are slowest in the storms that we most want to see into. But a clock cannot
+have drifted far since a quick exchange, so each reading is narrowed by its neighbours, at 200 µs a second: five times the drift above. In `drift_test.go`, nine
+seconds of answers that are 300 ms out leave the stated error under 4 ms. A clock that jumps breaks the assumption, and the jump is then added to the error.
+Between network namespaces, where the true error is nothing, two runs stated 0.7 and 0.8 ms. It has yet to meet real machines.

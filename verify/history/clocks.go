@@ -28,23 +28,28 @@ func ParseClocks(text string) (Clocks, error) {
 // correct wants every machine's clock or none, since one that was left out would seem to be true.
 func (c Clocks) correct(parts []*part) error {
 	for _, p := range parts {
-		if c == nil || len(p.Origins) == 0 {
+		if len(p.Origins) == 0 {
 			continue
 		}
 		ahead, measured := c[p.Origins[0].Machine]
 		if !measured {
 			return fmt.Errorf("the clock of %s is not among those measured", p.Origins[0].Machine)
 		}
-		p.setBack(ahead)
+		p.setBack(func(Time) time.Duration { return ahead })
 	}
 	return nil
 }
 
 // setBack moves every reading of the part's clock.
-func (p *part) setBack(by time.Duration) {
+func (p *part) setBack(by func(Time) time.Duration) {
 	move(p.ops, by, func(o *Op) []*Time { return []*Time{&o.Due, &o.Sent, &o.Attempt, &o.Ended} })
 	move(p.Folds, by, func(f *Fold) []*Time { return []*Time{&f.From, &f.To} })
-	move(p.Marks, by, func(n *Mark) []*Time { return []*Time{&n.At} })
+	move(p.Marks, by, func(n *Mark) []*Time {
+		if n.Phase == Began || n.Phase == Ended {
+			return nil // These were agreed on beforehand, and not read.
+		}
+		return []*Time{&n.At}
+	})
 	move(p.NodeChanges, by, func(n *NodeChange) []*Time { return []*Time{&n.At} })
 	move(p.ServerChanges, by, func(n *ServerChange) []*Time { return []*Time{&n.At} })
 	move(p.Steps, by, func(n *Step) []*Time { return []*Time{&n.At} })
@@ -54,11 +59,11 @@ func (p *part) setBack(by time.Duration) {
 	move(p.Skips, by, func(n *Skip) []*Time { return []*Time{&n.At} })
 }
 
-func move[T any](all []T, by time.Duration, times func(*T) []*Time) {
+func move[T any](all []T, by func(Time) time.Duration, times func(*T) []*Time) {
 	for i := range all {
 		for _, t := range times(&all[i]) {
 			if *t != 0 && *t != Never { // Those are no readings.
-				*t -= by
+				*t -= by(*t)
 			}
 		}
 	}

@@ -30,13 +30,15 @@ type part struct {
 // Load merges every journal found in or below the given paths.
 func Load(paths ...string) (*Record, error) { return Clocks(nil).Load(paths...) }
 
-// Load merges the journals, having set their times right.
+// Load merges the journals, having set their times right: by c, or else by the machines' own readings.
 func (c Clocks) Load(paths ...string) (*Record, error) {
 	parts, err := readParts(paths)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.correct(parts); err != nil {
+	if c == nil {
+		correctDrift(parts)
+	} else if err := c.correct(parts); err != nil {
 		return nil, err
 	}
 	r := new(Record)

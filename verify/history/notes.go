@@ -22,6 +22,7 @@ type Notes struct {
 	Usages         []Usage         `json:",omitempty"`
 	Skips          []Skip          `json:",omitempty"`
 	Remarks        []Remark        `json:",omitempty"`
+	ClockReadings  []ClockReading  `json:",omitempty"`
 	// Only [Pack] makes these.
 	Thinnings []Thinning `json:",omitempty"`
 	Folds     []Fold     `json:",omitempty"`
@@ -38,6 +39,7 @@ func (n Status) only() Notes        { return Notes{Statuses: []Status{n}} }
 func (n Configuration) only() Notes { return Notes{Configurations: []Configuration{n}} }
 func (n Usage) only() Notes         { return Notes{Usages: []Usage{n}} }
 func (n Skip) only() Notes          { return Notes{Skips: []Skip{n}} }
+func (n ClockReading) only() Notes  { return Notes{ClockReadings: []ClockReading{n}} }
 func (n Remark) only() Notes        { return Notes{Remarks: []Remark{n}} }
 
 // Add appends notes.
@@ -60,6 +62,7 @@ func (n *Notes) merge(m Notes) {
 	n.Usages = append(n.Usages, m.Usages...)
 	n.Skips = append(n.Skips, m.Skips...)
 	n.Remarks = append(n.Remarks, m.Remarks...)
+	n.ClockReadings = append(n.ClockReadings, m.ClockReadings...)
 	n.Thinnings = append(n.Thinnings, m.Thinnings...)
 	n.Folds = append(n.Folds, m.Folds...)
 }
@@ -107,7 +110,9 @@ type Setup struct {
 	RenewInterval time.Duration
 	Duration      time.Duration
 	// Voters are the names of the first voters. Empty if the lab did not start the servers.
-	Voters   []string
+	Voters []string
+	// Hosts are the servers that each had a machine, and a lab, of their own.
+	Hosts    []string `json:",omitempty"`
 	Timeline []Event
 	Limits   Limits
 }
@@ -200,6 +205,7 @@ type Stage string
 const (
 	Fired  Stage = "fired"
 	Missed Stage = "missed" // Noted beside Fired, if the phase that it was aimed at had passed.
+	Echoed Stage = "echoed" // Noted in place of Fired by every host but the first.
 	Lifted Stage = "lifted" // Its fault or its load ended.
 
 	// CatchingUp starts the clock of catchup_max_s, and CaughtUp stops it: from asking for a change
@@ -219,9 +225,10 @@ type Step struct {
 	// Event is an index into [Setup.Timeline].
 	Event int
 	Stage Stage
-	// With Fired: the servers and groups that the event's target resolved to, for the reader, and the
+	// With Fired: the servers and groups that the event's target and from resolved to, and the
 	// servers that a reconfigure adds and removes.
 	Target []string `json:",omitempty"`
+	From   []string `json:",omitempty"`
 	Add    []string `json:",omitempty"`
 	Remove []string `json:",omitempty"`
 	// During is the phase of the reshape that was in flight when it fired, if one was.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"tenure/verify/history"
 )
@@ -36,6 +37,42 @@ func (r *run) checkTimeline() (found []Violation) {
 		}
 	}
 	return found
+}
+
+// maxHostSkew is how far apart the hosts may fire one event. Those that wait for a change or a catch-up see
+// it a poll or two apart, and that adds up along a chain of events.
+const maxHostSkew = time.Second
+
+// checkHosts requires the servers' machines, each of which played the timeline by itself, to have played
+// the same one.
+func (r *run) checkHosts() (found []Violation) {
+	for _, host := range r.setup.Hosts {
+		if !slices.ContainsFunc(r.Origins, func(o history.Origin) bool { return o.Machine == host }) {
+			found = append(found, violation(Incomplete, nil, "the record lacks the machine of %s", host))
+		}
+	}
+	if len(r.setup.Hosts) == 0 || len(found) > 0 {
+		return found
+	}
+	for i := range r.setup.Timeline {
+		for _, fired := range r.steps(i, history.Fired) {
+			echoes := r.steps(i, history.Echoed)
+			other := slices.IndexFunc(echoes, func(e history.Step) bool {
+				return !sameNames(e.Target, fired.Target) || !sameNames(e.Remove, fired.Remove) || !sameNames(e.From, fired.From) || (e.At-fired.At).Abs() > maxHostSkew
+			})
+			switch {
+			case len(echoes) != len(r.setup.Hosts)-1:
+				found = append(found, violation(Timeline, nil, "%s fired on %d of %d hosts", r.eventName(i), len(echoes)+1, len(r.setup.Hosts)))
+			case other >= 0:
+				found = append(found, violation(Timeline, nil, "the hosts disagree on %s: %s, or %s", r.eventName(i), r.firing(fired), r.firing(echoes[other])))
+			}
+		}
+	}
+	return found
+}
+
+func (r *run) firing(s history.Step) string {
+	return fmt.Sprintf("%v at %s", slices.Concat(s.Target, s.From, s.Remove), r.clock(s.At))
 }
 
 // checkComplete keeps a run from passing for lack of evidence.
@@ -127,8 +164,8 @@ func (r *run) remarks() (remarks []string) {
 		}
 	}
 	if r.slack > 0 {
-		remarks = append(remarks, fmt.Sprintf("The journals come from several machines, whose clocks are stated to agree within %v. "+
-			"An overlap or a reordering shorter than that cannot be seen, and unled times may be off by as much.", r.slack))
+		remarks = append(remarks, fmt.Sprintf("The journals come from several machines, whose clocks are stated or measured to agree within %v. "+
+			"An overlap or a reordering shorter than that cannot be seen, and unled times may be off by as much.", r.slack.Round(time.Microsecond)))
 	}
 	for _, t := range r.Thinnings {
 		remarks = append(remarks, t.String())

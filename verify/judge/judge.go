@@ -116,7 +116,7 @@ func Run(record *history.Record) *Result {
 	unsteady := r.measureWaits(&res.Figures)
 	r.measureCluster(&res.Figures)
 
-	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkTimeline(), r.checkFinalVoters(),
+	res.Violations = slices.Concat(wrong, r.checkComplete(), r.checkTimeline(), r.checkHosts(), r.checkFinalVoters(),
 		r.checkNewcomers(), r.checkProbes(), r.checkExits(), unsteady, res.exceeded(r.setup.Limits))
 	switch {
 	case r.setup.Hollow:

@@ -77,6 +77,12 @@ func (s *story) pause(node int32, from, to float64) {
 		history.NodeChange{At: in(to), Nodes: []int32{node}, Now: history.Resumed})
 }
 
+func (s *story) onTwoHosts() {
+	s.Setups[0].Hosts = []string{"s1", "s2"}
+	s.Add(history.Origin{Machine: "s1"}, history.Origin{Machine: "s2"},
+		history.Step{At: in(1), Stage: history.Echoed, Remove: []string{"s3"}}, history.Step{At: in(20), Stage: history.Echoed, Event: 1})
+}
+
 // pauseEvent is the event that fires at 20 s.
 func (s *story) pauseEvent() *history.Event { return &s.Setups[0].Timeline[1] }
 
@@ -203,6 +209,15 @@ func TestRun(t *testing.T) {
 		{"an exit, unless the server had been removed",
 			func(s *story) { s.Add(history.ServerChange{At: in(8), Server: "s3", Now: history.Exited}) },
 			func(s *story) { s.ServerChanges[2].At = in(10) }, []string{"exit"}},
+
+		{"a host that left no record", func(s *story) { s.onTwoHosts(); s.Origins = s.Origins[:1] }, nil, []string{"incomplete-record"}},
+		{"an event that one host never fired", func(s *story) { s.onTwoHosts(); s.Steps = s.Steps[:6] }, nil, []string{"timeline"}},
+		{"hosts that took different servers for the leader",
+			func(s *story) { s.onTwoHosts(); s.Steps[6].Target = []string{"s2"} },
+			func(s *story) { s.Steps[4].Target = []string{"s2"} }, []string{"timeline"}},
+		{"a host that is out of step",
+			func(s *story) { s.onTwoHosts(); s.Steps[6].At = in(21.1) },
+			func(s *story) { s.Steps[6].At = in(20.2) }, []string{"timeline"}},
 
 		{"a written key with no final read", func(s *story) { s.drop(history.Read, 61, 61) }, nil, []string{"incomplete-record"}},
 		{"a lease with no final read", func(s *story) { s.drop(history.Lookup, 61, 61) }, nil, []string{"incomplete-record"}},

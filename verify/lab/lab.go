@@ -29,6 +29,7 @@ import (
 
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Run a workload on this machine, and judge it."`
+	Host     hostCommand     `cmd:"" help:"Run one of a workload's servers on this machine, and play its part of the timeline."`
 	Fleet    fleetCommand    `cmd:"" help:"Run one machine's share of a workload's nodes against servers elsewhere."`
 	Check    checkCommand    `cmd:"" help:"Merge records and judge them."`
 	Sim      simCommand      `cmd:"" help:"Run replicas and clients in a simulated world, under seeded faults."`

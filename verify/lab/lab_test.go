@@ -250,3 +250,72 @@ func TestSlowServersAreSlow(t *testing.T) {
 		})
 	}
 }
+
+// Four servers and two parts of the fleet each have a machine, and are told nothing once they have started.
+func TestEachMachinePlaysItsPart(t *testing.T) {
+	long(t)
+	addresses, err := network.Servers(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var hosts []string
+	for _, a := range addresses {
+		hosts = append(hosts, a.Addr().String())
+	}
+	workload := brief(t, 20,
+		"{id: swap, at_s: 0.5, do: reconfigure, add: [s4], remove: [s1]}",
+		"{after: swap.done, do: kill, target: [s1]}",
+		"{id: crash, after: swap.done, delay_s: 1, do: kill, target: [s2]}",
+		"{after: crash, delay_s: 1, do: start, target: [crash]}",
+		"{at_s: 12, do: pause, target: [rack], for_s: 3}",
+	)
+	out := t.TempDir()
+	start := func(machine string, args ...string) *process.Process {
+		cmd := process.Self(append(args, workload, "--hosts", strings.Join(hosts, ","), "--port", fmt.Sprint(addresses[0].Port()), "--out", filepath.Join(out, machine))...)
+		said := new(bytes.Buffer)
+		cmd.Stdout, cmd.Stderr = said, said
+		p, err := process.Start(cmd, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			p.Signal(syscall.SIGKILL)
+			t.Logf("%s: %v\n%s", machine, p.Wait(), said)
+		})
+		return p
+	}
+	parts := []*process.Process{start("0", "fleet", "--part", "0/2"), start("1", "fleet", "--part", "1/2")}
+	servers := []*process.Process{start("s1", "host", "--name", "s1", "--start-at", fmt.Sprint(time.Now().Unix()+15))}
+	for _, name := range []string{"s2", "s3", "s4"} {
+		servers = append(servers, start(name, "host", "--name", name))
+	}
+	for _, p := range parts {
+		if !p.Wait().Success() {
+			t.Fatal("a part of the fleet failed")
+		}
+	}
+	for _, p := range servers {
+		p.Signal(syscall.SIGTERM)
+	}
+	for _, p := range servers {
+		if !p.Wait().Success() {
+			t.Fatal("a host failed")
+		}
+	}
+
+	record, result := judged(t, out)
+	requireSome(t, record, history.OK, history.Write, history.Probe)
+	var diary []string
+	for _, c := range record.ServerChanges {
+		if c.At < result.Ended {
+			diary = append(diary, fmt.Sprint(c.Server, " ", c.Now))
+		}
+	}
+	const want = "s1 started, s1 stopping, s1 killed, s2 started, s2 stopping, s2 killed, s2 started, s3 started, s4 started"
+	if got := strings.Join(diary, ", "); got != want {
+		t.Errorf("the diary has %s", got)
+	}
+	if len(result.Servers) != 4 || len(record.ClockReadings) == 0 || record.ClockError() == 0 {
+		t.Errorf("%d servers were measured, and %d readings put the clocks within %v", len(result.Servers), len(record.ClockReadings), record.ClockError())
+	}
+}

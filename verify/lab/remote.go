@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"tenure/verify/history"
@@ -12,6 +11,7 @@ import (
 	"tenure/verify/lab/conductor"
 	"tenure/verify/lab/fleet"
 	"tenure/verify/lab/watch"
+	"tenure/verify/lab/workload"
 )
 
 // remoteBegan is when the timed period begins on the clock of a run over many machines. It leaves a
@@ -19,13 +19,11 @@ import (
 const remoteBegan = 24 * time.Hour
 
 type fleetCommand struct {
-	trialFlags
+	machineFlags
 	Part       part          `default:"0/1" placeholder:"I/N" help:"This machine's share of the nodes, from 0/N."`
-	Servers    []string      `required:"" placeholder:"ADDR" help:"The voters' addresses."`
-	Discovery  string        `placeholder:"SOURCE" help:"The nodes' outside source of addresses: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
-	StartAt    float64       `required:"" placeholder:"UNIXTIME" help:"When the timed period begins, the same on every machine. The state must be loaded by then."`
-	Certs      string        `type:"existingdir" placeholder:"DIR" help:"The authority's directory, with its key, from which each node is issued a certificate."`
-	ClockError time.Duration `default:"25ms" help:"How far this machine's wall clock may be from true."`
+	Servers    []string      `placeholder:"ADDR" help:"In place of --hosts: the addresses of voters that you run yourself."`
+	Discovery  string        `placeholder:"SOURCE" help:"The nodes' outside source of addresses: dns:HOST:PORT, srv:NAME, file:PATH or a URL (default: the first of --hosts)."`
+	ClockError time.Duration `default:"25ms" help:"With --servers: how far this machine's wall clock may be from true."`
 }
 
 type part struct{ i, n int }
@@ -46,24 +44,24 @@ func (f *fleetCommand) Run(ctx context.Context, p *program) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.Workload, err)
 	}
-	// The wall clock is read this once. If it jumps later, the run does not notice.
-	seconds, fraction := math.Modf(f.StartAt)
-	wait := time.Until(time.Unix(int64(seconds), int64(fraction*1e9)))
 	switch {
-	case wait <= 0 || wait >= remoteBegan:
-		return fmt.Errorf("--start-at is %v from now; it must be within the next %v", wait.Round(time.Second), remoteBegan)
+	case (len(f.Hosts) == 0) == (len(f.Servers) == 0):
+		return errors.New("give either --hosts or --servers")
 	case f.Part.n > w.Nodes:
 		return fmt.Errorf("%d nodes do not make %d parts", w.Nodes, f.Part.n)
+	case len(f.Hosts) > 0:
+		return f.besideHosts(ctx, p, whole, w)
 	}
-	name := fmt.Sprint("part-", f.Part.i)
-	origin := history.Origin{Name: name, Machine: name, ClockError: f.ClockError}
-	t, err := newTrial(f.trialFlags, w, clock.New(remoteBegan-wait), fleet.Config{Origin: origin, Part: f.Part.i, Parts: f.Part.n})
+	runClock, err := f.startClock()
+	if err != nil {
+		return err
+	}
+	t, err := f.newTrial(w, runClock)
 	if err != nil {
 		return err
 	}
 	defer t.remove()
-	t.Settings.Voters, t.Settings.Discovery, t.Settings.Authority = f.Servers, f.Discovery, f.Certs
-	if err := t.open(p.driver, nil); err != nil {
+	if err := t.open(p.driver, t.setup(p.driver, w)); err != nil {
 		return err
 	}
 	if f.Part.i == 0 {
@@ -72,21 +70,56 @@ func (f *fleetCommand) Run(ctx context.Context, p *program) error {
 			t.Remark("What %s (line %d) does to servers or the network was left to the user.", e.Label(), e.Line)
 		}
 	}
-	broke := f.conduct(ctx, t)
-	record, err := t.pack(ctx, broke)
-	if err == nil {
-		t.Say("the record is in %s; gather every part's, and judge them with `tenure-lab check`", record)
-	}
-	return errors.Join(broke, err)
+	return t.packPart(ctx, f.conduct(ctx, t, conductor.Alone))
 }
 
-func (f *fleetCommand) conduct(ctx context.Context, t *trial) error {
+// besideHosts plays the nodes' side of a workload whose servers are run by `host`.
+func (f *fleetCommand) besideHosts(ctx context.Context, p *program, whole, side *workload.Workload) error {
+	all, err := f.findHosts(ctx, whole)
+	if err != nil {
+		return err
+	}
+	runClock, err := all.followClock(ctx)
+	if err != nil {
+		return err
+	}
+	t, err := f.newTrial(side, runClock)
+	if err != nil {
+		return err
+	}
+	defer t.remove()
+	if err := all.open(t, p.driver, whole); err != nil {
+		return err
+	}
+	stopMeasuring, err := all.measureClock(t)
+	if err != nil {
+		return err
+	}
+	broke := f.conduct(ctx, t, conductor.Nodes)
+	stopMeasuring()
+	return t.packPart(ctx, broke)
+}
+
+func (f *fleetCommand) newTrial(w *workload.Workload, c clock.Clock) (*trial, error) {
+	name := fmt.Sprint("part-", f.Part.i)
+	origin := history.Origin{Name: name, Machine: name, ClockError: f.ClockError}
+	t, err := newTrial(f.trialFlags, w, c, fleet.Config{Origin: origin, Part: f.Part.i, Parts: f.Part.n})
+	if err != nil {
+		return nil, err
+	}
+	t.Settings.Voters = f.Servers
+	t.Settings.Discovery = f.Discovery
+	t.Settings.Authority = f.Certs
+	return t, nil
+}
+
+func (f *fleetCommand) conduct(ctx context.Context, t *trial, role conductor.Role) error {
 	watcher, nodes := watch.New(t.Rig), fleet.New(t.Rig, t.Config, nil)
 	defer nodes.Close()
-	c := conductor.New(t.Rig, conductor.Config{Fleet: nodes, Watcher: watcher})
+	c := conductor.New(t.Rig, conductor.Config{Role: role, Fleet: nodes, Watcher: watcher})
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if f.Part.i == 0 {
+	if f.Part.i == 0 && role == conductor.Alone {
 		go watcher.Follow(ctx, f.Servers)
 	}
 	preparing, cancel := context.WithTimeoutCause(ctx, remoteBegan-conductor.Notice-t.Now(), errors.New("the state was not loaded by --start-at"))

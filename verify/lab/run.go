@@ -27,8 +27,12 @@ import (
 	"tenure/verify/lab/workload"
 )
 
-// linger is the longest that the schema lets the lab hold a phase.
-const linger = 200 * time.Millisecond
+const (
+	// linger is the longest that the schema lets the lab hold a phase.
+	linger = 200 * time.Millisecond
+
+	foundPatience = 30 * time.Second
+)
 
 type runCommand struct {
 	trialFlags
@@ -44,8 +48,11 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkMachine(w); err != nil {
+	if err := checkMachine(w); err != nil {
 		return err
+	}
+	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
+		return fmt.Errorf("this machine cannot serve DNS: %w", err)
 	}
 	if (dropsPackets(w) || w.Does(workload.StallDisk) || r.Packets > 0) && !network.Isolated() {
 		return isolate(ctx, p.args)
@@ -64,7 +71,9 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 		return err
 	}
 	defer source.Close()
-	if err := t.open(p.driver, w.ServerNames()[:w.Servers]); err != nil {
+	setup := t.setup(p.driver, w)
+	setup.Voters = w.ServerNames()[:w.Servers]
+	if err := t.open(p.driver, setup); err != nil {
 		return err
 	}
 	record, err := t.pack(ctx, r.conduct(ctx, t, cluster.Config{Addresses: addresses, Firewall: firewall}, source))
@@ -84,7 +93,7 @@ func aimsAtPhase(w *workload.Workload) bool {
 }
 
 // checkMachine refuses a run whose faults could not be made, before anything starts.
-func (r *runCommand) checkMachine(w *workload.Workload) error {
+func checkMachine(w *workload.Workload) error {
 	if err := disk.CanStall(); err != nil && w.Does(workload.StallDisk) {
 		return fmt.Errorf("this machine cannot make a stall_disk: %w", err)
 	}
@@ -95,9 +104,6 @@ func (r *runCommand) checkMachine(w *workload.Workload) error {
 	var files syscall.Rlimit
 	if need := uint64(w.Nodes) + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Max < need {
 		return fmt.Errorf("%d nodes need at least %d open files in a server, and the limit is %d; see ulimit -Hn", w.Nodes, need, files.Max)
-	}
-	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
-		return fmt.Errorf("this machine cannot serve DNS: %w", err)
 	}
 	return nil
 }
@@ -171,11 +177,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, source *discovery.Source) (err error) {
 	seating := seat(t)
 	t.Cores, cfg.Seats, cfg.Logs = seating.Fleet, seating.Seats, t.Logs
-	root := cmp.Or(r.Data, t.out)
-	if err := os.MkdirAll(root, 0o755); err != nil {
-		return err
-	}
-	if cfg.Disks, err = os.MkdirTemp(root, "data-"); err != nil {
+	if cfg.Disks, err = makeDisks(cmp.Or(r.Data, t.out)); err != nil {
 		return err
 	}
 	defer os.RemoveAll(cfg.Disks)
@@ -192,7 +194,9 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 		Publish: func(voters []system.Server) error { return source.Publish(system.Addresses(voters)) },
 	})
 
-	if err := servers.Found(ctx); err != nil {
+	founding, cancel := context.WithTimeout(ctx, foundPatience)
+	defer cancel()
+	if err := servers.Found(founding); err != nil {
 		return err
 	}
 	if err := nodes.Prepare(ctx); err != nil {
@@ -205,6 +209,14 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	c.Revive()
 	defer watcher.Settle()
 	return nodes.Finish(ctx)
+}
+
+// makeDisks makes a directory in root for the servers' disks.
+func makeDisks(root string) (string, error) {
+	if err := os.MkdirAll(root, 0o755); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(root, "data-")
 }
 
 // seat divides the cores, and says where that falls short of the workload.

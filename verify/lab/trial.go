@@ -27,7 +27,7 @@ import (
 
 const progressEvery = 5 * time.Second
 
-// trialFlags are those that `run` and `fleet` share.
+// trialFlags are those that `run`, `host` and `fleet` share.
 type trialFlags struct {
 	Workload string  `arg:"" type:"path" help:"A YAML file; see workloads/SCHEMA.md."`
 	Seed     *uint64 `help:"In place of the workload's."`
@@ -109,7 +109,7 @@ func scratchRoot(w *workload.Workload, parts int, fallback string) string {
 	perSecond := float64(w.Shards)/w.RenewInterval.Seconds() + float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS
 	var fs unix.Statfs_t
 	if unix.Access(memory, unix.W_OK) != nil || unix.Statfs(memory, &fs) != nil ||
-		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*w.Duration.Seconds()*bytesPerRequest/float64(parts)+spare {
+		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*w.Duration.Seconds()*bytesPerRequest/float64(max(parts, 1))+spare {
 		return fallback
 	}
 	return memory
@@ -139,12 +139,11 @@ func (t *trial) say(format string, args ...any) {
 	fmt.Printf("%9s  %s\n", at, fmt.Sprintf(format, args...))
 }
 
-// open opens the system once its settings are complete, and notes what is being run.
-func (t *trial) open(driver system.Driver, voters []string) (err error) {
-	w := t.Plan.Workload
+// setup says what is being run, as far as that does not depend on who starts the servers.
+func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup {
 	setup := history.Setup{
 		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
-		TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration, Voters: voters,
+		TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration,
 		Limits: history.Limits{
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
@@ -158,8 +157,13 @@ func (t *trial) open(driver system.Driver, voters []string) (err error) {
 	for _, e := range w.Timeline {
 		setup.Timeline = append(setup.Timeline, history.Event{ID: e.ID, Do: string(e.Do), Excuse: e.Excuse, Steady: e.Steady, Expect: history.Stage(e.Expect)})
 	}
+	return setup
+}
+
+// open opens the system once its settings are complete, and notes what is being run.
+func (t *trial) open(driver system.Driver, setup history.Setup) (err error) {
 	t.Note(setup)
-	t.Say("%s on %s, seed %d; output in %s", w.Name, setup.System, w.Seed, t.out)
+	t.Say("%s on %s, seed %d; output in %s", setup.Name, setup.System, setup.Seed, t.out)
 	t.System, err = driver.Open(t.Settings)
 	return err
 }
@@ -170,6 +174,9 @@ func (t *trial) play(ctx context.Context, c *conductor.Conductor, began history.
 	playing, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
+		if t.Parts == 0 {
+			return // There are no nodes here to speak of.
+		}
 		t.Sleep(playing, began+progressEvery)
 		clock.Every(playing, progressEvery, func() bool { t.Say("%s", c.Fleet.Summary()); return true })
 	}()
@@ -196,4 +203,13 @@ func (t *trial) pack(ctx context.Context, broke error) (record string, err error
 	}
 	record = filepath.Join(t.out, "record")
 	return record, errors.Join(t.Journal.Close(), history.Pack(t.Journals, record, thin), t.remove())
+}
+
+// packPart packs one machine's part of a run over many.
+func (t *trial) packPart(ctx context.Context, broke error) error {
+	record, err := t.pack(ctx, broke)
+	if err == nil {
+		t.Say("the record is in %s; gather every machine's, and judge them with `tenure-lab check`", record)
+	}
+	return errors.Join(broke, err)
 }

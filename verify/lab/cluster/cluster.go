@@ -22,12 +22,13 @@ import (
 	"tenure/verify/lab/workload"
 )
 
-const foundPatience = 30 * time.Second
-
 // Config says where the servers live.
 type Config struct {
 	// Addresses has one for each of the workload's ServerNames.
 	Addresses []netip.AddrPort
+	// Only, if it is set, names the one server that is on this machine. The others' condition is followed
+	// all the same, since an event's target depends on it, but their own machines bring it about.
+	Only string
 	// Disks and Logs are directories.
 	Disks, Logs string
 	Seats       [][]int
@@ -64,6 +65,10 @@ func New(rig *system.Rig, cfg Config, watcher *watch.Watcher) (*Cluster, error) 
 func (c *Cluster) add(ctx context.Context, name string, address netip.AddrPort) (err error) {
 	port := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(address.Addr(), address.Port()+offset) }
 	s := &Server{cluster: c, Server: system.Server{Name: name, Address: address, Peer: port(1), PeerListen: port(1)}}
+	if c.elsewhere(name) {
+		c.Servers = append(c.Servers, s)
+		return nil
+	}
 	if name != fmt.Sprint("s", watch.Number(name)) {
 		c.rig.Remark("The record knows a probed server only as sN, so the delays of %s's answers were not judged.", name)
 	}
@@ -88,6 +93,8 @@ func (c *Cluster) add(ctx context.Context, name string, address netip.AddrPort) 
 	return nil
 }
 
+func (c *Cluster) elsewhere(name string) bool { return c.cfg.Only != "" && c.cfg.Only != name }
+
 // Server returns the one with that name, or nil.
 func (c *Cluster) Server(name string) *Server {
 	if i := slices.IndexFunc(c.Servers, func(s *Server) bool { return s.Name == name }); i >= 0 {
@@ -98,8 +105,6 @@ func (c *Cluster) Server(name string) *Server {
 
 // Found starts the first voters, and returns when they are a cluster with a leader.
 func (c *Cluster) Found(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, foundPatience)
-	defer cancel()
 	var voters []system.Server
 	for _, name := range c.rig.Plan.ServerNames()[:c.rig.Plan.Servers] {
 		if err := c.Server(name).Start(workload.DiskKept); err != nil {
@@ -110,8 +115,10 @@ func (c *Cluster) Found(ctx context.Context) error {
 	if err := c.await(ctx, voters, "answer", c.watcher.Answered); err != nil {
 		return err
 	}
-	if err := c.rig.System.Found(ctx, voters); err != nil {
-		return fmt.Errorf("found the cluster: %w", err)
+	if !c.elsewhere(voters[0].Name) { // One machine does it for all.
+		if err := c.rig.System.Found(ctx, voters); err != nil {
+			return fmt.Errorf("found the cluster: %w", err)
+		}
 	}
 	return c.await(ctx, voters, "become a voter", func(name string) bool { return c.watcher.CaughtUp(name, 0) })
 }
@@ -120,7 +127,7 @@ func (c *Cluster) await(ctx context.Context, servers []system.Server, what strin
 	for _, s := range servers {
 		clock.Every(ctx, 10*time.Millisecond, func() bool { return !has(s.Name) && c.Server(s.Name).Running() })
 		if !has(s.Name) {
-			return fmt.Errorf("%s did not %s; see %s", s.Name, what, c.Server(s.Name).logPath())
+			return fmt.Errorf("%s did not %s; see %s on its machine", s.Name, what, c.Server(s.Name).logPath())
 		}
 	}
 	return nil

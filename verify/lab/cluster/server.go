@@ -49,19 +49,28 @@ type Server struct {
 
 // A life is one process.
 type life struct {
-	*process.Process
-	killed bool
-	pauses int
-	over   chan struct{} // Closed when it has ended, and that has been noted.
+	*process.Process        // Nil if the server is elsewhere.
+	end              func() // Stops watching it.
+	killed           bool
+	pauses           int
+	over             chan struct{} // Closed when it has ended, and that has been noted.
 }
 
+func (s *Server) elsewhere() bool { return s.cluster.elsewhere(s.Name) }
+
 func (s *Server) note(now history.Condition) {
+	if s.elsewhere() {
+		return
+	}
 	s.cluster.rig.Note(history.ServerChange{At: s.cluster.rig.Now(), Server: s.Name, Now: now})
 }
 
 func (s *Server) logPath() string { return filepath.Join(s.cluster.cfg.Logs, s.Name+".log") }
 
 func (s *Server) withDisk(f func() error) error {
+	if s.elsewhere() {
+		return nil
+	}
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
 	return f()
@@ -86,7 +95,9 @@ func (s *Server) Running() bool {
 	return s.running()
 }
 
-func (s *Server) running() bool { return s.life != nil && !s.life.killed && s.life.Running() }
+func (s *Server) running() bool {
+	return s.life != nil && !s.life.killed && (s.elsewhere() || s.life.Running())
+}
 
 // Sound reports whether the server is running, and not paused, cut or stalled.
 func (s *Server) Sound() bool {
@@ -108,6 +119,9 @@ func (s *Server) Start(onDisk string) error {
 	if last != nil {
 		<-last.over
 	}
+	if s.elsewhere() {
+		return s.expect()
+	}
 	var err error
 	switch onDisk {
 	case workload.DiskEmpty:
@@ -122,6 +136,25 @@ func (s *Server) Start(onDisk string) error {
 		return fmt.Errorf("start %s: %w", s.Name, err)
 	}
 	return nil
+}
+
+func (s *Server) restorePower() error {
+	powerOn := s.powerOn
+	if powerOn == nil {
+		return nil
+	}
+	s.powerOn = nil
+	return powerOn()
+}
+
+// expect takes it that the server's own machine is starting it.
+func (s *Server) expect() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ctx, ended := context.WithCancel(context.Background())
+	s.life = &life{end: ended, over: make(chan struct{})}
+	close(s.life.over) // Its own machine waits for it to end.
+	return errors.Join(s.restorePower(), s.cluster.watcher.Observe(ctx, s.Name, s.Address.String()))
 }
 
 func (s *Server) spawn(newcomer bool) error {
@@ -139,11 +172,8 @@ func (s *Server) spawn(newcomer bool) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.powerOn != nil {
-		if err := s.powerOn(); err != nil {
-			return err
-		}
-		s.powerOn = nil
+	if err := s.restorePower(); err != nil {
+		return err
 	}
 	var prepare []func() error
 	if rig.Plan.Does(workload.SlowSync) { // Otherwise syncs are spared the trip through the lab.
@@ -154,10 +184,10 @@ func (s *Server) spawn(newcomer bool) error {
 		return err
 	}
 	rig.Note(history.ServerChange{At: rig.Now(), Server: s.Name, Now: history.Started, Newcomer: newcomer})
-	s.life = &life{Process: p, over: make(chan struct{})}
 	ctx, ended := context.WithCancel(context.Background())
+	s.life = &life{Process: p, end: ended, over: make(chan struct{})}
 	go s.measure(ctx, p)
-	go s.mourn(s.life, ended)
+	go s.mourn(s.life)
 	return s.cluster.watcher.Watch(ctx, s.Name, s.Address.String())
 }
 
@@ -182,9 +212,9 @@ func (s *Server) measure(ctx context.Context, p *process.Process) {
 	})
 }
 
-func (s *Server) mourn(l *life, ended func()) {
+func (s *Server) mourn(l *life) {
 	defer close(l.over)
-	defer ended()
+	defer l.end()
 	state, rig := l.Wait(), s.cluster.rig
 	s.cluster.unseat(s)
 	s.mu.Lock()
@@ -214,6 +244,10 @@ func (s *Server) Kill(how string) (wait func(), err error) {
 	}
 	if how == workload.Power && s.powerOn == nil {
 		s.powerOn, err = s.cluster.cfg.Firewall.Drop([]network.Span{s.Span()}, []network.Span{network.Everywhere}, false)
+	}
+	if s.elsewhere() {
+		l.end()
+		return func() {}, err
 	}
 	var grace time.Duration
 	if how == workload.Term {
@@ -257,7 +291,7 @@ func (s *Server) Pause() (resume func()) {
 // undo a throttle, nor a throttle's next slice a pause.
 func (s *Server) stopOrContinue() {
 	switch {
-	case s.life == nil:
+	case s.life == nil, s.elsewhere():
 	case s.life.pauses > 0 || s.offSlices > 0:
 		s.life.Signal(syscall.SIGSTOP)
 	default:
@@ -294,6 +328,9 @@ func (s *Server) addOffSlices(n int) {
 
 // SlowSyncs adds delay to each of the server's syncs, until lift is called. It outlasts a restart.
 func (s *Server) SlowSyncs(delay time.Duration) (lift func()) {
+	if s.elsewhere() {
+		return func() {}
+	}
 	end := s.syncs.Slow(delay)
 	return func() { s.cluster.rig.Remark("%d syncs of %s were each delayed by %v.", end(), s.Name, delay) }
 }

@@ -20,9 +20,9 @@ type action func(context.Context) (follow func() bool, err error)
 // prepare resolves an event's lists, and returns what it will do.
 func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 	var err1, err2, err3 error
-	var from, remove cast
+	var remove cast
 	e.target, err1 = c.resolve(e, e.Target)
-	from, err2 = c.resolve(e, e.From)
+	e.from, err2 = c.resolve(e, e.From)
 	remove, err3 = c.resolve(e, e.Remove)
 	e.remove = remove.names()
 	if e.Do == workload.Undo && !c.event(e.Undoes).resolved.Load() {
@@ -51,7 +51,7 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}
-		return c.fault(ctx, e, from)
+		return c.fault(ctx, e)
 	}, nil
 }
 
@@ -164,7 +164,7 @@ func (c *Conductor) undo(ctx context.Context, e *event, due history.Time) (func(
 }
 
 // fault imposes a pause, cut, slow_net, slow_sync, throttle or stall_disk.
-func (c *Conductor) fault(ctx context.Context, e *event, from cast) (func() bool, error) {
+func (c *Conductor) fault(ctx context.Context, e *event) (func() bool, error) {
 	var lift sequel
 	var err error
 	switch e.Do {
@@ -173,7 +173,7 @@ func (c *Conductor) fault(ctx context.Context, e *event, from cast) (func() bool
 			func(s *cluster.Server) error { lift.then(s.Pause()); return nil },
 			func(nodes []workload.Range) error { lift.then(c.Fleet.Pause(nodes)); return nil })
 	case workload.Cut:
-		err = c.cut(e, from, &lift)
+		err = c.cut(e, &lift)
 	case workload.SlowNet:
 		err = e.target.each(func(s *cluster.Server) error { lift.then(s.Slow(e.MbitS, e.NetDelay)); return nil }, nil)
 	case workload.SlowSync:
@@ -197,14 +197,14 @@ func (c *Conductor) fault(ctx context.Context, e *event, from cast) (func() bool
 	}, err
 }
 
-func (c *Conductor) cut(e *event, from cast, lift *sequel) error {
+func (c *Conductor) cut(e *event, lift *sequel) error {
 	_ = e.target.each(
 		func(s *cluster.Server) error { lift.then(s.Cut()); return nil },
 		func(nodes []workload.Range) error { lift.then(c.Fleet.Cut(nodes)); return nil })
 	if c.Firewall == nil {
 		return nil
 	}
-	mend, err := c.Firewall.Drop(e.target.spans(), from.spans(), e.OneWay)
+	mend, err := c.Firewall.Drop(e.target.spans(), e.from.spans(), e.OneWay)
 	if err == nil {
 		lift.add(mend)
 	}

@@ -56,7 +56,7 @@ func (c *Conductor) resolveWord(e *event, word string, k *cast) error {
 	}
 	switch word {
 	case workload.Leader:
-		leader, _ := c.Watcher.Leader()
+		leader := c.leader()
 		if leader == "" {
 			return errors.New("no leader is known")
 		}
@@ -78,7 +78,7 @@ func (c *Conductor) resolveWord(e *event, word string, k *cast) error {
 }
 
 func (c *Conductor) addFollower(e *event, k *cast) error {
-	leader, _ := c.Watcher.Leader()
+	leader := c.leader()
 	voters, named := c.Watcher.Voters(), slices.Concat(e.Target, e.Remove, e.Add, e.target.words, k.words)
 	for _, s := range c.Cluster.Servers {
 		if s.Name != leader && slices.Contains(voters, s.Name) && s.Sound() && !slices.Contains(named, s.Name) {

@@ -32,6 +32,7 @@ const (
 
 // Config is what the timeline acts on.
 type Config struct {
+	Role    Role
 	Fleet   *fleet.Fleet
 	Watcher *watch.Watcher
 	// Cluster is nil if the servers are elsewhere. The timeline must then be a workload's NodeSide.
@@ -65,9 +66,9 @@ type event struct {
 	stages map[workload.Stage]*moment
 	// undone is reached when its effect is to end, and lifted when a fault has.
 	undone, lifted *moment
-	// resolved is set when target and remove are.
-	resolved atomic.Bool
-	target   cast
+	// resolved is set when target, from and remove are.
+	resolved     atomic.Bool
+	target, from cast
 	reshape
 }
 
@@ -189,7 +190,7 @@ func (c *Conductor) fire(ctx context.Context, e *event, due history.Time, missed
 		return
 	}
 	now := c.rig.Now()
-	c.rig.Note(history.Step{At: now, Event: e.Index, Stage: history.Fired, Target: e.target.words, Add: e.Add, Remove: e.remove, During: c.phase()})
+	c.noteStep(history.Step{At: now, Event: e.Index, Stage: history.Fired, Target: e.target.words, From: e.from.words, Add: e.Add, Remove: e.remove, During: c.phase()})
 	c.rig.Say("%s", e.describe())
 	if missed {
 		c.step(e, history.Missed)
@@ -216,7 +217,7 @@ func (c *Conductor) finish(e *event) {
 }
 
 func (c *Conductor) step(e *event, stage history.Stage) {
-	c.rig.Note(history.Step{At: c.rig.Now(), Event: e.Index, Stage: stage})
+	c.noteStep(history.Step{At: c.rig.Now(), Event: e.Index, Stage: stage})
 	// What others may wait for is worth a line, and so is a surprise.
 	awaited := e.ID != "" && stage != history.CatchingUp && stage != history.CaughtUp
 	if awaited || stage == history.Missed {

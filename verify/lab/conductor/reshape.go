@@ -43,6 +43,7 @@ func (c *Conductor) phasesOf(change system.Change) *phases {
 func (c *Conductor) heed(server string, sign system.Sign) {
 	now := c.rig.Now()
 	switch {
+	case c.apart() && !sign.Fetching: // The other machines cannot see it.
 	case sign.Entered != 0:
 		c.phasesOf(sign.Entered).entered.reach(now)
 	case sign.Left != 0:
@@ -76,7 +77,7 @@ func (c *Conductor) phase() string {
 	defer c.mu.Unlock()
 	for _, e := range c.events {
 		switch {
-		case !e.inFlight || e.phases == nil:
+		case !e.inFlight || e.phases == nil || c.apart():
 		case e.phases.left.reached():
 			return Phases[2]
 		case e.phases.entered.reached():
@@ -121,16 +122,29 @@ func (c *Conductor) reconfigure(ctx context.Context, e *event) (func() bool, err
 		clock.Every(ctx, time.Millisecond, func() bool {
 			return slices.ContainsFunc(added.servers, func(s *cluster.Server) bool { return s.Sound() && !c.Watcher.Answered(s.Name) })
 		})
-		turn.await(ctx)
-		voters, change, outcome := c.ask(ctx, e, asked)
-		if outcome == "" {
-			outcome = c.follow(ctx, e, change)
+		if c.apart() {
+			go c.watchForJoint(ctx, e)
 		}
+		voters, outcome := c.change(ctx, e, turn, asked)
 		if outcome != "" {
 			c.conclude(ctx, e, outcome, voters)
 		}
 		return outcome != ""
 	}, err
+}
+
+// change sees a reconfigure through, once its turn has come. It has no outcome if the timed period ends first.
+func (c *Conductor) change(ctx context.Context, e *event, turn, asked *moment) (voters []string, outcome history.Stage) {
+	if c.Role == Observer {
+		outcome = c.observe(ctx, e)
+		return c.wanted(e), outcome
+	}
+	turn.await(ctx)
+	voters, change, outcome := c.ask(ctx, e, asked)
+	if outcome == "" {
+		outcome = c.follow(ctx, e, change)
+	}
+	return voters, outcome
 }
 
 // ask asks for the change until it is in flight, or has an outcome without that.

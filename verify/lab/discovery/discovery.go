@@ -1,5 +1,5 @@
 // Package discovery is the outside source from which the lab's nodes learn of voters that they have
-// never met: a file, or the A records of a real DNS server.
+// never met: a file, the same over HTTP, or the A records of a real DNS server.
 package discovery
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -33,7 +34,9 @@ type Source struct {
 
 	path string
 	line func(netip.AddrPort) string
-	dns  *process.Process // Nil for a file.
+	// At most one of these is set.
+	dns *process.Process
+	web *http.Server
 }
 
 // File makes a source that is a file in dir.
@@ -42,6 +45,25 @@ func File(dir string, voters []netip.AddrPort) (*Source, error) {
 	s.Name = "file:" + s.path
 	return s, s.Publish(voters)
 }
+
+// HTTP makes a source that other machines can ask, at URL(at).
+func HTTP(dir string, at netip.AddrPort, voters []netip.AddrPort) (*Source, error) {
+	s, err := File(dir, voters)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", at.String())
+	if err != nil {
+		return nil, err
+	}
+	s.Name = URL(at)
+	s.web = &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, s.path) })}
+	go s.web.Serve(listener)
+	return s, nil
+}
+
+// URL is the name of the HTTP source at that address.
+func URL(at netip.AddrPort) string { return "http://" + at.String() + "/voters" }
 
 // CanDNS returns what is missing for DNS, if anything.
 func CanDNS() error {
@@ -105,8 +127,11 @@ func (s *Source) Publish(voters []netip.AddrPort) error {
 	return nil
 }
 
-// Close ends the DNS server, if there is one.
+// Close ends the source's server, if it has one.
 func (s *Source) Close() {
+	if s.web != nil {
+		s.web.Close()
+	}
 	if s.dns != nil {
 		s.dns.Signal(syscall.SIGKILL)
 		s.dns.Wait()

@@ -92,6 +92,8 @@ func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
 			return nil, err
 		}
 		args = append(args, "--certs", dir)
+	} else if !s.Address.Addr().IsLoopback() {
+		args = append(args, "--insecure")
 	}
 	if t.Program != "" {
 		return exec.Command(t.Program, args...), nil

@@ -42,7 +42,7 @@ type Config struct {
 	// Logs is the directory for what workers print.
 	Logs  string
 	Cores []int
-	// Part of Parts is this machine's share of the nodes.
+	// Part of Parts is this machine's share of the nodes. With no Parts it has none.
 	Part, Parts int
 	// OwnAddresses makes each node connect from an address of its own on loopback.
 	OwnAddresses bool
@@ -50,13 +50,18 @@ type Config struct {
 
 // Share returns this machine's nodes.
 func (c Config) Share() workload.Range {
+	if c.Parts == 0 {
+		return workload.Range{First: 0, Last: -1}
+	}
 	n := c.Settings.Workload.Nodes
 	return workload.Range{First: n * c.Part / c.Parts, Last: n*(c.Part+1)/c.Parts - 1}
 }
 
 // MeasureEvery is how often the tool notes its own use of the machine. With many machines it is seldom,
 // or those notes would be most of a thinned record.
-func (c Config) MeasureEvery() time.Duration { return time.Duration(min(c.Parts, 10)) * time.Second }
+func (c Config) MeasureEvery() time.Duration {
+	return time.Duration(min(max(c.Parts, 1), 10)) * time.Second
+}
 
 // A Fleet is one machine's share of the nodes. It follows the condition of the others too, since a
 // request falls only to a node that is up.

@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strconv"
 	"sync"
@@ -17,6 +18,9 @@ type Firewall struct {
 	mu     sync.Mutex
 	conn   *nftables.Conn
 	tables int
+	prefix string // Of their names.
+	// machines is nil where all is on loopback.
+	machines []netip.AddrPort
 }
 
 // NewFirewall checks that the kernel can drop packets for us. It works only in the lab's own
@@ -30,7 +34,7 @@ func NewFirewall() (*Firewall, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Firewall{conn: conn}
+	f := &Firewall{conn: conn, prefix: "fault"}
 	lift, err := f.Drop([]Span{Nodes(0, 0)}, []Span{Nodes(0, 0)}, true)
 	if err != nil {
 		return nil, err
@@ -43,19 +47,12 @@ func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, er
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.tables++
-	table := f.conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "fault" + strconv.Itoa(f.tables)})
-	// Packets are dropped as they arrive. A drop on the way out would be reported to the sender.
-	chain := f.conn.AddChain(&nftables.Chain{
-		Name: "arriving", Table: table, Type: nftables.ChainTypeFilter,
-		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
-	})
-	targets, err1 := f.addSet(table, "target", target)
-	others, err2 := f.addSet(table, "from", from)
-	f.conn.AddRule(dropRule(chain, others, targets))
-	if !oneWay {
-		f.conn.AddRule(dropRule(chain, targets, others))
+	table := f.conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: f.prefix + strconv.Itoa(f.tables)})
+	addRules := f.addLoopbackRules
+	if f.machines != nil {
+		addRules = f.addMachineRules
 	}
-	if err := errors.Join(err1, err2, f.conn.Flush()); err != nil {
+	if err := errors.Join(addRules(table, target, from, oneWay), f.conn.Flush()); err != nil {
 		return nil, fmt.Errorf("add nftables rules: %w", err)
 	}
 	return func() error {
@@ -64,6 +61,18 @@ func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, er
 		f.conn.DelTable(table)
 		return f.conn.Flush()
 	}, nil
+}
+
+// addLoopbackRules drops packets as they arrive. A drop on the way out would be reported to the sender.
+func (f *Firewall) addLoopbackRules(table *nftables.Table, target, from []Span, oneWay bool) error {
+	chain := f.addChain(table, "arriving", nftables.ChainHookInput)
+	targets, err1 := f.addSet(table, "target", target)
+	others, err2 := f.addSet(table, "from", from)
+	f.addRule(chain, expr.VerdictDrop, between(others, targets))
+	if !oneWay {
+		f.addRule(chain, expr.VerdictDrop, between(targets, others))
+	}
+	return errors.Join(err1, err2)
 }
 
 func (f *Firewall) addSet(table *nftables.Table, name string, spans []Span) (*nftables.Set, error) {
@@ -91,7 +100,18 @@ func merge(spans []Span) (merged []Span) {
 	return merged
 }
 
-func dropRule(chain *nftables.Chain, sources, destinations *nftables.Set) *nftables.Rule {
+func (f *Firewall) addChain(table *nftables.Table, name string, hook *nftables.ChainHook) *nftables.Chain {
+	return f.conn.AddChain(&nftables.Chain{
+		Name: name, Table: table, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter,
+	})
+}
+
+func (f *Firewall) addRule(chain *nftables.Chain, verdict expr.VerdictKind, matches ...[]expr.Any) {
+	f.conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: append(slices.Concat(matches...), &expr.Verdict{Kind: verdict})})
+}
+
+// between matches the packets from one of the sources to one of the destinations.
+func between(sources, destinations *nftables.Set) []expr.Any {
 	const source, destination = 12, 16 // Offsets in the IPv4 header.
 	in := func(offset uint32, set *nftables.Set) []expr.Any {
 		return []expr.Any{
@@ -99,6 +119,5 @@ func dropRule(chain *nftables.Chain, sources, destinations *nftables.Set) *nftab
 			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
 		}
 	}
-	drop := []expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}}
-	return &nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(in(source, sources), in(destination, destinations), drop)}
+	return slices.Concat(in(source, sources), in(destination, destinations))
 }

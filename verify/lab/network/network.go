@@ -21,7 +21,9 @@ type Span struct{ First, Last netip.Addr }
 // Everywhere holds every address, the lab's too.
 var Everywhere = Span{netip.IPv4Unspecified(), netip.AddrFrom4([4]byte{255, 255, 255, 255})}
 
-// Node returns a node's address, in 127.16.0.0/12.
+var nodeAddresses = netip.MustParsePrefix("127.16.0.0/12")
+
+// Node returns a node's address, one of nodeAddresses.
 func Node(n int) netip.Addr { return offset(127<<24|16<<16, n) }
 
 // Nodes returns the addresses of the nodes from first to last.

@@ -35,6 +35,7 @@ type Watcher struct {
 	members  map[string]string // Every address heard of, by name.
 	leader   string
 	term     uint64
+	reigns   []reign // Of each leader heard of, in order.
 	goal     goal
 	newest   history.Configuration
 	probe    history.Op
@@ -45,10 +46,17 @@ type Watcher struct {
 // A view is what is known of one process of a server.
 type view struct {
 	contact  system.Contact
+	recorded bool // False if that is left to the lab on the server's own machine.
 	answered bool
 	// level is when the leader was asked for the latest commit index that this server, as a voter, has
 	// been seen to reach.
 	level history.Time
+}
+
+// A reign begins when the watcher hears of a leader.
+type reign struct {
+	leader string
+	since  history.Time
 }
 
 // A goal is a leader's commit index, and when it was asked for.
@@ -64,11 +72,20 @@ func New(rig *system.Rig) *Watcher {
 
 // Watch watches a server until ctx ends.
 func (w *Watcher) Watch(ctx context.Context, name, address string) error {
+	return w.watch(ctx, name, address, true)
+}
+
+// Observe keeps up with a server that another lab watches. It neither probes it nor records what it says.
+func (w *Watcher) Observe(ctx context.Context, name, address string) error {
+	return w.watch(ctx, name, address, false)
+}
+
+func (w *Watcher) watch(ctx context.Context, name, address string, recorded bool) error {
 	contact, err := w.rig.System.Dial(address)
 	if err != nil {
 		return err
 	}
-	v := &view{contact: contact}
+	v := &view{contact: contact, recorded: recorded}
 	w.mu.Lock()
 	w.views[name] = v
 	w.mu.Unlock()
@@ -78,7 +95,9 @@ func (w *Watcher) Watch(ctx context.Context, name, address string) error {
 		clock.Every(ctx, period/10, func() bool { return !w.ask(ctx, name, v) })
 		clock.Every(ctx, period, func() bool { w.ask(ctx, name, v); return true })
 	}()
-	go clock.Every(ctx, period, func() bool { w.sendProbe(name, contact); return true })
+	if recorded {
+		go clock.Every(ctx, period, func() bool { w.sendProbe(name, contact); return true })
+	}
 	return nil
 }
 
@@ -136,7 +155,9 @@ func (w *Watcher) ask(ctx context.Context, name string, v *view) bool {
 		c.At, c.Server = d.At, name
 		notes = append(notes, c)
 	}
-	w.rig.Note(notes...)
+	if v.recorded {
+		w.rig.Note(notes...)
+	}
 	if d.Fetching {
 		w.OnSign(name, system.Sign{Fetching: true})
 	}
@@ -179,6 +200,7 @@ func (w *Watcher) hearOf(leader string, term uint64) {
 			w.rig.Say("%s leads in term %d", leader, term)
 		}
 		w.leader, w.term = leader, term
+		w.reigns = append(w.reigns, reign{leader, w.rig.Now()})
 	}
 }
 
@@ -190,6 +212,25 @@ func (w *Watcher) Leader() (string, system.Contact) {
 		return w.leader, v.contact
 	}
 	return "", nil
+}
+
+// LeaderAt returns the latest leader that was known at the given time, or else the first after it.
+func (w *Watcher) LeaderAt(t history.Time) (leader string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.reigns {
+		if r.since <= t || leader == "" {
+			leader = r.leader
+		}
+	}
+	return leader
+}
+
+// Newest returns the newest configuration that any server has applied.
+func (w *Watcher) Newest() history.Configuration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.newest
 }
 
 // Voters returns the voters of the newest configuration, with the outgoing ones if it is joint.

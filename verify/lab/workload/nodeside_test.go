@@ -31,3 +31,23 @@ func TestNodeSide(t *testing.T) {
 		t.Errorf("got %v, with %d left to the user", got, len(left))
 	}
 }
+
+func TestWhatCanBePlayedApart(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(workloads, "machines", "*.yaml"))
+	if len(paths) == 0 {
+		t.Fatal("there are no workloads for many machines")
+	}
+	for _, path := range paths {
+		w, err := Read(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := w.CheckApart(); err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+		w.Timeline = append(w.Timeline, &Event{Do: Cut, Target: []string{AllNodes}, From: []string{Leader}})
+		if w.CheckApart() == nil {
+			t.Error("a cut of nodes was taken on, and would not have been made")
+		}
+	}
+}

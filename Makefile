@@ -24,6 +24,7 @@ test:
 
 test-all:
 	go test -p 1 ./...
+	go test -tags portable ./internal/server/sessions
 
 # More seeds than `test` has time for: about eight minutes on two cores.
 SEEDS ?= 20000

@@ -126,10 +126,12 @@ func sign(template *x509.Certificate, signer *tls.Certificate) (cert, key []byte
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: private}
 	}
-	if cert, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, private.Public(), signer.PrivateKey); err != nil {
+	cert, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, private.Public(), signer.PrivateKey)
+	if err != nil {
 		return nil, nil, fmt.Errorf("sign a certificate for %s: %w", template.Subject.CommonName, err)
 	}
-	if key, err = x509.MarshalPKCS8PrivateKey(private); err != nil {
+	key, err = x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
 		return nil, nil, err
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),

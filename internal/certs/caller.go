@@ -49,7 +49,8 @@ func CallerOf(state *tls.ConnectionState) (Caller, error) {
 }
 
 func ownerOf(cert *x509.Certificate) (Caller, error) {
-	units, name := cert.Subject.OrganizationalUnit, cert.Subject.CommonName
+	units := cert.Subject.OrganizationalUnit
+	name := cert.Subject.CommonName
 	if len(units) != 1 || !Role(units[0]).known() || name == "" {
 		return Caller{}, fmt.Errorf("the certificate of %q needs a name (CN) and one role (OU): server, operator, node or reader", cert.Subject)
 	}

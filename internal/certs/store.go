@@ -124,7 +124,8 @@ func (s *Store) reread() {
 		return
 	}
 	s.complaint = ""
-	if !bytes.Equal(s.current.Swap(c).pem, c.pem) {
+	old := s.current.Swap(c)
+	if !bytes.Equal(old.pem, c.pem) {
 		log.Info("reloaded the certificates", "dir", s.dir, "expires", c.owner.Expires)
 	}
 }
@@ -143,11 +144,13 @@ func readCredentials(dir string) (*credentials, error) {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
 	c := &credentials{pem: append(authorities, own.Leaf.Raw...), own: own}
-	if c.authorities, err = parseAuthorities(authorities); err != nil {
+	c.authorities, err = parseAuthorities(authorities)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
 	// Files that we would refuse from another are from two different rotations, or out of date.
-	if c.owner, err = c.verify(chain, x509.ExtKeyUsageClientAuth); err != nil {
+	c.owner, err = c.verify(chain, x509.ExtKeyUsageClientAuth)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
 	return c, nil
@@ -166,7 +169,8 @@ func parseAuthorities(text []byte) (*x509.CertPool, error) {
 			return nil, err
 		}
 		pool.AddCert(cert)
-		if text = bytes.TrimSpace(rest); len(text) == 0 {
+		text = bytes.TrimSpace(rest)
+		if len(text) == 0 {
 			return pool, nil
 		}
 	}

@@ -35,17 +35,31 @@ func checksum(length, payload []byte) uint32 {
 	return crc32.Update(crc32.Checksum(length, castagnoli), castagnoli, payload)
 }
 
-// Write writes one frame.
-func Write(w io.Writer, payload []byte) error {
+func intact(header, payload []byte) bool {
+	return checksum(header[:4], payload) == binary.BigEndian.Uint32(header[4:])
+}
+
+// fillHeader refuses a payload that no reader would take.
+func fillHeader(header, payload []byte) error {
 	if len(payload) > MaxPayload {
 		return fmt.Errorf("a frame of %d bytes is over the limit of %d", len(payload), MaxPayload)
 	}
-	header := binary.BigEndian.AppendUint32(make([]byte, 0, headerSize), uint32(len(payload)))
-	header = binary.BigEndian.AppendUint32(header, checksum(header, payload))
-	if _, err := w.Write(header); err != nil || len(payload) == 0 {
+	binary.BigEndian.PutUint32(header, uint32(len(payload)))
+	binary.BigEndian.PutUint32(header[4:], checksum(header[:4], payload))
+	return nil
+}
+
+// Write writes one frame.
+func Write(w io.Writer, payload []byte) error {
+	header := make([]byte, headerSize)
+	if err := fillHeader(header, payload); err != nil {
 		return err
 	}
-	_, err := w.Write(payload)
+	_, err := w.Write(header)
+	if err != nil || len(payload) == 0 {
+		return err
+	}
+	_, err = w.Write(payload)
 	return err
 }
 
@@ -66,7 +80,7 @@ func ReadAtMost(r io.Reader, buf []byte, limit uint32) ([]byte, error) {
 	if _, err := io.ReadFull(r, payload); err != nil {
 		return nil, err
 	}
-	if checksum(header[:4], payload) != binary.BigEndian.Uint32(header[4:]) {
+	if !intact(header[:], payload) {
 		return nil, ErrDamaged
 	}
 	return payload, nil
@@ -78,38 +92,41 @@ func Cut(b []byte, limit uint32) (payload, rest []byte, err error) {
 		return nil, b, nil
 	}
 	length := binary.BigEndian.Uint32(b)
-	switch end := headerSize + int(length); {
-	case length > limit || len(b) >= end && checksum(b[:4], b[headerSize:end]) != binary.BigEndian.Uint32(b[4:]):
+	if length > limit {
 		return nil, nil, ErrDamaged
-	case len(b) < end:
-		return nil, b, nil
-	default:
-		return b[headerSize:end], b[end:], nil
 	}
+	end := headerSize + int(length)
+	if len(b) < end {
+		return nil, b, nil
+	}
+	payload = b[headerSize:end]
+	if !intact(b[:headerSize], payload) {
+		return nil, nil, ErrDamaged
+	}
+	return payload, b[end:], nil
 }
 
 // AppendMessage appends a message to b as one frame.
 func AppendMessage(b []byte, m proto.Message) ([]byte, error) {
 	start := len(b)
-	b, err := proto.MarshalOptions{}.MarshalAppend(append(b, make([]byte, headerSize)...), m)
+	b = append(b, make([]byte, headerSize)...)
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
 	if err != nil {
 		return nil, err
 	}
-	header, payload := b[start:start+headerSize], b[start+headerSize:]
-	if len(payload) > MaxPayload {
-		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", len(payload), MaxPayload)
+	if err := fillHeader(b[start:start+headerSize], b[start+headerSize:]); err != nil {
+		return nil, err
 	}
-	binary.BigEndian.PutUint32(header, uint32(len(payload)))
-	binary.BigEndian.PutUint32(header[4:], checksum(header[:4], payload))
 	return b, nil
 }
 
 // WriteMessage writes a message as one frame.
 func WriteMessage(w io.Writer, m proto.Message) error {
 	b, err := AppendMessage(nil, m)
-	if err == nil {
-		_, err = w.Write(b)
+	if err != nil {
+		return err
 	}
+	_, err = w.Write(b)
 	return err
 }
 

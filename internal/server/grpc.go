@@ -22,7 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/server/switchboard"
+	"tenure/internal/server/sessions"
 )
 
 const (
@@ -66,13 +66,13 @@ func decodeRequest(b []byte, into proto.Message) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, into)
 }
 
-func (s *server) startGRPC(listener net.Listener, board *switchboard.Board) (stop func()) {
+func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop func()) {
 	handshake := insecure.NewCredentials()
 	if s.Certs != nil {
 		handshake = credentials.NewTLS(s.Certs.ServerConfig())
 	}
 	options := []grpc.ServerOption{
-		grpc.Creds(board.Credentials(handshake)), grpc.ForceServerCodecV2(newCodec()),
+		grpc.Creds(poller.Credentials(handshake)), grpc.ForceServerCodecV2(newCodec()),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
 		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
@@ -88,7 +88,7 @@ func (s *server) startGRPC(listener net.Listener, board *switchboard.Board) (sto
 	grpc_health_v1.RegisterHealthServer(g, checks)
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.reportHealth(ctx, checks)
-	go g.Serve(switchboard.Listen(listener, maxConnections()))
+	go g.Serve(sessions.Listen(listener, maxConnections()))
 	return func() { cancel(); g.Stop() }
 }
 

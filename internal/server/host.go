@@ -24,7 +24,7 @@ import (
 
 const (
 	// Callers' requests are taken in at most this often, so that under load many share a quorum round, an
-	// entry and a sync. It is less than the switchboard's own period, so that sessions do not wait twice.
+	// entry and a sync. It is less than the poller's own period, so that sessions do not wait twice.
 	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
 	publishEvery = 20 * time.Millisecond

@@ -29,7 +29,7 @@ import (
 	"tenure/internal/logqueue"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/metrics"
-	"tenure/internal/server/switchboard"
+	"tenure/internal/server/sessions"
 	"tenure/internal/server/transport"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -87,7 +87,7 @@ type server struct {
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
 	inbox    inbox
-	sessions sessions
+	sessions sessionTable
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
@@ -130,12 +130,12 @@ func (s *server) serve(ctx context.Context) error {
 	defer source.Close()
 	s.links = s.startLinks(ports.raft, source)
 	defer s.links.Close()
-	board, err := switchboard.Start(s.openLine, s.inbox.ring)
+	poller, err := sessions.Start(s.openPolled, s.inbox.ring)
 	if err != nil {
 		return err
 	}
-	defer board.Close()
-	defer s.startGRPC(ports.grpc, board)()
+	defer poller.Close()
+	defer s.startGRPC(ports.grpc, poller)()
 	defer s.startHTTP(ports.http)()
 	s.Log.Info("serving", "name", s.Name, "address", ports.grpc.Addr().String(), "stage", s.description().Stage.String())
 	for {

@@ -21,8 +21,8 @@ const (
 	urgentViewsAtOnce, viewsAtOnce = 256, 16
 )
 
-// sessions are the callers who wait for replies. A plain call is a session of one answer.
-type sessions struct {
+// A sessionTable has the callers who wait for replies. A plain call is a session of one answer.
+type sessionTable struct {
 	mu     sync.RWMutex
 	byID   map[uint64]*session
 	lastID uint64
@@ -37,7 +37,7 @@ type session struct {
 	overflowed atomic.Pointer[pb.Refusal] // Once it is set the session must end.
 }
 
-func (all *sessions) open(wake func()) *session {
+func (all *sessionTable) open(wake func()) *session {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.lastID++; all.byID == nil {
@@ -48,19 +48,19 @@ func (all *sessions) open(wake func()) *session {
 	return s
 }
 
-func (all *sessions) close(s *session) {
+func (all *sessionTable) close(s *session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.byID, s.id)
 }
 
-func (all *sessions) count() int {
+func (all *sessionTable) count() int {
 	all.mu.RLock()
 	defer all.mu.RUnlock()
 	return len(all.byID)
 }
 
-func (all *sessions) deliver(replies []replica.Reply) {
+func (all *sessionTable) deliver(replies []replica.Reply) {
 	if len(replies) == 0 {
 		return
 	}
@@ -74,7 +74,7 @@ func (all *sessions) deliver(replies []replica.Reply) {
 }
 
 // show makes a view the current one, if it is news.
-func (all *sessions) show(v *pb.View) {
+func (all *sessionTable) show(v *pb.View) {
 	news := replica.NewsIn(v, all.view.Load())
 	if news == replica.NoNews {
 		return

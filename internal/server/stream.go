@@ -15,22 +15,22 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/mailbox"
-	"tenure/internal/server/switchboard"
+	"tenure/internal/server/sessions"
 )
 
-// Other nodes' renewals wait while a poller takes in a frame. The largest has room for two million empty
-// calls, a second's work; this is twice what a node may have open. A frame with more ends its line.
+// Other nodes' renewals wait while the poller takes in a frame. The largest has room for two million empty
+// calls, a second's work; this is twice what a node may have open. A frame with more ends its connection.
 const maxCallsInFrame = 1 << 15
 
-// A stream is a node's session, whether gRPC or the switchboard carries it.
+// A stream is a node's session, whether gRPC or the poller carries it.
 type stream struct {
 	*server
-	line      switchboard.Line // Nil under gRPC.
-	session   *session
-	caller    *certs.Caller
-	shown     *pb.View
-	expiry    *time.Timer
-	exemption backpressure.Exemption
+	connection sessions.Connection // Nil under gRPC.
+	session    *session
+	caller     *certs.Caller
+	shown      *pb.View
+	expiry     *time.Timer
+	exemption  backpressure.Exemption
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
@@ -50,7 +50,7 @@ func (c *stream) Close() {
 }
 
 func (c *stream) submit(calls *pb.Calls) {
-	saturated := c.line != nil && c.line.Swamped()
+	saturated := c.connection != nil && c.connection.Saturated()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
 		if refusal == nil && saturated {
@@ -71,7 +71,8 @@ func (c *stream) submit(calls *pb.Calls) {
 func (c *stream) Next() (proto.Message, error) {
 	d := &pb.Delivery{}
 	if view := c.sessions.view.Load(); view != c.shown {
-		d.View, c.shown = view, view
+		d.View = view
+		c.shown = view
 	}
 	if refusal := c.session.take(d); refusal != nil {
 		return nil, refusal
@@ -106,13 +107,13 @@ func hasMoreFields(message []byte, limit int) bool {
 	return true
 }
 
-func (s *server) openLine(line switchboard.Line, proof credentials.AuthInfo) (switchboard.Session, error) {
+func (s *server) openPolled(connection sessions.Connection, proof credentials.AuthInfo) (sessions.Session, error) {
 	caller, refusal := s.identify(proof)
 	if refusal != nil {
 		return nil, refusal
 	}
-	c := s.openStream(caller, line.Wake, line.HangUp)
-	c.line = line
+	c := s.openStream(caller, connection.Wake, connection.HangUp)
+	c.connection = connection
 	return c, nil
 }
 

@@ -114,15 +114,15 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 	}
 }
 
-type fakeLine chan struct{}
+type fakeConnection chan struct{}
 
-func (fakeLine) Wake()         {}
-func (fakeLine) Swamped() bool { return true }
-func (l fakeLine) HangUp()     { close(l) }
+func (fakeConnection) Wake()           {}
+func (fakeConnection) Saturated() bool { return true }
+func (l fakeConnection) HangUp()       { close(l) }
 
-func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
+func TestASaturatedConnectionTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	s := idleServer()
-	session, _ := s.openLine(make(fakeLine), nil)
+	session, _ := s.openPolled(make(fakeConnection), nil)
 	if err := session.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{
 		{Id: 1, Request: &pb.Call_Put{Put: &pb.PutRequest{}}, Shed: true},
 		{Id: 2, Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{}}},
@@ -139,12 +139,12 @@ func TestASwampedLineTakesInRenewalsAndRefusesWrites(t *testing.T) {
 	}
 }
 
-func TestALineEndsWithItsCertificate(t *testing.T) {
-	s, hungUp := idleServer(), make(fakeLine)
+func TestAConnectionEndsWithItsCertificate(t *testing.T) {
+	s, hungUp := idleServer(), make(fakeConnection)
 	s.Certs = &certs.Store{}
 	cert := &x509.Certificate{Subject: pkix.Name{CommonName: "n", OrganizationalUnit: []string{"node"}}, NotAfter: time.Now().Add(time.Second)}
 	proof := credentials.TLSInfo{State: tls.ConnectionState{HandshakeComplete: true, PeerCertificates: []*x509.Certificate{cert}}}
-	session, err := s.openLine(hungUp, proof)
+	session, err := s.openPolled(hungUp, proof)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -152,11 +152,11 @@ func TestALineEndsWithItsCertificate(t *testing.T) {
 	case <-hungUp:
 		session.Close()
 	case <-time.After(20 * time.Second):
-		t.Fatal("the line outlived its certificate")
+		t.Fatal("the connection outlived its certificate")
 	}
 	for _, proof := range []credentials.AuthInfo{proof, nil} {
-		if _, err := s.openLine(hungUp, proof); err == nil || s.sessions.count() > 0 {
-			t.Errorf("a line was opened with %v", proof)
+		if _, err := s.openPolled(hungUp, proof); err == nil || s.sessions.count() > 0 {
+			t.Errorf("a connection was opened with %v", proof)
 		}
 	}
 }

@@ -85,7 +85,8 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 var classNames = [pb.Classes]string{pb.Renewals: "renewals", pb.Grants: "grants", pb.Metadata: "metadata"}
 
 func (c collector) Collect(to chan<- prometheus.Metric) {
-	s, reading := scrape(to), c.read()
+	s := scrape(to)
+	reading := c.read()
 	for _, waits := range c.waits {
 		waits.Collect(to)
 	}

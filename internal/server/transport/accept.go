@@ -76,7 +76,8 @@ func (l *Links) serve(socket net.Conn) {
 		l.opts.Snapshot(g.From, conn)
 	default:
 		l.running.Go(func() {
-			if l.pulse(ctx, conn, g) {
+			changed := l.pulse(ctx, conn, g)
+			if changed {
 				hangUp()
 			}
 		})
@@ -94,13 +95,15 @@ func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
 	if err := readOpening(conn, greetingFrame, g); err != nil {
 		return nil, nil, err
 	}
-	w, own := &wire.Welcome{Version: wire.Version}, l.opts.Describe()
+	w := &wire.Welcome{Version: wire.Version}
+	own := l.opts.Describe()
 	var refused error
 	switch {
 	case g.Version != wire.Version:
 		refused = fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", g.Version, wire.Version)
 	case !identityOf(own).answersTo(g):
-		w.Stranger, refused = own, fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
+		w.Stranger = own
+		refused = fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
 	}
 	return conn, g, errors.Join(refused, writeOne(conn, welcomeFrame, w))
 }
@@ -127,7 +130,7 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 	tick := time.NewTicker(pulseEvery)
 	defer tick.Stop()
 	for identityOf(l.opts.Describe()).answersTo(g) {
-		if writeOne(conn, pulseFrame, nil) != nil {
+		if err := writeOne(conn, pulseFrame, nil); err != nil {
 			return false
 		}
 		select {
@@ -142,8 +145,9 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
 // the sender's death.
 func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
-	frames := &decoder{from: bufio.NewReaderSize(patientReader{conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
-	if k, _, err := frames.next(); err != nil || k != pulseFrame {
+	frames := &decoder{from: bufio.NewReaderSize(idleReader{conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
+	first, _, err := frames.next()
+	if err != nil || first != pulseFrame {
 		return // Another dial overtook this one.
 	}
 	if g.Lane == uint32(wire.Control) {
@@ -151,7 +155,7 @@ func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
 		l.controls[g.From] = conn
 		l.mu.Unlock()
 	}
-	err := l.deliver(frames)
+	err = l.deliver(frames)
 
 	l.mu.Lock()
 	newest := l.controls[g.From] == conn
@@ -191,13 +195,13 @@ func (l *Links) deliver(frames *decoder) error {
 	}
 }
 
-// A patientReader fails after a silence, but waits for a large frame for as long as it keeps coming.
-type patientReader struct {
+// An idleReader fails after a silence, but waits for a large frame for as long as it keeps coming.
+type idleReader struct {
 	conn    net.Conn
 	silence time.Duration
 }
 
-func (r patientReader) Read(p []byte) (int, error) {
+func (r idleReader) Read(p []byte) (int, error) {
 	r.conn.SetReadDeadline(time.Now().Add(r.silence))
 	return r.conn.Read(p)
 }

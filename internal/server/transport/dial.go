@@ -71,11 +71,14 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 	if l.opts.Certs != nil {
 		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
 	}
-	g.Version, g.ClusterId, g.From = wire.Version, c.as.cluster, c.as.id
+	g.Version = wire.Version
+	g.ClusterId = c.as.cluster
+	g.From = c.as.id
 
-	keep := context.AfterFunc(ctx, func() { socket.Close() })
+	disarm := context.AfterFunc(ctx, func() { socket.Close() })
 	err = greet(c, g)
-	if !keep() {
+	inTime := disarm()
+	if !inTime {
 		return nil, fmt.Errorf("no answer to a greeting: %w", ctx.Err())
 	}
 	if err != nil {
@@ -90,7 +93,8 @@ func greet(c net.Conn, g *wire.Greeting) error {
 		return err
 	}
 	var w wire.Welcome
-	switch err := readOpening(c, welcomeFrame, &w); {
+	err := readOpening(c, welcomeFrame, &w)
+	switch {
 	case err != nil:
 		return err
 	case w.Version != wire.Version:

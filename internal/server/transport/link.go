@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// redialAfter is the rest after a dial that failed, and the least time between two dials.
+	// redialAfter is the backoff after a dial that failed, and the least time between two dials.
 	redialAfter = 150 * time.Millisecond
 	// overtakeAfter is when a dial that has had no answer is joined by another. A timeout this short
 	// would never let a slow link connect, and a longer one would leave a healed link waiting.
@@ -64,7 +64,8 @@ func (k *link) connect() *connection {
 		k.reportQueueDrops()
 		waiting := k.queue.Len() > 0
 		if waiting && !time.Now().Before(due) {
-			k.dialledAt, due = time.Now(), time.Now().Add(overtakeAfter)
+			k.dialledAt = time.Now()
+			due = k.dialledAt.Add(overtakeAfter)
 			k.links.running.Go(func() { k.dial(ctx, results) })
 		}
 		wait := idleAfter
@@ -114,8 +115,8 @@ func (k *link) carry(c *connection) error {
 	defer tick.Stop()
 	err := writeOne(c, pulseFrame, nil) // Tells the receiver that this dial is the one that won.
 	for err == nil {
-		if err = k.flush(buffer); err != nil {
-			break
+		if err := k.flush(buffer); err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -133,7 +134,7 @@ func (k *link) carry(c *connection) error {
 
 // awaitSilence returns when the receiver's pulses stop.
 func awaitSilence(c *connection) error {
-	pulses := decoder{from: patientReader{c, maxSilence}, limit: 1}
+	pulses := decoder{from: idleReader{c, maxSilence}, limit: 1}
 	for {
 		if _, _, err := pulses.next(); err != nil {
 			return err

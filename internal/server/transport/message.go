@@ -77,7 +77,8 @@ func (d *decoder) next() (kind, []byte, error) {
 		return 0, nil, err
 	case len(payload) == 0:
 		return 0, nil, fmt.Errorf("%w: it is empty", errBadFrame)
-	case cap(payload) <= maxKeptBytes:
+	}
+	if cap(payload) <= maxKeptBytes {
 		d.buf = payload
 	}
 	return kind(payload[0]), payload[1:], nil

@@ -23,6 +23,7 @@ const (
 	maxBatch = 1000
 )
 
+// A Feed is safe for concurrent use.
 type Feed struct {
 	mu       sync.RWMutex
 	changes  []change // All that are after floor, up to revision.
@@ -65,7 +66,8 @@ func (f *Feed) Add(revision uint64, changes []*pb.WatchResponse_Change) {
 		f.changes = append(f.changes, change{c.Revision, l.Token, l.Ttl.AsDuration(), l.Shard, l.Holder, l.Address})
 	}
 	if excess := len(f.changes) - keptChanges; excess > keptChanges/8 {
-		f.floor, f.changes = f.changes[excess-1].revision, slices.Clone(f.changes[excess:])
+		f.floor = f.changes[excess-1].revision
+		f.changes = slices.Clone(f.changes[excess:])
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
@@ -80,12 +82,15 @@ func (f *Feed) After(revision uint64, prefix string) (*pb.WatchResponse, <-chan 
 		return nil, nil, pb.Refuse(pb.Reason_REVISION_GONE,
 			"the changes after revision %d are gone, and this server's start after %d; watch from revision 0 to list again", revision, f.floor)
 	}
-	next, more := &pb.WatchResponse{Revision: max(revision, f.revision)}, f.grown
-	changes := f.changes[sort.Search(len(f.changes), func(i int) bool { return f.changes[i].revision > revision }):]
+	next := &pb.WatchResponse{Revision: max(revision, f.revision)}
+	more := f.grown
+	seen := sort.Search(len(f.changes), func(i int) bool { return f.changes[i].revision > revision })
+	changes := f.changes[seen:]
 	if len(changes) > maxBatch {
-		changes, more = changes[:maxBatch], make(chan struct{})
+		changes = changes[:maxBatch]
 		next.Revision = changes[maxBatch-1].revision
-		close(more)
+		more = make(chan struct{})
+		close(more) // There is more already.
 	}
 	for _, c := range changes {
 		if strings.HasPrefix(c.shard, prefix) {

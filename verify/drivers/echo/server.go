@@ -16,7 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/server/switchboard"
+	"tenure/internal/server/sessions"
 )
 
 // serve takes those flags of `tenure serve` that the lab gives, and runs until it is killed.
@@ -46,13 +46,13 @@ func run(self *pb.Server, certsDir string) error {
 		return err
 	}
 	e := &echo{self: self, config: &pb.Configuration{ClusterId: "echo", Number: 1, Servers: []*pb.Server{self}}}
-	board, err := switchboard.Start(e.open, func() {})
+	poller, err := sessions.Start(e.open, func() {})
 	if err != nil {
 		return err
 	}
-	g := grpc.NewServer(grpc.Creds(board.Credentials(handshake)))
+	g := grpc.NewServer(grpc.Creds(poller.Credentials(handshake)))
 	pb.RegisterClusterServiceServer(g, e)
-	return g.Serve(switchboard.Listen(listener, 1<<17))
+	return g.Serve(sessions.Listen(listener, 1<<17))
 }
 
 // An echo claims to lead a cluster of one. All that it remembers is the last token that it gave.
@@ -70,14 +70,14 @@ func (e *echo) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, 
 // A session is carried as Tenure's own are.
 type session struct {
 	*echo
-	line   switchboard.Line
-	mu     sync.Mutex
-	unsent *pb.Delivery
+	connection sessions.Connection
+	mu         sync.Mutex
+	unsent     *pb.Delivery
 }
 
-func (e *echo) open(line switchboard.Line, _ credentials.AuthInfo) (switchboard.Session, error) {
+func (e *echo) open(connection sessions.Connection, _ credentials.AuthInfo) (sessions.Session, error) {
 	view := &pb.View{Configuration: e.config, Server: e.self.Id, Leader: e.self.Id, Term: 1, Serving: true}
-	return &session{echo: e, line: line, unsent: &pb.Delivery{View: view}}, nil
+	return &session{echo: e, connection: connection, unsent: &pb.Delivery{View: view}}, nil
 }
 
 func (s *session) Receive(payload []byte) error {
@@ -94,7 +94,7 @@ func (s *session) Receive(payload []byte) error {
 			s.unsent.Notices = append(s.unsent.Notices, &pb.Notice{Invite: shards})
 		}
 	}
-	s.line.Wake()
+	s.connection.Wake()
 	return err
 }
 

@@ -1,4 +1,4 @@
-package switchboard
+package sessions
 
 import (
 	"net"

@@ -1,4 +1,4 @@
-package switchboard
+package sessions
 
 import (
 	"bytes"
@@ -37,9 +37,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// An exchange is a board whose sessions send back what they receive. Like a server's, they act on it only
-// when the board says that a pass is over.
-type exchange struct {
+// An echoServer is a poller whose sessions send back what they receive. Like a server's, they act on it only
+// when the poller says that a pass is over.
+type echoServer struct {
 	t        *testing.T
 	address  string
 	tls      *tls.Config // The callers'; nil for plain text.
@@ -53,7 +53,7 @@ type exchange struct {
 }
 
 // bothWays runs a test in plain text and in TLS.
-func bothWays(t *testing.T, slots int, test func(*testing.T, *exchange)) {
+func bothWays(t *testing.T, slots int, test func(*testing.T, *echoServer)) {
 	t.Run("plain", func(t *testing.T) { test(t, start(t, slots, insecure.NewCredentials(), nil)) })
 	t.Run("TLS", func(t *testing.T) {
 		dir := t.TempDir()
@@ -67,27 +67,27 @@ func bothWays(t *testing.T, slots int, test func(*testing.T, *exchange)) {
 	})
 }
 
-func start(t *testing.T, slots int, handshake credentials.TransportCredentials, caller *tls.Config) *exchange {
+func start(t *testing.T, slots int, handshake credentials.TransportCredentials, caller *tls.Config) *echoServer {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	x := &exchange{t: t, address: listener.Addr().String(), tls: caller}
-	board := must(Start(x.openLine, x.passed))
-	g := grpc.NewServer(grpc.Creds(board.Credentials(handshake)))
+	x := &echoServer{t: t, address: listener.Addr().String(), tls: caller}
+	poller := must(Start(x.openSession, x.afterPass))
+	g := grpc.NewServer(grpc.Creds(poller.Credentials(handshake)))
 	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
 	go g.Serve(Listen(listener, slots))
-	x.stop = sync.OnceFunc(func() { g.Stop(); board.Close() })
+	x.stop = sync.OnceFunc(func() { g.Stop(); poller.Close() })
 	t.Cleanup(func() { x.stop(); x.awaitAllClosed() })
 	return x
 }
 
-func (x *exchange) openLine(line Line, _ credentials.AuthInfo) (Session, error) {
+func (x *echoServer) openSession(connection Connection, _ credentials.AuthInfo) (Session, error) {
 	if x.refusing.Load() {
 		return nil, errors.New("refused")
 	}
 	x.open.Add(1)
-	return &echo{exchange: x, line: line}, nil
+	return &echo{echoServer: x, connection: connection}, nil
 }
 
-func (x *exchange) passed() {
+func (x *echoServer) afterPass() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, act := range x.received {
@@ -96,7 +96,7 @@ func (x *exchange) passed() {
 	x.received = nil
 }
 
-func (x *exchange) awaitAllClosed() {
+func (x *echoServer) awaitAllClosed() {
 	for began := time.Now(); x.open.Load() != 0; time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
 			x.t.Fatalf("%d more sessions were opened than closed", x.open.Load())
@@ -105,9 +105,9 @@ func (x *exchange) awaitAllClosed() {
 }
 
 type echo struct {
-	*exchange
-	line   Line
-	unsent []*wrapperspb.BytesValue
+	*echoServer
+	connection Connection
+	unsent     []*wrapperspb.BytesValue
 }
 
 func (e *echo) Receive(payload []byte) error {
@@ -117,7 +117,7 @@ func (e *echo) Receive(payload []byte) error {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.received = append(e.received, func() { e.unsent = append(e.unsent, m); e.line.Wake() })
+	e.received = append(e.received, func() { e.unsent = append(e.unsent, m); e.connection.Wake() })
 	return nil
 }
 
@@ -128,8 +128,9 @@ func (e *echo) Next() (proto.Message, error) {
 		return nil, nil
 	}
 	m := e.unsent[0]
-	if e.unsent = e.unsent[1:]; len(e.unsent) > 0 {
-		e.line.Wake()
+	e.unsent = e.unsent[1:]
+	if len(e.unsent) > 0 {
+		e.connection.Wake()
 	}
 	if string(m.Value) == "goodbye" {
 		return nil, io.EOF
@@ -160,14 +161,15 @@ func (h *heldConn) Write(b []byte) (int, error) {
 }
 
 // dial leaves the preface waiting to be sent.
-func (x *exchange) dial() *caller {
+func (x *echoServer) dial() *caller {
 	wire := &heldConn{Conn: must(net.Dial("tcp", x.address))}
 	x.t.Cleanup(func() { wire.Close() })
 	_ = wire.SetDeadline(time.Now().Add(patience))
 	c := &caller{wire, x.t, wire}
 	if x.tls != nil {
 		secure := tls.Client(wire, x.tls)
-		if c.Conn = secure; secure.Handshake() != nil {
+		c.Conn = secure
+		if err := secure.Handshake(); err != nil {
 			x.t.Error("there was no handshake")
 		}
 	}
@@ -222,11 +224,11 @@ func noise(messages, size int) (values [][]byte) {
 var greetings = [][]byte{[]byte("one"), nil, []byte("three")}
 
 func TestFramesThatComeWithThePrefaceAreAnswered(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *exchange) { x.dial().converse(greetings...) })
+	bothWays(t, 1, func(_ *testing.T, x *echoServer) { x.dial().converse(greetings...) })
 }
 
 func TestTheStreamMayBeCutAtAnyByte(t *testing.T) {
-	bothWays(t, 200, func(_ *testing.T, x *exchange) {
+	bothWays(t, 200, func(_ *testing.T, x *echoServer) {
 		var callers sync.WaitGroup
 		slow := x.dial().say(greetings...)
 		for cut := range slow.wire.held.Len() {
@@ -246,14 +248,14 @@ func TestTheStreamMayBeCutAtAnyByte(t *testing.T) {
 }
 
 func TestTheLargestFramesPassBothWays(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *exchange) {
+	bothWays(t, 1, func(_ *testing.T, x *echoServer) {
 		const overhead = 5 // The field's tag and length.
 		x.dial().converse(append(noise(2, pb.MaxMessageBytes-overhead), greetings...)...)
 	})
 }
 
 func TestACallerThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
-	bothWays(t, 200, func(t *testing.T, x *exchange) {
+	bothWays(t, 200, func(t *testing.T, x *echoServer) {
 		const messages, size = 32, 1 << 20 // Several times what the kernel buffers.
 		values := noise(messages, size)
 		stalled := x.dial().say(values...).sendAll()
@@ -261,7 +263,7 @@ func TestACallerThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 			x.dial().converse(greetings...)
 		}
 		if taken := x.taken.Load(); taken > messages*size/2 {
-			t.Errorf("the line took %d bytes that it could not send", taken)
+			t.Errorf("the connection took %d bytes that it could not send", taken)
 		}
 		stalled.hears(values...)
 		stalled.converse(greetings...)
@@ -270,7 +272,7 @@ func TestACallerThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 
 // There is one slot, so each call also shows that the one before gave it back.
 func TestEveryEndingHangsUpAndFreesTheSlot(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *exchange) {
+	bothWays(t, 1, func(_ *testing.T, x *echoServer) {
 		var notAMessage bytes.Buffer
 		_ = frame.Write(&notAMessage, []byte{0xff})
 		for why, b := range map[string][]byte{
@@ -296,13 +298,13 @@ func TestEveryEndingHangsUpAndFreesTheSlot(t *testing.T) {
 		last := x.dial()
 		last.converse(greetings...)
 		x.stop()
-		last.isHungUpOn("the board's closing")
+		last.isHungUpOn("the poller's closing")
 	})
 }
 
 // Callers leave with answers on their way, and the kernel gives their descriptors to the next.
 func TestNoCallerHearsAnother(t *testing.T) {
-	bothWays(t, 8, func(_ *testing.T, x *exchange) {
+	bothWays(t, 8, func(_ *testing.T, x *echoServer) {
 		var callers sync.WaitGroup
 		for i := range 16 {
 			callers.Go(func() {
@@ -319,9 +321,11 @@ func TestNoCallerHearsAnother(t *testing.T) {
 }
 
 func TestGRPCSharesThePort(t *testing.T) {
-	bothWays(t, 2, func(t *testing.T, x *exchange) {
-		c, handshake := x.dial(), insecure.NewCredentials()
-		if c.converse(greetings...); x.tls != nil {
+	bothWays(t, 2, func(t *testing.T, x *echoServer) {
+		c := x.dial()
+		c.converse(greetings...)
+		handshake := insecure.NewCredentials()
+		if x.tls != nil {
 			handshake = credentials.NewTLS(x.tls)
 		}
 		conn := must(grpc.NewClient(x.address, grpc.WithTransportCredentials(handshake)))

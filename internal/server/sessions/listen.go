@@ -1,4 +1,4 @@
-package switchboard
+package sessions
 
 import (
 	"io"
@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// Listen prepares a TCP listener for a gRPC server that has the board's Credentials. While limit
+// Listen prepares a TCP listener for a gRPC server that has a Poller's Credentials. While limit
 // connections are open it accepts no more.
 //
 // New connections come last. A handshake costs half a millisecond, and the scheduler would queue the
@@ -49,7 +49,7 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// A socket is an ordinary connection until a poller takes it over. TLS sits on top of it either way.
+// A socket is an ordinary connection until the poller takes it over. TLS sits on top of it either way.
 type socket struct {
 	net.Conn
 	polled  io.ReadWriter
@@ -89,8 +89,7 @@ func (s *socket) endTurn() {
 	}
 }
 
-// shook notes that the handshake is over.
-func (s *socket) shook() {
+func (s *socket) endHandshake() {
 	s.endTurn()
 	s.turns = nil
 }

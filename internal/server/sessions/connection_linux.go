@@ -1,0 +1,230 @@
+//go:build !portable
+
+package sessions
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/frame"
+	"tenure/internal/mailbox"
+)
+
+// A connection whose caller has acknowledged or read nothing of ours for this long is closed by the kernel.
+const sendTimeout = 30 * time.Second
+
+// A connection lies on both sides of its stream, so that TLS works unchanged and yet never waits:
+//
+//	kernel ─▶ receive ─▶ Read ──▶ ┌────────┐ ─▶ takeFrames ─▶ session
+//	kernel ◀─ send ◀──── Write ◀─ └ stream ┘ ◀─ sendNext ◀─── session
+type connection struct {
+	reader  *reader
+	writer  *mailbox.Box[*connection]
+	socket  *socket
+	stream  net.Conn // The socket, or TLS on top of it.
+	session Session
+	woken   atomic.Bool // It is waiting for its writer.
+
+	// Only the reader touches these, once it has the connection.
+	arrived []byte // From the kernel, and not yet read by the stream.
+	partial []byte // The start of a frame.
+	heardAt time.Time
+
+	mu     sync.Mutex
+	fd     int    // Negative once closed. Only the reader closes it, so it cannot read a stranger's.
+	unsent []byte // What the kernel had no room for. Next is not called while there is any.
+}
+
+// detach returns a descriptor for a socket that the runtime then no longer polls.
+func detach(conn net.Conn) (int, error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var fd int
+	var failed error
+	err = raw.Control(func(own uintptr) { fd, failed = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
+	if err != nil || failed != nil {
+		return 0, errors.Join(err, failed)
+	}
+	conn.Close()
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(sendTimeout.Milliseconds()))
+	return fd, nil
+}
+
+func (c *connection) Wake() {
+	already := c.woken.Swap(true)
+	if !already {
+		c.writer.Put(c)
+	}
+}
+
+// HangUp makes the next read fail, and the reader does the rest.
+func (c *connection) HangUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = unix.Shutdown(c.fd, unix.SHUT_RDWR)
+}
+
+func (c *connection) Saturated() bool { return c.reader.saturated() }
+
+func (c *connection) close() {
+	c.mu.Lock()
+	unix.Close(c.fd)
+	c.fd = -1
+	c.mu.Unlock()
+	c.socket.release()
+	if c.session != nil {
+		c.session.Close()
+	}
+}
+
+// receive reads from the kernel once, and hands the session every frame that this completes.
+func (c *connection) receive(now time.Time, arrived, plain []byte) error {
+	n, err := transfer(unix.SYS_RECVFROM, c.fd, arrived, 0)
+	switch {
+	case tryLater(err):
+		return nil
+	case n == 0:
+		return net.ErrClosed
+	}
+	c.arrived = arrived[:n]
+	return c.takeArrived(now, plain)
+}
+
+// Read gives the stream what has arrived. A timeout is the one error after which TLS can carry on.
+func (c *connection) Read(b []byte) (int, error) {
+	if len(c.arrived) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	n := copy(b, c.arrived)
+	c.arrived = c.arrived[n:]
+	return n, nil
+}
+
+func (c *connection) takeArrived(now time.Time, plain []byte) error {
+	for {
+		n, err := c.stream.Read(plain)
+		switch {
+		case err == os.ErrDeadlineExceeded:
+			return nil
+		case err != nil:
+			return err
+		}
+		if err := c.takeFrames(now, plain[:n]); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) takeFrames(now time.Time, b []byte) error {
+	if c.partial != nil {
+		c.partial = append(c.partial, b...)
+		b = c.partial
+	}
+	for len(b) > 0 {
+		payload, rest, err := frame.Cut(b, pb.MaxMessageBytes)
+		switch {
+		case err != nil:
+			return err
+		case payload == nil && c.partial == nil:
+			c.partial = append(c.partial, b...) // The reader's buffer is about to be another connection's.
+			return nil
+		case payload == nil:
+			return nil
+		}
+		c.partial = nil
+		c.heardAt = now
+		if err := c.session.Receive(payload); err != nil {
+			return err
+		}
+		b = rest
+	}
+	return nil
+}
+
+// sendNext sends the session's next message, in a buffer that the writer lends and it may grow. While the
+// kernel has no room it takes none: that is the backpressure on the session, and resume wakes it again.
+func (c *connection) sendNext(buf *[]byte) error {
+	if c.congested() {
+		return nil
+	}
+	m, err := c.session.Next()
+	if m == nil || err != nil {
+		return err
+	}
+	*buf, err = frame.AppendMessage((*buf)[:0], m)
+	if err != nil {
+		return err
+	}
+	_, err = c.stream.Write(*buf)
+	return err
+}
+
+func (c *connection) congested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unsent != nil
+}
+
+// Write takes all that the stream has to send, and keeps what the kernel will not have yet.
+func (c *connection) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.unsent != nil {
+		c.unsent = append(c.unsent, b...)
+		if len(c.unsent) > frame.MaxPayload {
+			return 0, errors.New("the caller does not read") // Only TLS's own replies can add up so.
+		}
+		return len(b), nil
+	}
+	rest, err := c.send(b)
+	if err != nil || len(rest) == 0 {
+		return len(b), err
+	}
+	c.unsent = append(c.unsent, rest...)
+	return len(b), c.reader.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN|unix.EPOLLOUT)
+}
+
+// resume sends more of what the kernel had no room for.
+func (c *connection) resume() {
+	defer c.Wake()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	rest, err := c.send(c.unsent)
+	if err == nil && len(rest) > 0 {
+		c.unsent = rest
+		return
+	}
+	c.unsent = nil
+	_ = c.reader.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN) // If the connection has failed, reading will say so.
+}
+
+func (c *connection) send(b []byte) (rest []byte, err error) {
+	n, err := transfer(unix.SYS_SENDTO, c.fd, b, unix.MSG_NOSIGNAL)
+	if tryLater(err) {
+		return b, nil
+	}
+	return b[n:], err
+}
+
+func tryLater(err error) bool { return err == unix.EAGAIN || err == unix.EINTR }
+
+// transfer sends or receives without telling the scheduler. The socket never blocks, but a send can take
+// long enough for the runtime to think that it has, and to hand the core to another thread.
+func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}

@@ -1,0 +1,284 @@
+//go:build !portable
+
+package sessions
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/credentials"
+
+	"tenure/internal/mailbox"
+)
+
+const (
+	// A busy reader makes a pass over its connections this often, rather than being woken for each message.
+	// That is most of what the poller saves: the runtime's own would wake a thread for nearly every frame.
+	passEvery = time.Millisecond
+	// A pass with a write in it costs every server a sync, so after one that found this many connections
+	// ready, which takes a fleet, the next comes twice as late.
+	fleetReady = 4
+	// A pass takes at most this many connections. One that is full is followed by the next at once.
+	maxReady = 1024
+	// A reader that found nothing waits in the kernel, so a lone message is not held up. This is how soon
+	// it then sees that it should stop.
+	idleWait = 50 * time.Millisecond
+
+	// A reader is saturated once it has worked for this long without a pass that was brisk and not full.
+	saturatedAfter = 100 * time.Millisecond
+	briskPass      = 25 * time.Millisecond
+	// It counts its work after this many connections, and so notices in the middle of a long pass.
+	countEvery = 32
+
+	// A connection gets one read of this size in each pass, so none can hog its reader.
+	readBytes = 64 << 10
+	// What comes with the preface is a call or two, and a whole fleet may connect at once.
+	firstReadBytes = 512
+)
+
+// A Poller reads with one goroutine for every eight cores, and writes, which costs the kernel twice as much,
+// with six. However many connections are ready, the scheduler has only these few to put ahead of Raft.
+type Poller struct {
+	open      Opener
+	afterPass func()
+	readers   []*reader
+	writers   []*mailbox.Box[*connection] // For each, those of its connections that have been woken.
+	adopted   atomic.Uint32
+	stop      context.CancelFunc
+	running   sync.WaitGroup
+}
+
+// Start starts a poller. It calls afterPass after each pass over the connections, so that what came
+// together can be acted on together.
+func Start(open Opener, afterPass func()) (*Poller, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	p := &Poller{open: open, afterPass: afterPass, stop: stop}
+	cores := runtime.GOMAXPROCS(0)
+	for range (cores + 7) / 8 {
+		r, err := newReader()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.readers = append(p.readers, r)
+		p.running.Go(func() { r.run(ctx, afterPass) })
+	}
+	for range max(1, cores*3/4) {
+		woken := mailbox.New[*connection]()
+		p.writers = append(p.writers, woken)
+		p.running.Go(func() { write(ctx, woken) })
+	}
+	return p, nil
+}
+
+// Close hangs up every connection.
+func (p *Poller) Close() {
+	p.stop()
+	p.running.Wait()
+}
+
+// adopt moves a socket from the runtime's poller to this one. The stream is the socket, or TLS on top of it.
+func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) error {
+	fd, err := detach(s.Conn)
+	if err != nil {
+		return err
+	}
+	n := int(p.adopted.Add(1))
+	c := &connection{
+		reader: p.readers[n%len(p.readers)], writer: p.writers[n%len(p.writers)],
+		socket: s, stream: stream, heardAt: time.Now(), fd: fd,
+	}
+	s.polled = c
+	c.woken.Store(true) // Keeps it from its writer until it has a session, and a place in the epoll set.
+	if err := p.begin(c, caller); err != nil {
+		c.close()
+		return err
+	}
+	c.woken.Store(false)
+	c.Wake()
+	return nil
+}
+
+func (p *Poller) begin(c *connection, caller credentials.AuthInfo) error {
+	session, err := p.open(c, caller)
+	if err != nil {
+		return err
+	}
+	c.session = session
+	// TLS may have read beyond the preface, and the kernel will not tell us of those bytes again.
+	err = c.takeArrived(c.heardAt, make([]byte, firstReadBytes))
+	p.afterPass()
+	if err != nil {
+		return err
+	}
+	return c.reader.add(c)
+}
+
+// write sends one frame for each connection that has been woken, with all that its session has gathered.
+func write(ctx context.Context, woken *mailbox.Box[*connection]) {
+	var batch []*connection
+	var buf []byte
+	for {
+		select {
+		case <-woken.Ready():
+		case <-ctx.Done():
+			return
+		}
+		batch = woken.TakeAll(batch[:0])
+		for _, c := range batch {
+			c.woken.Store(false) // Before the session is asked, or a Wake in between would be lost.
+			if err := c.sendNext(&buf); err != nil {
+				c.HangUp()
+			}
+		}
+		clear(batch)
+	}
+}
+
+// A reader is one epoll set, and the goroutine that reads and in the end closes the connections in it.
+type reader struct {
+	epoll  int
+	behind atomic.Int64 // Nanoseconds of work since it last kept up.
+
+	// Lent to one connection at a time: for what the kernel gives, and for what TLS makes of that.
+	arrived, plain []byte
+
+	mu          sync.Mutex
+	connections map[int32]*connection // By descriptor. Nil once it has stopped.
+}
+
+func newReader() (*reader, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an epoll: %w", err)
+	}
+	return &reader{
+		epoll: epoll, connections: map[int32]*connection{},
+		arrived: make([]byte, readBytes), plain: make([]byte, readBytes),
+	}, nil
+}
+
+func (r *reader) run(ctx context.Context, afterPass func()) {
+	defer r.closeAll()
+	events := make([]unix.EpollEvent, maxReady)
+	sweptAt := time.Now()
+	var wait time.Duration
+	for ctx.Err() == nil {
+		ready := r.poll(events, wait)
+		began := time.Now()
+		wait = idleWait
+		if len(ready) > 0 {
+			wait = 0 // Finding nothing next time shows that it has caught up.
+			r.pass(began, ready)
+			afterPass()
+		}
+		if time.Since(began) < briskPass && len(ready) < maxReady {
+			r.behind.Store(0)
+		}
+		if began.Sub(sweptAt) > idleTimeout/4 {
+			sweptAt = began
+			r.hangUpIdle(began)
+		}
+		time.Sleep(period(len(ready)) - time.Since(began))
+	}
+}
+
+// poll returns the connections that are ready.
+func (r *reader) poll(events []unix.EpollEvent, wait time.Duration) []unix.EpollEvent {
+	n, err := unix.EpollWait(r.epoll, events, int(wait.Milliseconds()))
+	if err != nil {
+		return nil // It fails only when a signal interrupts it.
+	}
+	return events[:n]
+}
+
+// period is the least time from the start of a pass to the start of the next.
+func period(ready int) time.Duration {
+	switch {
+	case ready == 0, ready == maxReady:
+		return 0
+	case ready < fleetReady:
+		return passEvery
+	}
+	return 2 * passEvery
+}
+
+func (r *reader) pass(now time.Time, ready []unix.EpollEvent) {
+	for some := range slices.Chunk(ready, countEvery) {
+		began := time.Now()
+		for _, event := range some {
+			r.handle(now, event)
+		}
+		r.behind.Add(int64(min(time.Since(began), briskPass))) // Any more may only mean that the process was paused.
+	}
+}
+
+func (r *reader) saturated() bool { return time.Duration(r.behind.Load()) > saturatedAfter }
+
+func (r *reader) handle(now time.Time, event unix.EpollEvent) {
+	r.mu.Lock()
+	c := r.connections[event.Fd]
+	r.mu.Unlock()
+	if event.Events&unix.EPOLLOUT != 0 {
+		c.resume()
+	}
+	if event.Events == unix.EPOLLOUT {
+		return
+	}
+	if err := c.receive(now, r.arrived, r.plain); err != nil {
+		r.remove(c)
+	}
+}
+
+func (r *reader) add(c *connection) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.connections == nil {
+		return net.ErrClosed
+	}
+	if err := r.watch(unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLIN); err != nil {
+		return err
+	}
+	r.connections[int32(c.fd)] = c
+	return nil
+}
+
+func (r *reader) remove(c *connection) {
+	r.mu.Lock()
+	delete(r.connections, int32(c.fd))
+	r.mu.Unlock()
+	_ = r.watch(unix.EPOLL_CTL_DEL, c.fd, 0) // A child between fork and exec would otherwise keep it in the set.
+	c.close()
+}
+
+func (r *reader) watch(op, fd int, events uint32) error {
+	return unix.EpollCtl(r.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
+}
+
+func (r *reader) hangUpIdle(now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.connections {
+		if now.Sub(c.heardAt) > idleTimeout {
+			c.HangUp()
+		}
+	}
+}
+
+func (r *reader) closeAll() {
+	r.mu.Lock()
+	connections := r.connections
+	r.connections = nil
+	r.mu.Unlock()
+	for _, c := range connections {
+		c.close()
+	}
+	unix.Close(r.epoll)
+}

@@ -1,0 +1,95 @@
+//go:build !linux || portable
+
+package sessions
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/frame"
+	"tenure/internal/mailbox"
+)
+
+// A Poller without epoll gives each connection a goroutine for each direction, and never finds itself
+// saturated. That is enough for `tenure dev`. The tag "portable" lets it be tested on Linux.
+type Poller struct {
+	open      Opener
+	afterPass func()
+	ctx       context.Context
+	stop      context.CancelFunc
+}
+
+// Start starts a poller, which calls afterPass after each frame.
+func Start(open Opener, afterPass func()) (*Poller, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Poller{open, afterPass, ctx, stop}, nil
+}
+
+// Close hangs up every connection.
+func (p *Poller) Close() { p.stop() }
+
+func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) error {
+	ctx, hangUp := context.WithCancel(p.ctx)
+	c := connection{stream, mailbox.NewBell(), hangUp}
+	session, err := p.open(c, caller)
+	if err != nil {
+		hangUp()
+		return err
+	}
+	_ = stream.SetDeadline(time.Time{})
+	context.AfterFunc(ctx, func() {
+		s.Close()
+		session.Close()
+	})
+	go c.read(session, p.afterPass)
+	go c.write(ctx, session)
+	return nil
+}
+
+type connection struct {
+	stream net.Conn
+	woken  mailbox.Bell
+	hangUp context.CancelFunc
+}
+
+func (c connection) Wake()         { c.woken.Ring() }
+func (c connection) HangUp()       { c.hangUp() }
+func (connection) Saturated() bool { return false }
+
+func (c connection) read(session Session, afterFrame func()) {
+	defer c.HangUp()
+	in := bufio.NewReader(c.stream)
+	for {
+		_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout))
+		payload, err := frame.ReadAtMost(in, nil, pb.MaxMessageBytes)
+		if err != nil {
+			return
+		}
+		if err := session.Receive(payload); err != nil {
+			return
+		}
+		afterFrame()
+	}
+}
+
+func (c connection) write(ctx context.Context, session Session) {
+	defer c.HangUp()
+	for ctx.Err() == nil {
+		m, err := session.Next()
+		if m != nil && err == nil {
+			err = frame.WriteMessage(c.stream, m)
+		}
+		if err != nil {
+			return
+		}
+		select {
+		case <-c.woken:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -60,7 +60,7 @@ would stop them all, so only Tenure's own files fail.
 
 ## What the other planted bugs taught
 
-Twenty more were planted to look for blind spots, and four were missed in 48 seeds.
+Seventeen more were planted for this search, to look for blind spots, and four were missed in 48 seeds.
 
 - *A snapshot's files not synced* was no bug: Pebble's wrapper syncs a file as it closes it. With that turned off too, it is found.
 - *The replica not told of a cut* was missed because followers were always served from the 16 MB of log in memory, which also meant that the host seldom read its log from disk.

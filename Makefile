@@ -18,9 +18,11 @@ bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
-# `test` leaves out those that take ten seconds or more, and so takes about five minutes from a cold cache.
+# `test` leaves out those that spend ten seconds or more waiting, and leaves vetting to `lint`. It then takes
+# about five minutes from a cold cache. `go list` compiles on every core, which -p 1 would not.
 test:
-	go test -p 1 -short ./...
+	go list -export -deps -test ./... >/dev/null
+	go test -p 1 -short -vet=off ./...
 
 test-all:
 	go test -p 1 ./...

@@ -127,12 +127,18 @@ func lapsed(t *testing.T, c *cluster, watch *releaseWatch) (*client.Node, *clien
 const lapseMargin = 10 * time.Second
 
 func TestCloseLeavesALapsedLeaseItsMargin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
 	watch := newReleaseWatch(t)
 	node, _ := lapsed(t, newCluster(t), watch)
 	check(t, node.Close(patient(t)))
 }
 
 func TestAReleaseSpeaksOnlyForItsOwnLease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
 	watch := newReleaseWatch(t)
 	node, first := lapsed(t, newCluster(t), watch)
 	second := watch.show(acquire(t, node, "s"))

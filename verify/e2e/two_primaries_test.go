@@ -94,6 +94,9 @@ func killedBelow(prefix string) fault {
 }
 
 func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
 	t.Parallel()
 	const (
 		// These take three seconds.
@@ -318,6 +321,9 @@ func TestHoldDemotesADatabaseThatWasLeftLeading(t *testing.T) {
 }
 
 func TestHoldKeepsTheLeaseUntilAStopHookWorks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
 	p := newPair(t)
 	// The demotion hangs in a group of its own, from which it would hit a later reign.
 	a := p.node("a", "--ttl=8s", "--demote", `[ ! -e a.leads ] || timeout 600 sh -c 'echo $$ >demotion; sleep 600'`, "--stop", "[ -e mended ] && ./db demote a")

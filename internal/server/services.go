@@ -85,6 +85,10 @@ func (s nodeService) Register(ctx context.Context, r *pb.RegisterRequest) (*pb.R
 	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Register{Register: r}}, (*pb.Answer).GetRegister)
 }
 
+func (s nodeService) Deregister(ctx context.Context, r *pb.DeregisterRequest) (*pb.DeregisterResponse, error) {
+	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Deregister{Deregister: r}}, empty[pb.DeregisterResponse])
+}
+
 func (s nodeService) Heartbeat(ctx context.Context, r *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}}, (*pb.Answer).GetHeartbeat)
 }

@@ -40,6 +40,8 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 	switch r := c.GetRequest().(type) {
 	case *Call_Register:
 		return r.Register.GetNode(), 0
+	case *Call_Deregister:
+		a = r.Deregister
 	case *Call_Heartbeat:
 		a = r.Heartbeat
 	case *Call_Stand:
@@ -71,6 +73,8 @@ func (c *Call) Validate() *Refusal {
 		return cmp.Or(ValidName("node", r.Heartbeat.GetNode()), atMost("tokens", len(r.Heartbeat.GetTokens()), MaxRenewals))
 	case *Call_Register:
 		return r.Register.validate()
+	case *Call_Deregister:
+		return ValidName("node", r.Deregister.GetNode())
 	case *Call_Stand:
 		return cmp.Or(ValidName("node", r.Stand.GetNode()),
 			validShards(r.Stand.GetCandidacies(), (*Candidacy).GetShard, MaxShards),

@@ -31,6 +31,8 @@ func (c *Call) Kind() Kind {
 
 	case *Call_Register:
 		return Kind{Grants, candidacies, ByNode, withID(r.Register, Unrepeatable), Logged}
+	case *Call_Deregister: // An incarnation ends only once, and is granted nothing afterwards.
+		return Kind{Grants, candidacies, ByNode, AtMostOnce, Logged}
 	case *Call_Stand:
 		shards := len(r.Stand.GetCandidacies()) + len(r.Stand.GetWithdrawn())
 		return Kind{Grants, 1 + shards/8, ByNode, withID(r.Stand, Unrepeatable), Logged | DrawsNotices}

@@ -145,6 +145,143 @@ func (x *RegisterResponse) GetIncarnation() uint64 {
 	return 0
 }
 
+type DeregisterRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Which of its leases are released; the others run out. A released shard may be granted at once, so the
+	// caller must know that nothing acts under the lease, or ever will. A silence is no proof of that.
+	//
+	// Types that are valid to be assigned to Release:
+	//
+	//	*DeregisterRequest_ReleaseAll
+	//	*DeregisterRequest_ReleaseToken
+	Release       isDeregisterRequest_Release `protobuf_oneof:"release"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeregisterRequest) Reset() {
+	*x = DeregisterRequest{}
+	mi := &file_tenure_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeregisterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeregisterRequest) ProtoMessage() {}
+
+func (x *DeregisterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeregisterRequest.ProtoReflect.Descriptor instead.
+func (*DeregisterRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeregisterRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DeregisterRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *DeregisterRequest) GetRelease() isDeregisterRequest_Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *DeregisterRequest) GetReleaseAll() bool {
+	if x != nil {
+		if x, ok := x.Release.(*DeregisterRequest_ReleaseAll); ok {
+			return x.ReleaseAll
+		}
+	}
+	return false
+}
+
+func (x *DeregisterRequest) GetReleaseToken() uint64 {
+	if x != nil {
+		if x, ok := x.Release.(*DeregisterRequest_ReleaseToken); ok {
+			return x.ReleaseToken
+		}
+	}
+	return 0
+}
+
+type isDeregisterRequest_Release interface {
+	isDeregisterRequest_Release()
+}
+
+type DeregisterRequest_ReleaseAll struct {
+	ReleaseAll bool `protobuf:"varint,3,opt,name=release_all,json=releaseAll,proto3,oneof"`
+}
+
+type DeregisterRequest_ReleaseToken struct {
+	ReleaseToken uint64 `protobuf:"varint,4,opt,name=release_token,json=releaseToken,proto3,oneof"`
+}
+
+func (*DeregisterRequest_ReleaseAll) isDeregisterRequest_Release() {}
+
+func (*DeregisterRequest_ReleaseToken) isDeregisterRequest_Release() {}
+
+type DeregisterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeregisterResponse) Reset() {
+	*x = DeregisterResponse{}
+	mi := &file_tenure_v1_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeregisterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeregisterResponse) ProtoMessage() {}
+
+func (x *DeregisterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeregisterResponse.ProtoReflect.Descriptor instead.
+func (*DeregisterResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{3}
+}
+
 type HeartbeatRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -157,7 +294,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[2]
+	mi := &file_tenure_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +306,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[2]
+	mi := &file_tenure_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +319,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeartbeatRequest) GetNode() string {
@@ -216,7 +353,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[3]
+	mi := &file_tenure_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +365,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[3]
+	mi := &file_tenure_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +378,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HeartbeatResponse) GetStale() []uint64 {
@@ -264,7 +401,7 @@ type Candidacy struct {
 
 func (x *Candidacy) Reset() {
 	*x = Candidacy{}
-	mi := &file_tenure_v1_node_proto_msgTypes[4]
+	mi := &file_tenure_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +413,7 @@ func (x *Candidacy) String() string {
 func (*Candidacy) ProtoMessage() {}
 
 func (x *Candidacy) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[4]
+	mi := &file_tenure_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +426,7 @@ func (x *Candidacy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidacy.ProtoReflect.Descriptor instead.
 func (*Candidacy) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Candidacy) GetShard() string {
@@ -329,7 +466,7 @@ type StandRequest struct {
 
 func (x *StandRequest) Reset() {
 	*x = StandRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	mi := &file_tenure_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +478,7 @@ func (x *StandRequest) String() string {
 func (*StandRequest) ProtoMessage() {}
 
 func (x *StandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	mi := &file_tenure_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +491,7 @@ func (x *StandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandRequest.ProtoReflect.Descriptor instead.
 func (*StandRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StandRequest) GetNode() string {
@@ -400,7 +537,7 @@ type StandResponse struct {
 
 func (x *StandResponse) Reset() {
 	*x = StandResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[6]
+	mi := &file_tenure_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +549,7 @@ func (x *StandResponse) String() string {
 func (*StandResponse) ProtoMessage() {}
 
 func (x *StandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[6]
+	mi := &file_tenure_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +562,7 @@ func (x *StandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandResponse.ProtoReflect.Descriptor instead.
 func (*StandResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 // Pages work as in ListLeasesRequest.
@@ -440,7 +577,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[7]
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +589,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[7]
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +602,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListNodesRequest) GetPrefix() string {
@@ -499,7 +636,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[8]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +648,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[8]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +661,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -552,7 +689,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +701,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +714,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -605,7 +742,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +754,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +767,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainResponse) GetLeases() uint32 {
@@ -664,7 +801,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +813,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +826,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ListNodesResponse_Node) GetName() string {
@@ -761,7 +898,15 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12H\n" +
 	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\"4\n" +
 	"\x10RegisterResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"`\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9e\x01\n" +
+	"\x11DeregisterRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
+	"\vrelease_all\x18\x03 \x01(\bH\x00R\n" +
+	"releaseAll\x12%\n" +
+	"\rrelease_token\x18\x04 \x01(\x04H\x00R\freleaseTokenB\t\n" +
+	"\arelease\"\x14\n" +
+	"\x12DeregisterResponse\"`\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -801,9 +946,11 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"C\n" +
 	"\rDrainResponse\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
-	"\bstranded\x18\x02 \x01(\rR\bstranded2\xd5\x02\n" +
+	"\bstranded\x18\x02 \x01(\rR\bstranded2\xa0\x03\n" +
 	"\vNodeService\x12C\n" +
-	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12F\n" +
+	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
+	"\n" +
+	"Deregister\x12\x1c.tenure.v1.DeregisterRequest\x1a\x1d.tenure.v1.DeregisterResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.tenure.v1.HeartbeatRequest\x1a\x1c.tenure.v1.HeartbeatResponse\x12:\n" +
 	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
@@ -821,38 +968,42 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),        // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),       // 1: tenure.v1.RegisterResponse
-	(*HeartbeatRequest)(nil),       // 2: tenure.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 3: tenure.v1.HeartbeatResponse
-	(*Candidacy)(nil),              // 4: tenure.v1.Candidacy
-	(*StandRequest)(nil),           // 5: tenure.v1.StandRequest
-	(*StandResponse)(nil),          // 6: tenure.v1.StandResponse
-	(*ListNodesRequest)(nil),       // 7: tenure.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 8: tenure.v1.ListNodesResponse
-	(*DrainRequest)(nil),           // 9: tenure.v1.DrainRequest
-	(*DrainResponse)(nil),          // 10: tenure.v1.DrainResponse
-	(*ListNodesResponse_Node)(nil), // 11: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),    // 12: google.protobuf.Duration
+	(*DeregisterRequest)(nil),      // 2: tenure.v1.DeregisterRequest
+	(*DeregisterResponse)(nil),     // 3: tenure.v1.DeregisterResponse
+	(*HeartbeatRequest)(nil),       // 4: tenure.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),      // 5: tenure.v1.HeartbeatResponse
+	(*Candidacy)(nil),              // 6: tenure.v1.Candidacy
+	(*StandRequest)(nil),           // 7: tenure.v1.StandRequest
+	(*StandResponse)(nil),          // 8: tenure.v1.StandResponse
+	(*ListNodesRequest)(nil),       // 9: tenure.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 10: tenure.v1.ListNodesResponse
+	(*DrainRequest)(nil),           // 11: tenure.v1.DrainRequest
+	(*DrainResponse)(nil),          // 12: tenure.v1.DrainResponse
+	(*ListNodesResponse_Node)(nil), // 13: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	12, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
-	4,  // 1: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	11, // 2: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	14, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	6,  // 1: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
+	13, // 2: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
 	0,  // 3: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 4: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	5,  // 5: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	7,  // 6: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	9,  // 7: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 8: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 9: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	6,  // 10: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	8,  // 11: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	10, // 12: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
+	2,  // 4: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 5: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	7,  // 6: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	9,  // 7: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	11, // 8: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	1,  // 9: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 10: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	5,  // 11: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	8,  // 12: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	10, // 13: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	12, // 14: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	9,  // [9:15] is the sub-list for method output_type
+	3,  // [3:9] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -863,13 +1014,17 @@ func file_tenure_v1_node_proto_init() {
 	if File_tenure_v1_node_proto != nil {
 		return
 	}
+	file_tenure_v1_node_proto_msgTypes[2].OneofWrappers = []any{
+		(*DeregisterRequest_ReleaseAll)(nil),
+		(*DeregisterRequest_ReleaseToken)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	NodeService_Register_FullMethodName  = "/tenure.v1.NodeService/Register"
-	NodeService_Heartbeat_FullMethodName = "/tenure.v1.NodeService/Heartbeat"
-	NodeService_Stand_FullMethodName     = "/tenure.v1.NodeService/Stand"
-	NodeService_List_FullMethodName      = "/tenure.v1.NodeService/List"
-	NodeService_Drain_FullMethodName     = "/tenure.v1.NodeService/Drain"
+	NodeService_Register_FullMethodName   = "/tenure.v1.NodeService/Register"
+	NodeService_Deregister_FullMethodName = "/tenure.v1.NodeService/Deregister"
+	NodeService_Heartbeat_FullMethodName  = "/tenure.v1.NodeService/Heartbeat"
+	NodeService_Stand_FullMethodName      = "/tenure.v1.NodeService/Stand"
+	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
+	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -38,6 +39,10 @@ type NodeServiceClient interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
 	Register(ctx context.Context, in *RegisterRequest, opts ...grpc.CallOption) (*RegisterResponse, error)
+	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
+	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
+	// superseded, and never touches another.
+	Deregister(ctx context.Context, in *DeregisterRequest, opts ...grpc.CallOption) (*DeregisterResponse, error)
 	// Heartbeat shows that the node is alive, and renews the leases whose tokens it carries. Missed
 	// heartbeats never shorten a lease.
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
@@ -62,6 +67,16 @@ func (c *nodeServiceClient) Register(ctx context.Context, in *RegisterRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisterResponse)
 	err := c.cc.Invoke(ctx, NodeService_Register_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeServiceClient) Deregister(ctx context.Context, in *DeregisterRequest, opts ...grpc.CallOption) (*DeregisterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeregisterResponse)
+	err := c.cc.Invoke(ctx, NodeService_Deregister_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +135,10 @@ type NodeServiceServer interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
 	Register(context.Context, *RegisterRequest) (*RegisterResponse, error)
+	// Deregister ends an incarnation for good, as a Register would, and can release its leases too. It is for
+	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
+	// superseded, and never touches another.
+	Deregister(context.Context, *DeregisterRequest) (*DeregisterResponse, error)
 	// Heartbeat shows that the node is alive, and renews the leases whose tokens it carries. Missed
 	// heartbeats never shorten a lease.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
@@ -142,6 +161,9 @@ type UnimplementedNodeServiceServer struct{}
 
 func (UnimplementedNodeServiceServer) Register(context.Context, *RegisterRequest) (*RegisterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Register not implemented")
+}
+func (UnimplementedNodeServiceServer) Deregister(context.Context, *DeregisterRequest) (*DeregisterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Deregister not implemented")
 }
 func (UnimplementedNodeServiceServer) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
@@ -190,6 +212,24 @@ func _NodeService_Register_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NodeServiceServer).Register(ctx, req.(*RegisterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _NodeService_Deregister_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeregisterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Deregister(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Deregister_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Deregister(ctx, req.(*DeregisterRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -276,6 +316,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Register",
 			Handler:    _NodeService_Register_Handler,
+		},
+		{
+			MethodName: "Deregister",
+			Handler:    _NodeService_Deregister_Handler,
 		},
 		{
 			MethodName: "Heartbeat",

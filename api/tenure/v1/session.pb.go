@@ -102,6 +102,7 @@ type Call struct {
 	//	*Call_Cancel
 	//	*Call_Transfer
 	//	*Call_Accept
+	//	*Call_Deregister
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -372,6 +373,15 @@ func (x *Call) GetAccept() *AcceptRequest {
 	return nil
 }
 
+func (x *Call) GetDeregister() *DeregisterRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Deregister); ok {
+			return x.Deregister
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -468,6 +478,10 @@ type Call_Accept struct {
 	Accept *AcceptRequest `protobuf:"bytes,25,opt,name=accept,proto3,oneof"`
 }
 
+type Call_Deregister struct {
+	Deregister *DeregisterRequest `protobuf:"bytes,27,opt,name=deregister,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -513,6 +527,8 @@ func (*Call_Cancel) isCall_Request() {}
 func (*Call_Transfer) isCall_Request() {}
 
 func (*Call_Accept) isCall_Request() {}
+
+func (*Call_Deregister) isCall_Request() {}
 
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1359,7 +1375,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xac\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xec\n" +
 	"\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
@@ -1390,7 +1406,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\areshape\x18\x16 \x01(\v2\x19.tenure.v1.ReshapeRequestH\x00R\areshape\x122\n" +
 	"\x06cancel\x18\x17 \x01(\v2\x18.tenure.v1.CancelRequestH\x00R\x06cancel\x128\n" +
 	"\btransfer\x18\x18 \x01(\v2\x1a.tenure.v1.TransferRequestH\x00R\btransfer\x122\n" +
-	"\x06accept\x18\x19 \x01(\v2\x18.tenure.v1.AcceptRequestH\x00R\x06acceptB\t\n" +
+	"\x06accept\x18\x19 \x01(\v2\x18.tenure.v1.AcceptRequestH\x00R\x06accept\x12>\n" +
+	"\n" +
+	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
+	"deregisterB\t\n" +
 	"\arequest\"\xa1\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1500,25 +1519,26 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*ReshapeRequest)(nil),      // 28: tenure.v1.ReshapeRequest
 	(*CancelRequest)(nil),       // 29: tenure.v1.CancelRequest
 	(*TransferRequest)(nil),     // 30: tenure.v1.TransferRequest
-	(*Refusal)(nil),             // 31: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 32: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 33: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 34: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 35: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 36: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 37: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 38: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 39: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 40: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 41: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 42: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 43: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 44: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 45: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 46: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 47: tenure.v1.TransferResponse
-	(*Configuration)(nil),       // 48: tenure.v1.Configuration
-	(*durationpb.Duration)(nil), // 49: google.protobuf.Duration
+	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
+	(*Refusal)(nil),             // 32: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 33: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 34: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 35: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 36: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 37: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 38: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 39: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 40: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 41: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 42: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 43: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 44: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 45: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 46: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 47: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 48: tenure.v1.TransferResponse
+	(*Configuration)(nil),       // 49: tenure.v1.Configuration
+	(*durationpb.Duration)(nil), // 50: google.protobuf.Duration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1545,37 +1565,38 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	29, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
 	30, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
 	7,  // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	31, // 24: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	32, // 25: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	33, // 26: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	34, // 27: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	35, // 28: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	36, // 29: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	37, // 30: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	38, // 31: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	39, // 32: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	40, // 33: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	41, // 34: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	42, // 35: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	43, // 36: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	44, // 37: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	45, // 38: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	46, // 39: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	47, // 40: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	8,  // 41: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	2,  // 42: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	5,  // 43: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	4,  // 44: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	48, // 45: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	9,  // 46: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	49, // 47: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	0,  // 48: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 49: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	31, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	32, // 25: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	33, // 26: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	34, // 27: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	35, // 28: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	36, // 29: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	37, // 30: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	38, // 31: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	39, // 32: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	40, // 33: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	41, // 34: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	42, // 35: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	43, // 36: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	44, // 37: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	45, // 38: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	46, // 39: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	47, // 40: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	48, // 41: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	8,  // 42: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	2,  // 43: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	5,  // 44: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	4,  // 45: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	49, // 46: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	9,  // 47: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	50, // 48: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	0,  // 49: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 50: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	50, // [50:51] is the sub-list for method output_type
+	49, // [49:50] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1612,6 +1633,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Cancel)(nil),
 		(*Call_Transfer)(nil),
 		(*Call_Accept)(nil),
+		(*Call_Deregister)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),

@@ -15,8 +15,8 @@ import (
 const rememberedRegistrations = 16
 
 // Apply carries out one command, and gives it the next revision whether or not it takes effect; an
-// accept takes one more for each grant. The outcome depends on the table and the command alone: now only
-// sets deadlines, which are not replicated.
+// accept takes one more for each grant, and a deregistration for each release. The outcome depends on the
+// table and the command alone: now only sets deadlines, which are not replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a write
 // that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
@@ -64,6 +64,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
 		return t.accept(now, r.Accept)
+	case *pb.Call_Deregister:
+		refusal = t.deregister(now, r.Deregister)
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
 	case *pb.Call_Release:

@@ -89,6 +89,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.ending, Token(cmd.GetExpire().Token), by)
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
+	case call.GetDeregister() != nil:
+		add(o.changing, call.GetDeregister().Node, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetClear() != nil:
@@ -109,7 +111,10 @@ func add[K comparable](counts map[K]int, key K, by int) {
 
 // Live reports whether the node has been heard from lately. A new leader gives every node that is not
 // suspected the benefit of the doubt.
-func (o *Office) Live(now mono.Instant, n *Node) bool { return !n.suspected() && !n.silent(now) }
+func (o *Office) Live(now mono.Instant, n *Node) bool { return n.expected() && !n.silent(now) }
+
+// expected reports whether, for all that the log says, the node is alive.
+func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }
 
 func (n *Node) silent(now mono.Instant) bool {
 	return now.Sub(n.heard) > max(minSilence, 2*time.Duration(n.HeartbeatIntervalNs))
@@ -249,7 +254,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 	}
 	for range share(len(o.Nodes())) {
 		o.nextNode = (o.nextNode + 1) % len(o.Nodes())
-		if n := o.Nodes()[o.nextNode]; n.silent(now) && !n.suspected() && o.changing[n.Name] == 0 {
+		if n := o.Nodes()[o.nextNode]; n.silent(now) && n.expected() && o.changing[n.Name] == 0 {
 			o.proposeSuspect(now, n)
 		}
 	}

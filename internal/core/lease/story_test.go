@@ -109,6 +109,12 @@ func (s *story) command() *wire.Command {
 	case "register":
 		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
 		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
+	case "deregister": // NODE [all | token=N]
+		r := &pb.DeregisterRequest{Node: node, Incarnation: s.incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: s.number("token")}}
+		if slices.Contains(s.words, "all") {
+			r.Release = &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}
+		}
+		c = pb.CallOf(r)
 	case "acquire":
 		c.Request = &pb.Call_Acquire{Acquire: s.acquire()}
 	case "accept": // NODE SHARD,SHARD [permitted=SHARD,SHARD]

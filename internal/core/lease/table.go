@@ -6,8 +6,9 @@
 // and expiries that the passing of time calls for.
 //
 // Two nodes never hold a shard at once because a shard is granted only while vacant, and falls vacant
-// in only two ways. A release comes from a holder that has already stopped. An expiry comes from a
-// leader whose deadline has passed, and that deadline is later than the holder's own:
+// in only two ways. A release comes from a holder that has already stopped, or from whoever has proof that
+// it is dead (deregister.go). An expiry comes from a leader whose deadline has passed, and that deadline is
+// later than the holder's own:
 //
 //   - the holder counts mono.AtMost(ttl) from sending a request, and the leader counts
 //     mono.AtLeast(ttl) from granting or renewing on it (Shard.extend). Any copy of an accept may be
@@ -240,6 +241,8 @@ func (t *Table) Current(node string, incarnation uint64) (*Node, *pb.Refusal) {
 		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s has not registered", node)
 	case n.Incarnation != incarnation:
 		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s is at incarnation %d, not %d", node, n.Incarnation, incarnation)
+	case n.Deregistered:
+		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "incarnation %d of node %s has been deregistered", incarnation, node)
 	default:
 		return n, nil
 	}
@@ -267,7 +270,10 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 
 func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
 
-func (s *Shard) heldBy(n *Node) bool { return s.Holder == n.ID && s.incarnation == n.newest() }
+// heldBy reports whether the lease is that of the node's current incarnation.
+func (s *Shard) heldBy(n *Node) bool {
+	return s.Holder == n.ID && s.incarnation == n.newest() && !n.Deregistered
+}
 
 // extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
 func (s *Shard) extend(now mono.Instant) {

@@ -86,7 +86,7 @@ func (Step_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
-// grant of an accept.
+// grant of an accept and each release of a deregistration.
 type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -908,8 +908,10 @@ type Node struct {
 	SuspectRemainingNs int64                `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
 	Registrations      []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	// The highest request id behind a lease that has ended, and the last one of a Stand.
-	SpentAcquire  uint64 `protobuf:"varint,9,opt,name=spent_acquire,json=spentAcquire,proto3" json:"spent_acquire,omitempty"`
-	LastStand     uint64 `protobuf:"varint,10,opt,name=last_stand,json=lastStand,proto3" json:"last_stand,omitempty"`
+	SpentAcquire uint64 `protobuf:"varint,9,opt,name=spent_acquire,json=spentAcquire,proto3" json:"spent_acquire,omitempty"`
+	LastStand    uint64 `protobuf:"varint,10,opt,name=last_stand,json=lastStand,proto3" json:"last_stand,omitempty"`
+	// The incarnation has ended, and no other has begun.
+	Deregistered  bool `protobuf:"varint,11,opt,name=deregistered,proto3" json:"deregistered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1014,13 @@ func (x *Node) GetLastStand() uint64 {
 		return x.LastStand
 	}
 	return 0
+}
+
+func (x *Node) GetDeregistered() bool {
+	if x != nil {
+		return x.Deregistered
+	}
+	return false
 }
 
 // A Shard is recorded while it has a holder or a candidate.
@@ -1434,7 +1443,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xc5\x03\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xe9\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1447,7 +1456,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rspent_acquire\x18\t \x01(\x04R\fspentAcquire\x12\x1d\n" +
 	"\n" +
 	"last_stand\x18\n" +
-	" \x01(\x04R\tlastStand\x1aO\n" +
+	" \x01(\x04R\tlastStand\x12\"\n" +
+	"\fderegistered\x18\v \x01(\bR\fderegistered\x1aO\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +

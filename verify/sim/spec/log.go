@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,8 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	switch p := actor(call); r := call.Request.(type) {
 	case *pb.Call_Register:
 		o = s.register(r.Register)
+	case *pb.Call_Deregister:
+		o = s.deregister(p, r.Deregister)
 	case *pb.Call_Stand:
 		o = s.stand(p, r.Stand)
 	case *pb.Call_Acquire:
@@ -117,12 +120,39 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
 	}
 	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained}
-	for c := range st.unfit {
-		if c.node == r.Node {
-			st.withdraw(c)
+	st.withdrawAll(r.Node)
+	return outcome{!forgotten, told(st.revision)}
+}
+
+func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {
+	st := s.latest()
+	n, registered := st.nodes[p.name]
+	if !registered || p.incarnation > n.incarnation {
+		return refusedAs(pb.Reason_NOT_FOUND)
+	}
+	ends := st.current(p)
+	if ends {
+		n.deregistered = true
+		st.nodes[p.name] = n
+		st.withdrawAll(p.name)
+	}
+	own := s.steps[len(s.steps)-2].revision + 1
+	revision := own
+	for _, shard := range slices.Sorted(maps.Keys(st.leases)) {
+		if l := st.leases[shard]; l.by == p && (r.GetReleaseAll() || r.GetReleaseToken() == l.token) {
+			revision++
+			s.vacate(shard, revision)
 		}
 	}
-	return outcome{!forgotten, told(st.revision)}
+	return outcome{ends || revision > own, succeeded}
+}
+
+func (s *state) withdrawAll(node string) {
+	for c := range s.unfit {
+		if c.node == node {
+			s.withdraw(c)
+		}
+	}
 }
 
 func (s *state) withdraw(c candidacy) {
@@ -214,7 +244,7 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 	if reason := s.latest().fence(p, r.Shard, r.Token); reason != 0 {
 		return refusedAs(reason)
 	}
-	s.vacate(r.Shard)
+	s.vacate(r.Shard, s.latest().revision)
 	return outcome{true, succeeded}
 }
 
@@ -222,13 +252,13 @@ func (s *Spec) expire(at time.Duration, token uint64) {
 	if t := s.tenures[token]; t != nil && s.latest().holds(t.owner, t.shard, token) {
 		t.expiredAt = at
 		s.checkExpiry(token)
-		s.vacate(t.shard)
+		s.vacate(t.shard, s.latest().revision)
 	}
 }
 
-func (s *Spec) vacate(shard string) {
+func (s *Spec) vacate(shard string, revision uint64) {
 	delete(s.latest().leases, shard)
-	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: s.latest().revision, Lease: &pb.Lease{Shard: shard}})
+	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: revision, Lease: &pb.Lease{Shard: shard}})
 }
 
 type writeRequest interface {

@@ -33,6 +33,7 @@ type node struct {
 	incarnation   uint64
 	address, zone string
 	drained       bool
+	deregistered  bool
 	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
 }
 
@@ -67,7 +68,7 @@ func actor(call *pb.Call) process {
 
 func (s *state) current(p process) bool {
 	n, registered := s.nodes[p.name]
-	return registered && n.incarnation == p.incarnation
+	return registered && n.incarnation == p.incarnation && !n.deregistered
 }
 
 func (s *state) holds(p process, shard string, token uint64) bool {

@@ -1,0 +1,39 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// deregister ends an incarnation, and releases the leases that the caller vouches for.
+//
+// A proof of death races with the dead process's last calls, and with its successor's first. The
+// incarnation is ended, so that an acquire that is still on its way wins nothing. And it need not be the
+// newest, so that a quick restart does not cost the shards a ttl.
+func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusal {
+	n := t.NodeNamed(r.Node)
+	if n == nil || r.Incarnation > n.Incarnation {
+		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has had no incarnation %d", r.Node, r.Incarnation)
+	}
+	if r.Incarnation == n.Incarnation {
+		t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
+		t.withdrawAll(n)
+		t.editNode(n).Deregistered = true
+	}
+	released := slices.DeleteFunc(slices.Clone(n.Held), func(id ShardID) bool { return !t.Shard(id).releasedBy(r) })
+	// Every server must number the changes alike, and Held is in another order on one that has restarted.
+	slices.SortFunc(released, func(a, b ShardID) int { return cmp.Compare(t.Shard(a).Name, t.Shard(b).Name) })
+	for _, id := range released {
+		t.revision++ // A watcher may resume between any two changes.
+		t.vacate(id, 0)
+	}
+	return nil
+}
+
+// releasedBy is the rule that a proof speaks only for the incarnation that it names, however late it comes.
+func (s *Shard) releasedBy(r *pb.DeregisterRequest) bool {
+	return s.incarnation == Incarnation(r.Incarnation) && (r.GetReleaseAll() || s.Token == Token(r.GetReleaseToken()))
+}

@@ -88,6 +88,7 @@ func (s *server) nextHost() (*host, error) {
 	}
 	if last := s.host.Load(); last != nil {
 		image.Trusted = last.store != nil && last.ending.snapshot != ""
+		image.CaughtUp = image.Trusted && last.replica.CaughtUp()
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
@@ -109,6 +110,12 @@ func (h *host) load() (image replica.Disk, err error) {
 	log, err := h.log.Load(image.State.Applied.Index)
 	image.Hard, image.Base, image.Terms, image.Entries = log.Hard, log.Base, log.Terms, log.Entries
 	h.feed = watch.NewFeed(image.State.Leases.Revision())
+	if err != nil {
+		return image, err
+	}
+	began := time.Now()
+	err = h.log.Append(nil, nil, true)
+	image.SyncTime = time.Since(began)
 	return image, err
 }
 

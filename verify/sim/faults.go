@@ -7,18 +7,13 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/hosting"
-	"tenure/internal/core/wire"
 	"tenure/verify/sim/world"
 )
 
-// After a rollback nothing else goes wrong for this long, so that a witness is sure to be heard.
-const truce = 700 * ms
-
 type trouble struct {
-	over       bool
-	truceUntil world.Time
-	backups    map[*world.Server]*world.Disk
-	healed     []*world.Server
+	over    bool
+	backups map[*world.Server]*world.Disk
+	healed  []*world.Server
 }
 
 // A fault strikes at or around a server, and reports whether it could. It arranges its own end.
@@ -40,6 +35,7 @@ var faults = [...]fault{
 	{"wiped disk", (*run).wipe},
 	{"restored files", (*run).restoreFiles},
 	{"restored blocks", (*run).restoreBlocks},
+	{"lost writes", (*run).loseWrites},
 	{"clock rate", func(r *run, s *world.Server) bool { s.SetDrift(r.drift()); return true }},
 	{"isolation", (*run).isolate},
 	{"split", (*run).split},
@@ -78,7 +74,7 @@ func (r *run) victim(favourite *world.Server) *world.Server {
 
 func (r *run) strike(s *world.Server) {
 	f, phase := pick(r, r.faults...), r.Phase()
-	if !r.over && r.Now() >= r.truceUntil && f.strike(r, s) {
+	if !r.over && f.strike(r, s) {
 		r.tally.met(f.name, phase)
 	}
 }
@@ -97,7 +93,7 @@ func (r *run) aim(phase world.Phase, at *world.Server) {
 		r.After(after, func() { r.strike(pick(r, at, r.victim(at), r.victim(r.Leader()))) })
 	}
 	if r.Chance(r.freezing) {
-		r.After(after+r.between(0, pick(r, round, 400*ms)), func() { r.over = r.over || r.Now() >= r.truceUntil })
+		r.After(after+r.between(0, pick(r, round, 400*ms)), func() { r.over = true })
 	}
 }
 
@@ -165,38 +161,51 @@ func (r *run) restoreFiles(s *world.Server) bool {
 	return r.backups[s] != nil && r.mayForget(s) && r.stop(s, func() { s.RestoreFiles(r.backups[s]) })
 }
 
-// restoreBlocks keeps to what is promised: a rollback is found if a server that can be reached is able to
-// contradict it. Without one the server restarts on its own disk.
 func (r *run) restoreBlocks(s *world.Server) bool {
-	backup := r.backups[s]
-	if backup == nil || !s.Up() {
-		return false
-	}
-	s.PowerOff()
-	return r.lift(r.between(300*ms, time.Second), func() {
-		if witness := r.witness(s, backup); witness != nil && !s.Up() && r.mayForget(s) {
-			s.RestoreBlocks(backup)
-			r.connect(s, witness)
-			r.truceUntil = r.Now() + truce
-			r.tally.Rollbacks++
-		}
-		s.Start()
-	})
+	return r.mayRollBack(s, r.backups[s]) && r.stop(s, func() { r.rollBack(s, r.backups[s]) })
 }
 
-// witness returns a member whose disk says that the server has held more than its backup does.
-func (r *run) witness(s *world.Server, backup *world.Disk) *world.Server {
-	contradicts := func(t *wire.Testimony) bool {
-		return t.Server == s.ID() && (t.Term > backup.Hard.GetTerm() || t.Index > backup.Last())
+// mayRollBack does not bring back a server that has been replaced. Its address may be a newcomer's by now,
+// and a change that has lost a newcomer rightly waits for its operator.
+func (r *run) mayRollBack(s *world.Server, image *world.Disk) bool {
+	return image != nil && r.mayForget(s) && (image.Identity.Id == s.ID() || r.Config().Server(image.Identity.Id) != nil)
+}
+
+func (r *run) rollBack(s *world.Server, image *world.Disk) {
+	s.PowerOff()
+	s.RestoreBlocks(image)
+	r.tally.Rollbacks++
+}
+
+// loseWrites has a disk forget its last moments, of which nobody has yet kept a record. Some servers lag
+// through those moments, and some lose power with it, and so whatever they had not saved.
+func (r *run) loseWrites(s *world.Server) bool {
+	if !s.Up() {
+		return false
 	}
-	members := r.intact(r.Config().Servers)
-	for _, other := range members {
-		if backup.Identity.Id == s.ID() && slices.Contains(members, s) && other.Up() && !other.Paused() &&
-			slices.ContainsFunc(other.Disk().Identity.Testimony, contradicts) {
-			return other
+	lagging, blackout := pick(r, 0, 0.3, 0.5), pick(r, 0, 0.5, 1, 1)
+	var off []*world.Server
+	powerOff := func(chance float64) {
+		for _, other := range r.Servers {
+			if other != s && other.Up() && r.Chance(chance) {
+				other.PowerOff()
+				off = append(off, other)
+			}
 		}
 	}
-	return nil
+	powerOff(lagging)
+	image := s.Disk()
+	return r.lift(r.between(0, pick(r, 20*ms, 500*ms)), func() {
+		if s.Up() && r.mayRollBack(s, image) {
+			r.rollBack(s, image)
+			off = append(off, s)
+		}
+		powerOff(blackout)
+		outage, skew := r.between(ms, 300*ms), pick(r, 0, 0, 100*ms, time.Second)
+		for _, other := range off {
+			r.lift(outage+r.between(0, skew), other.Start)
+		}
+	})
 }
 
 // machines returns the servers and the nodes.

@@ -30,8 +30,8 @@ const (
 // requireProgress heals a bare majority of each set of voters, and the newcomers, and leaves the other
 // servers as the turmoil left them or switches them off. Some runs then heal the rest too.
 func (r *run) requireProgress() {
-	r.Run(r.truceUntil - min(r.truceUntil, r.Now()))
 	r.Logf("", "the turmoil is over, in the phase %q", r.Phase())
+	r.slowDown() // If the turmoil has ended early.
 	r.calm()
 	if r.Chance(0.1) {
 		r.switchOffRest() // Which is all of them, so far.
@@ -45,6 +45,10 @@ func (r *run) requireProgress() {
 	}
 	healedAt := r.Now()
 	r.requireService()
+	if r.allowance() > 0 {
+		r.requireSlowProgress()
+		return
+	}
 	r.requireEnd()
 	if r.Chance(0.3) {
 		r.healAll()
@@ -58,7 +62,11 @@ func (r *run) requireProgress() {
 }
 
 func (r *run) require(promise string, limit time.Duration, done func() bool) {
+	limit += limit / world.Promptly * r.allowance()
 	if !r.RunUntil(limit, done) && !r.strictlyStuck() {
+		if leader := r.Leader(); leader != nil {
+			r.Logf(leader.Name, "reports %v", leader.Status().Cluster.Progress)
+		}
 		r.Violate(promise, "not within %v, in the phase %q of configuration %d, with %v healed", limit, r.Phase(), r.Config().Number, r.healed)
 	}
 }
@@ -139,8 +147,7 @@ func (r *run) requireService() {
 	var ask func()
 	ask = func() {
 		for _, s := range r.healed {
-			write := &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "prober", RequestId: 1}}}
-			s.Relay(write, func(a *pb.Answer) { served = served || a.GetRegister() != nil })
+			s.Relay(register("prober"), func(a *pb.Answer) { served = served || a.GetRegister() != nil })
 		}
 		r.After(100*ms, func() {
 			if !served {
@@ -180,9 +187,13 @@ func (r *run) healAll() {
 	}
 }
 
-// whole reports whether every voter is there under its id, and no change is in flight.
+// whole reports whether every voter is there under its id and lacks nothing that it has held, and no change
+// is in flight.
 func (r *run) whole() bool {
-	return r.Change() == nil && !slices.ContainsFunc(r.Config().Servers, func(s *pb.Server) bool { return !r.Server(s.Name).Intact(s.Id) })
+	return r.Change() == nil && !slices.ContainsFunc(r.Config().Servers, func(listed *pb.Server) bool {
+		s := r.Server(listed.Name)
+		return s.ID() != listed.Id || s.Forgetful()
+	})
 }
 
 // requireNodes has each node read until it is answered.

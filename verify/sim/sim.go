@@ -27,22 +27,38 @@ type run struct {
 	load
 	operator
 	trouble
+	slowness
 }
 
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
 func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
-	tally, err := play(seed, false, trace, verbose)
-	if err == nil && seed%5 == 0 { // So few nodes never strain a leader, so some seeds are played again, spread.
-		_, err = play(seed, true, trace, verbose)
+	tally, err := play(seed, usual, trace, verbose)
+	if err == nil && seed%5 == 0 {
+		_, err = play(seed, spread, trace, verbose)
+	}
+	if err == nil && seed%5 == 1 {
+		_, err = play(seed, slow, trace, verbose)
 	}
 	return tally, err
 }
 
-func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error) {
+// Every seed is played as usual, and some again in another way.
+type variant int
+
+const (
+	usual  variant = iota
+	spread         // So few nodes would never strain a leader.
+	slow           // See slow.go.
+)
+
+func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
-	r.Replica.Spread = spread
+	r.Replica.Spread = v == spread
+	if v == slow {
+		r.drawSlowness()
+	}
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
 	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)
@@ -66,12 +82,17 @@ func play(seed uint64, spread bool, trace io.Writer, verbose bool) (Tally, error
 		r.tally.Answers = r.Judge(pb.MinTTL)
 	}
 	r.count()
+	if r.Err() != nil && r.Excused() {
+		r.tally.Excused++
+		return r.tally, nil
+	}
 	return r.tally, r.Err()
 }
 
 func (r *run) newServer() *world.Server {
 	s := r.Server(fmt.Sprint("s", len(r.Servers)+1))
 	s.SetDrift(r.drift())
+	r.slowNewcomer(s)
 	return s
 }
 

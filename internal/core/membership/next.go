@@ -15,21 +15,29 @@ const (
 	MaxLag = 500 * time.Millisecond
 	// A learner gets a vote after keeping up for this long without a break.
 	SettleTime = 2 * time.Second
+
+	// Nobody has asked for a repair, so nobody will cancel one. It lets go of a newcomer that has been silent
+	// for the first of these, or has kept another waiting for the second.
+	abandonTime, holdUpTime = 5 * time.Second, time.Minute
 )
 
 // Health is the leader's view of one server.
 type Health struct {
 	// When its present stretch of keeping up began; mono.Never if it is down or behind.
 	KeepingUpSince mono.Instant
+	// The lag that it is allowed, if disks or servers are too slow for the usual.
+	MaxLag time.Duration
 	// The spare that answers at its address, if it has lost its data.
 	Spare *pb.Server
+	// For how long the leader has expected to hear from it, and has not.
+	Silence time.Duration
 }
 
 func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
 
 // MayVote reports whether a learner has kept up for long enough to be counted on.
 func (h Health) MayVote(now mono.Instant) bool {
-	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= SettleTime
+	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(SettleTime, SettleTime/MaxLag*h.MaxLag)
 }
 
 // Next returns the step that the leader should propose now, or nil. If instead it reports handOver,
@@ -38,12 +46,9 @@ func (s State) Next(now mono.Instant, leader uint64, health func(id uint64) Heal
 	c := s.Change()
 	switch c.GetPhase() {
 	case pb.Change_PHASE_UNSPECIFIED:
-		return s.replaceLost(wire.Step_BEGIN, s.Config().Servers, health), false
+		return s.aim(wire.Step_BEGIN, s.Config().Servers, s.replaceLost(s.Config().Servers, health)), false
 	case pb.Change_CATCHING_UP:
-		if step := s.replaceLost(wire.Step_RETARGET, c.To, health); step != nil || !mayEnter(now, c, health) {
-			return step, false
-		}
-		return s.Step(wire.Step_ENTER), false
+		return s.nextWhileCatchingUp(now, health), false
 	case pb.Change_HANDING_OVER:
 		if !contains(c.To, leader) {
 			return nil, true
@@ -53,26 +58,72 @@ func (s State) Next(now mono.Instant, leader uint64, health func(id uint64) Heal
 	return s.Step(wire.Step_BARRIER), false
 }
 
-// mayEnter is the health check before the point of no return. The joint configuration commits on the
-// old majority alone, and if the new one is not there, nothing ever commits again.
-func mayEnter(now mono.Instant, c *pb.Change, health func(id uint64) Health) bool {
-	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) }
-	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
-	return !slices.ContainsFunc(without(c.To, c.From), unready) && Margin(keepingUp, c.From, c.To) >= 0
+func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Health) *wire.Step {
+	c := s.Change()
+	to := s.replaceLost(c.To, health)
+	if slices.Equal(to, c.To) {
+		to = letGo(now, c, health)
+	}
+	if sameIDs(to, c.From) {
+		return s.Step(wire.Step_CANCEL)
+	}
+	if step := s.aim(wire.Step_RETARGET, c.To, to); step != nil || !mayEnter(now, c.From, c.To, health) {
+		return step
+	}
+	return s.Step(wire.Step_ENTER)
 }
 
-// replaceLost returns a step that swaps each server that lost its data for the spare in its place.
-func (s State) replaceLost(kind wire.Step_Kind, servers []*pb.Server, health func(id uint64) Health) *wire.Step {
+// mayEnter is the health check before the point of no return. The joint configuration commits on the
+// old majority alone, and if the new one is not there, nothing ever commits again.
+func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
+	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) }
+	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
+	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from, to) >= 0
+}
+
+// replaceLost swaps each server that lost its data for the spare in its place.
+func (s State) replaceLost(servers []*pb.Server, health func(id uint64) Health) []*pb.Server {
 	to := slices.Clone(servers)
 	for i, server := range servers {
 		if spare := health(server.Id).Spare; spare != nil && s.Config().Server(spare.Id) == nil {
 			to[i] = spare.ReachedAt(server.Address)
 		}
 	}
-	if slices.Equal(to, servers) || !validVoters(to) {
+	return to
+}
+
+// letGo returns the voters to aim for, without the stand-ins that hold a change up. A stand-in is a newcomer
+// at the address of a voter that it replaces, and that voter gets its place back. If the stand-in is still
+// there it becomes a spare again, and has a repair of its own.
+func letGo(now mono.Instant, c *pb.Change, health func(id uint64) Health) []*pb.Server {
+	reverting := func(unwanted func(standIn, voter Health) bool) []*pb.Server {
+		to := slices.Clone(c.To)
+		for _, voter := range without(c.From, c.To) {
+			i := slices.IndexFunc(to, func(s *pb.Server) bool { return s.Address == voter.Address })
+			if i >= 0 && unwanted(health(to[i].Id), health(voter.Id)) {
+				to[i] = voter
+			}
+		}
+		return to
+	}
+	keptWaiting := func(s *pb.Server) bool { return health(s.Id).MayVote(now.Add(-holdUpTime)) }
+	ready := reverting(func(standIn, _ Health) bool { return !standIn.MayVote(now) })
+	if c.Repair && slices.ContainsFunc(without(c.To, c.From), keptWaiting) && mayEnter(now, c.From, ready, health) {
+		return ready
+	}
+	// An operator asked for a server at that address, so their change waits unless the voter is back.
+	return reverting(func(standIn, voter Health) bool {
+		return standIn.Silence >= abandonTime && (c.Repair || voter.KeepingUp())
+	})
+}
+
+// aim returns a step that aims for other voters than it was, or nil if they are the same or will not do.
+func (s State) aim(kind wire.Step_Kind, was, to []*pb.Server) *wire.Step {
+	if sameIDs(was, to) || !validVoters(to) {
 		return nil
 	}
 	step := s.Step(kind)
-	step.To, step.Repair = asVoters(to), kind == wire.Step_BEGIN
+	step.To = asVoters(to)
+	step.Repair = kind == wire.Step_BEGIN
 	return step
 }

@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,6 +36,32 @@ func Margin(up func(id uint64) bool, sets ...[]*pb.Server) int {
 		margin = min(margin, count(set, up)-majority(set))
 	}
 	return margin
+}
+
+// MeetEveryMajority reports whether no decision could be made without one of the given servers.
+func MeetEveryMajority(c *pb.Configuration, among func(id uint64) bool) bool {
+	return !slices.ContainsFunc(Deciders(c), func(set []*pb.Server) bool { return count(set, among) <= len(set)-majority(set) })
+}
+
+// Forever is the wait for a server that is not there.
+const Forever = time.Duration(math.MaxInt64)
+
+// QuorumWait returns how long it takes to hear from a majority of every set, given the wait for each server.
+func QuorumWait(c *pb.Configuration, wait func(id uint64) time.Duration) (longest time.Duration) {
+	for _, set := range Deciders(c) {
+		waits := make([]time.Duration, len(set))
+		for i, s := range set {
+			waits[i] = wait(s.Id)
+		}
+		slices.Sort(waits)
+		longest = max(longest, waits[majority(set)-1])
+	}
+	return longest
+}
+
+// IsQuorum reports whether the given servers could decide by themselves.
+func IsQuorum(c *pb.Configuration, among func(id uint64) bool) bool {
+	return Margin(among, Deciders(c)...) >= 0
 }
 
 func majority(set []*pb.Server) int { return len(set)/2 + 1 }

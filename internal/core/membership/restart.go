@@ -8,9 +8,9 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// How long a restarted server waits for the servers that could contradict it before it settles for a
+// GraceTime is how long a restarted server waits for the servers that could contradict it before it settles for a
 // bare majority. Those that are up answer within a few round trips.
-const graceTime = 500 * time.Millisecond
+const GraceTime = 500 * time.Millisecond
 
 // Forgotten says what a disk has lost, given what it holds and what it was known to hold. It returns
 // "" if nothing.
@@ -42,10 +42,6 @@ func Merge(a, b *wire.Testimony) *wire.Testimony {
 // majority include a server that would know. Short of that, a bare majority after a power cut looks just
 // like one with a rolled-back disk, and an honest one must serve; strict would rather wait.
 func Vindicated(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
-	meetsAll := true
-	for _, set := range Deciders(c) {
-		meetsAll = meetsAll && count(set, confirmed) > len(set)-majority(set)
-	}
 	up := func(id uint64) bool { return id == self || confirmed(id) }
-	return meetsAll || !strict && waited >= graceTime && Margin(up, Deciders(c)...) >= 0
+	return MeetEveryMajority(c, confirmed) || !strict && waited >= GraceTime && Margin(up, Deciders(c)...) >= 0
 }

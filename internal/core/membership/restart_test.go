@@ -64,7 +64,7 @@ func TestVindicated(t *testing.T) {
 		verdict := func(waited time.Duration, strict bool) bool {
 			return Vindicated(c.config, 1, among(c.confirmed...), waited, strict)
 		}
-		got := [...]bool{verdict(0, true), verdict(graceTime-1, false), verdict(time.Hour, true), verdict(graceTime, false)}
+		got := [...]bool{verdict(0, true), verdict(GraceTime-1, false), verdict(time.Hour, true), verdict(GraceTime, false)}
 		if now := c.want == atOnce; got != [...]bool{now, now, now, c.want != never} {
 			t.Errorf("s1 of %v, confirmed by %v, should take part %s: %v", ids(c.config.Servers), c.confirmed, c.want, got)
 		}

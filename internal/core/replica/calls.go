@@ -126,8 +126,19 @@ func (r *Replica) reroute() {
 	}
 }
 
+// callTimeout stretches only when disks or servers are usually too slow for the promise. Refusing each write just
+// before it commits would then let none ever be confirmed.
+func (r *Replica) callTimeout() time.Duration {
+	return max(callPatience, 3*(r.usualCommit()+r.timeout()-quorumGrace))
+}
+
+func (r *Replica) overdue(c *call) bool {
+	waited := r.now.Sub(c.arrived)
+	return waited >= callPatience && waited >= r.callTimeout()
+}
+
 func (r *Replica) tickCalls() {
-	for len(r.byAge) > 0 && (r.byAge[0].answered() || r.now.Sub(r.byAge[0].arrived) >= callPatience) {
+	for len(r.byAge) > 0 && (r.byAge[0].answered() || r.overdue(r.byAge[0])) {
 		r.giveUp(r.byAge[0])
 		r.byAge[0], r.byAge = nil, r.byAge[1:]
 	}

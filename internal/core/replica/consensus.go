@@ -7,6 +7,8 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,9 +24,6 @@ import (
 
 const (
 	heartbeatTicks = 3 // 15 ms: six heartbeats to the default election timeout.
-	// A leader that has heard no majority in this long steps down. Followers do not wait for that, so it
-	// can be long enough for the first round trip on a slow link.
-	minQuorumCheck = 450 * time.Millisecond
 
 	// Raft sends an empty append for every commit, and for every round that ends while entries are in
 	// flight. Heartbeats carry the commit index too, so those that closely follow another are dropped.
@@ -44,10 +43,6 @@ const (
 	// The leader sends again what was dropped.
 	maxUnstoredBytes = 32 << 20
 	maxTailBytes     = 128 << 20
-
-	// A write that has taken this long, or no read ending in this long, means a stalled disk.
-	// Waiting it out could break the 2 s promise.
-	stallTime = 500 * time.Millisecond
 )
 
 // disks follows the writes that the host has not finished.
@@ -55,6 +50,8 @@ type disks struct {
 	appends []pendingAppend
 	updates []pendingUpdate
 
+	watchedWait   time.Duration
+	syncs         syncTimes
 	synced        *raftpb.HardState
 	requested     *raftpb.HardState // The newest handed to the host.
 	stored        uint64            // The index that queries can see.
@@ -84,11 +81,12 @@ type pendingUpdate struct {
 
 func (r *Replica) startRaft(disk Disk) {
 	r.log = newMemoryLog(disk)
+	r.syncs = newSyncTimes(disk.SyncTime)
 	r.synced, r.requested, r.stored = r.log.hard, r.log.hard, r.state.Applied.Index
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: r.log, Applied: r.state.Applied.Index, AsyncStorageWrites: true,
-		// Only leaders are ticked, so this is how often one checks its quorum; see election.go.
-		ElectionTick: int(max(minQuorumCheck, 2*r.opts.ElectionTimeout) / TickEvery), HeartbeatTick: heartbeatTicks,
+		// Ticks only send heartbeats; see election.go.
+		ElectionTick: math.MaxInt / 4, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: applyPageBytes,
 		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
@@ -115,6 +113,9 @@ func (r *Replica) step(p *peer, encoded []byte) {
 		return
 	}
 	p.witness(m)
+	if m.GetType() == raftpb.MsgHeartbeat && !r.caughtUp {
+		m.Commit = nil // It goes by what we have acknowledged, and we may now hold other entries there.
+	}
 	_ = r.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 	r.watchElection(m)
 }
@@ -126,8 +127,12 @@ func (r *Replica) ignores(p *peer, m *raftpb.Message) bool {
 		return r.deserted(p) || len(m.Entries) > 0 && r.backlogged()
 	case raftpb.MsgHeartbeat:
 		return r.deserted(p)
+	case raftpb.MsgPreVoteResp:
+		if !m.GetReject() && r.deferring() {
+			return true
+		}
 	}
-	return r.acknowledgesUnsent(m) // See contradiction.
+	return r.mightBreakPromise(m) || r.acknowledgesUnsent(m) // For the second, see contradiction.
 }
 
 // backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to
@@ -178,7 +183,15 @@ func (r *Replica) handleReady(rd raft.Ready) {
 	if rd.HardState != nil {
 		r.log.hard = rd.HardState
 	}
-	r.write(write.GetEntries(), append(ballots, write.GetResponses()...))
+	responses := ballots
+	for _, m := range write.GetResponses() {
+		if m.GetType() == raftpb.MsgPreVoteResp { // It promises nothing, so it need not wait for a disk.
+			r.deliver(m)
+		} else {
+			responses = append(responses, m)
+		}
+	}
+	r.write(write.GetEntries(), responses)
 	if apply != nil {
 		r.apply(apply.Entries)
 		// Only now that ApplyConfChange has been called, or Raft could campaign by the old configuration.
@@ -221,6 +234,7 @@ func appendMerged(waiting, responses []*raftpb.Message) []*raftpb.Message {
 // Appended notes that the oldest n Appends are synced.
 func (r *Replica) Appended(now mono.Instant, n int) {
 	r.now = now
+	r.syncs.add(now, r.syncWait())
 	for _, a := range r.appends[:n] {
 		r.synced = a.hard
 		if r.member() {
@@ -239,6 +253,9 @@ func (r *Replica) deliver(messages ...*raftpb.Message) {
 		default:
 			lane := wire.Control
 			p := r.peer(m.GetTo())
+			if (m.GetType() == raftpb.MsgPreVote || m.GetType() == raftpb.MsgVote && m.GetTerm() == r.term) && !slices.Contains(r.ballots, m) {
+				r.ballots = append(r.ballots, m)
+			}
 			if m.GetType() == raftpb.MsgApp {
 				if lane = wire.Entries; !r.thin(p, m) {
 					continue
@@ -337,17 +354,6 @@ func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
 		r.answer(c, answers[i])
 	}
 }
-
-// stalled counts reads too. A leader that cannot read its log for a follower may commit nothing, and then
-// have nothing to write.
-func (r *Replica) stalled() bool {
-	overdue := func(since mono.Instant) bool { return r.now.Sub(since) > stallTime }
-	return len(r.appends) > 0 && overdue(r.appends[0].since) || len(r.updates) > 0 && overdue(r.updates[0].since) ||
-		r.log != nil && len(r.log.fetching) > 0 && overdue(r.fetchedAt) || len(r.queries) > 0 && overdue(r.queriedAt)
-}
-
-// ailing reports whether this server should not lead.
-func (r *Replica) ailing() bool { return r.stopping || r.stalled() }
 
 // useCommitHint raises the commit index to a configuration entry that another server knows to be
 // committed. Without it, voters that disagree about which configuration is in force can each be unable

@@ -57,6 +57,11 @@ type Disk struct {
 	// A member has just exchanged its state for a snapshot. Its disk was never out of its process's
 	// hands, so it need not be confirmed again, which a leader that waits for it could not do.
 	Trusted bool
+	// And it had caught up; see Replica.CaughtUp.
+	CaughtUp bool
+
+	// How long the disk took over a sync just now.
+	SyncTime time.Duration
 }
 
 // A Request is a call and where it came from.

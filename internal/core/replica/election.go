@@ -1,162 +1,283 @@
 package replica
 
 import (
-	"log/slog"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
 
-// An election's timing is decided here and not in the library, which is never ticked on a follower. The
-// library would draw each timeout from one to two periods, from a source that no seed reaches. Instead
-// the voters take turns, so that the first campaigns after one period and votes are rarely split. None
-// of this bears on safety: Campaign and ForgetLeader may be called at any time.
+// An election's timing is decided here and not in the library, whose timeouts are fixed and drawn from a
+// source that no seed reaches. None of it bears on safety: Campaign and ForgetLeader may be called at any time.
+//
+// There is one timer, and it measures silence. Nothing times an election, because no clock can tell a slow
+// one from a lost one. Instead gossip says who has voted for whom, and there are three rules:
+//
+//   - a candidate stands for as long as a majority may still vote for it, and repeats its request;
+//   - the others defer to it meanwhile, as they would to a leader;
+//   - nobody defers to a leader or a candidate that is outclassed.
 type election struct {
-	leader      uint64 // As of the last Ready.
-	term        uint64
-	lastLeader  uint64 // The last that was not raft.None.
-	heardLeader mono.Instant
-	campaignAt  mono.Instant
-	hiccup      time.Duration // The longest silence that a leader has lately come back from, as of hiccupAt.
-	hiccupAt    mono.Instant
-	outrankedIn uint64 // The last term in which a rival had the better claim.
-	campaigns   int    // Real ones, since there was a leader.
+	leader     uint64 // As of the last Ready.
+	term       uint64
+	lastLeader uint64 // The last that was not raft.None.
+
+	timeouts adaptiveTimeout
+	// The silence that is left before a voter's turn can come, or before a leader steps down.
+	patience time.Duration
+	// When we were last in touch with a majority; zero if a restart has come between.
+	quorumAt mono.Instant
+	// When we last could have been elected, or had reason to think again.
+	electableAt  mono.Instant
+	ballots      []*raftpb.Message // Our requests for votes or pre-votes, once they may be sent.
+	campaignedAt mono.Instant
 }
 
-const (
-	maxStretch     = 5
-	maxHiccup      = time.Second // A longer silence was an outage, and it is right to elect in one.
-	hiccupHalfLife = 5 * time.Second
-	// A leader that hears no majority for this long calls itself ailing, so that its followers desert it.
-	deafTime = 250 * time.Millisecond
+// A leader waits this much longer for a majority than its followers do for it. They are the better judges,
+// and it need step down only if they hear it and it does not hear them.
+const quorumGrace = 250 * time.Millisecond
 
-	// A handover waits this long for the proposals in flight, so that none has an unknown outcome.
-	drainTime = 50 * time.Millisecond
-	// After one fails, the leader serves for this long before it tries again.
-	handoverRest = 500 * time.Millisecond
-)
+func (r *Replica) timeout() time.Duration { return r.timeouts.at(r.now) }
 
-// timeout is how long the leader may be silent. A short one ends an outage sooner, but on a busy machine
-// it deposes leaders that were only late. So it stretches to half as much again as a recent hiccup.
-func (r *Replica) timeout() time.Duration {
-	return min(max(r.opts.ElectionTimeout, r.recentHiccup()*3/2), maxStretch*r.opts.ElectionTimeout)
-}
+// turn is the time between two voters' campaigns: enough for a pre-vote between nearby zones.
+func (r *Replica) turn() time.Duration { return r.opts.ElectionTimeout / 10 }
 
-func (r *Replica) recentHiccup() time.Duration {
-	return r.hiccup >> (r.now.Sub(r.hiccupAt) / hiccupHalfLife)
-}
-
-// noteSilence learns from a leader that has spoken again, whether or not it has been deposed meanwhile.
-func (r *Replica) noteSilence(silence time.Duration) {
-	if silence > r.recentHiccup() && silence < maxHiccup {
-		r.hiccup, r.hiccupAt = silence, r.now
-	}
-}
-
-// pace is what the waits within an election are measured in. They come one after another, so they stretch
-// less than the timeout, or a single hiccup would make the next election take over 2 s.
-func (r *Replica) pace() time.Duration { return min(r.timeout(), 2*r.opts.ElectionTimeout) }
-
-// turn is the time between two voters' campaigns: enough for a pre-vote and a sync between nearby zones.
-func (r *Replica) turn() time.Duration { return r.pace() / 10 }
-
-// myTurn is how long to leave to the voters ahead of us. Those that a change removes go last.
+// myTurn is how long to leave to the voters ahead of us, so that votes are rarely split.
 func (r *Replica) myTurn() time.Duration {
-	config := r.state.Members.Config()
-	self, ahead := config.Server(r.id), 0
-	for _, s := range config.Servers {
-		if s.Role == pb.Voter && s.Id != r.lastLeader && r.live(s.Id) &&
-			(s.Leaving == self.GetLeaving() && s.Id < r.id || self.GetLeaving() && !s.Leaving) {
+	ahead := 0
+	for _, s := range r.state.Members.Config().Servers {
+		if s.Role == pb.Voter && s.Id != r.lastLeader && r.live(s.Id) && r.precedes(s.Id) {
 			ahead++
 		}
 	}
-	if r.ailing() {
+	if r.outclassed(r.id, r.delay(), r.timeout()) {
 		ahead += 2 * pb.MaxVoters
 	}
 	return time.Duration(ahead) * r.turn()
 }
 
+// precedes reports whether a voter's turn comes before ours. Those that a change removes go last.
+func (r *Replica) precedes(id uint64) bool {
+	config := r.state.Members.Config()
+	if leaving := config.Server(r.id).GetLeaving(); leaving != config.Server(id).GetLeaving() {
+		return leaving
+	}
+	return id < r.id
+}
+
+// tickElection counts only part of a long gap. We were not running, and what we would have heard may be
+// waiting to be read. But it counts some, so a server that runs in slices gets there in a few of them.
 func (r *Replica) tickElection(gap time.Duration) {
-	if gap > r.timeout()/2 {
-		// We were paused, and the leader's heartbeats are probably waiting to be read.
-		r.campaignAt, r.heardLeader = max(r.campaignAt, r.now.Add(r.timeout()/2)), r.heardLeader.Add(gap)
+	r.patience -= min(gap, r.timeout()/4)
+	r.watchQuorum()
+	switch {
+	case r.lead != nil:
+		if r.patience < 0 {
+			r.abdicate()
+		}
+	case r.standing(), r.synced.GetTerm() < r.term:
+		r.patience = max(r.patience, 2*r.turn())
+	case r.patience < r.timeout()/4:
+		_ = r.raft.ForgetLeader() // Until then it refuses to vote, so this comes before anyone's turn.
+		r.campaignIfDue()
 	}
-	// Until it forgets the leader a follower refuses to vote, so this comes before anyone's turn.
-	if r.leader != raft.None && r.now.Sub(r.heardLeader) > r.timeout()*3/4 {
-		_ = r.raft.ForgetLeader()
-	}
-	r.campaignIfDue()
 }
 
 func (r *Replica) campaignIfDue() {
-	// Our ballot or our vote has not left yet, so that election has not had its chance.
-	if r.synced.GetTerm() < r.term {
-		r.campaignAt = max(r.campaignAt, r.now.Add(r.pace()/2))
+	if r.patience <= 0 && r.patience <= -r.myTurn() && r.mayVoteFor(r.log.end()) {
+		r.campaign()
+		r.patience = 2*r.turn() + r.upTo(2*r.turn())
 	}
-	if r.now >= r.campaignAt && r.now >= r.campaignAt.Add(r.myTurn()) {
-		_ = r.raft.Campaign() // A pre-vote, which disturbs nobody. A learner's does nothing.
-		r.campaignAt = r.now.Add(2*r.turn() + r.upTo(2*r.turn()))
+}
+
+// campaign asks for pre-votes, which disturbs nobody. Those that have come are kept for a while, since
+// servers that run in slices may never all answer the same request in time. A learner's does nothing.
+func (r *Replica) campaign() {
+	before := r.raft.BasicStatus().RaftState
+	if before == raft.StatePreCandidate && r.now.Sub(r.campaignedAt) < 2*r.timeout() {
+		r.deliver(r.ballots...)
+		return
 	}
+	r.ballots, r.campaignedAt = nil, r.now
+	_ = r.raft.Campaign()
+	r.gossipNow = r.gossipNow || r.raft.BasicStatus().RaftState != before
+}
+
+// watchQuorum notes when we were last in touch with a majority.
+func (r *Replica) watchQuorum() {
+	silence := membership.QuorumWait(r.state.Members.Config(), func(id uint64) time.Duration {
+		switch p := r.peer(id); {
+		case id == r.id:
+			return 0
+		case p.touchedAt != 0:
+			return r.now.Sub(p.touchedAt)
+		}
+		return membership.Forever
+	})
+	at := r.now.Add(-silence)
+	if silence == membership.Forever || at <= r.quorumAt {
+		return
+	}
+	if r.quorumAt != 0 {
+		r.timeouts.learn(r.now, at.Sub(r.quorumAt))
+	}
+	r.quorumAt = at
+	if r.lead != nil {
+		r.patience = r.timeout() + quorumGrace
+	}
+}
+
+// abdicate steps down in the same term. The library does so when it checks its quorum, and has heard from
+// nobody since the check before.
+func (r *Replica) abdicate() {
+	for range 2 {
+		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	r.followLeader()
+}
+
+// supports reports whether a server would vote for us in a new term.
+func (r *Replica) supports(id uint64) bool {
+	if id == r.id {
+		return r.mayVoteFor(r.log.end())
+	}
+	return r.inTouch(id) && !r.peer(id).gossip.Refuses
+}
+
+// mayYetVote reports whether a supporter has voted for us in this term, or still can.
+func (r *Replica) mayYetVote(id uint64) bool {
+	g := r.peer(id).gossip
+	free := g.GetTerm() < r.term || g.GetTerm() == r.term && (g.Vote == raft.None || g.Vote == r.id)
+	return r.supports(id) && (id == r.id || free)
+}
+
+// standing reports whether we are a candidate that should wait for its votes. One that needs a stalled
+// server's vote, because a quicker one's has gone to a rival, does better to start again.
+func (r *Replica) standing() bool {
+	if r.raft.BasicStatus().RaftState != raft.StateCandidate || !r.supports(r.id) {
+		return false
+	}
+	config := r.state.Members.Config()
+	wait := r.quorumDelay(config, r.mayYetVote)
+	return wait != membership.Forever && (wait <= r.timeout() || wait/slowerBy <= r.quorumDelay(config, r.supports))
+}
+
+// claim says what others should defer to, and how long a write would wait if we led.
+func (r *Replica) claim() (wire.Gossip_Claim, time.Duration) {
+	leaderless := func(id uint64) bool { return r.supports(id) && r.peer(id).gossip.GetLeader() == raft.None }
+	claim, backers := wire.Gossip_CLAIM_UNSPECIFIED, leaderless
+	config := r.state.Members.Config()
+	switch {
+	case !r.member():
+	case r.lead != nil:
+		claim, backers = wire.Gossip_LEADER, r.inTouch
+	case r.standing():
+		claim, backers = wire.Gossip_CANDIDATE, r.mayYetVote
+	case r.raft.BasicStatus().RaftState == raft.StatePreCandidate && r.supports(r.id) && membership.IsQuorum(config, leaderless):
+		claim = wire.Gossip_PRE_CANDIDATE
+	}
+	if wait := r.quorumDelay(config, backers); wait != membership.Forever {
+		return claim, max(r.provenDelay(), wait)
+	}
+	return claim, r.provenDelay()
+}
+
+// hearClaim acts on what a server's gossip says that it is.
+func (r *Replica) hearClaim(p *peer) {
+	if !r.member() || r.lead != nil {
+		return
+	}
+	if p.gossip.Claim != wire.Gossip_LEADER && p.gossip.Term >= r.term && p.gossip.Claim != wire.Gossip_CANDIDATE {
+		r.loseLeader(p.id)
+	}
+	if r.defersTo(p) {
+		r.patience = max(r.patience, r.timeout())
+	}
+}
+
+// defersTo reports whether to leave the election to another. Of several that have asked for pre-votes at
+// once, all can tell which is the best.
+func (r *Replica) defersTo(p *peer) bool {
+	g := p.gossip
+	if r.leader != raft.None || r.removed(p) || r.outclassed(p.id, time.Duration(g.GetCommitNanos()), r.timeout()) {
+		return false
+	}
+	switch end := r.log.end(); g.GetClaim() {
+	case wire.Gossip_CANDIDATE:
+		return r.vote() == p.id || g.Term >= r.term && g.Own.GetTerm() < g.Term // Its ballots wait for its disk.
+	case wire.Gossip_PRE_CANDIDATE:
+		better := end.Before(g.LogEnd) || !g.LogEnd.Before(end) && r.precedes(p.id)
+		return better && r.now.Sub(p.askedAt) < r.timeout()
+	}
+	return false
+}
+
+// deferring reports whether to drop our own pre-vote, though it may have begun first.
+func (r *Replica) deferring() bool {
+	return slices.ContainsFunc(r.known.Servers, func(s *pb.Server) bool { return s.Id != r.id && r.inTouch(s.Id) && r.defersTo(r.peer(s.Id)) })
+}
+
+// deserted reports whether to stop following a leader. An outclassed one hands over by itself, and gets a
+// head start to do so. But it may not hear the servers that would do better, and its heartbeats would put
+// off every election. A restarted server first catches up with it, or could vote for nobody else.
+func (r *Replica) deserted(p *peer) bool {
+	return p.gossip.GetClaim() == wire.Gossip_LEADER && r.outclassed(p.id, time.Duration(p.gossip.CommitNanos)*2/3, stallTime) &&
+		r.mayVoteFor(r.log.end())
+}
+
+// unelectable reports whether restarted servers may give up waiting for us; see mayVoteFor. That risks
+// data, so we say it only once it has held for a while.
+func (r *Replica) unelectable() bool {
+	able := func(id uint64) bool {
+		g := r.peer(id).gossip
+		starting := r.live(id) && g.GetStage() == pb.Description_PROVING
+		return id == r.id || (starting || r.inTouch(id)) && !g.Refuses && !g.Stuck
+	}
+	config := r.state.Members.Config()
+	if config.Server(r.id).GetRole() == pb.Voter && membership.IsQuorum(config, able) {
+		r.electableAt = r.now
+	}
+	return !r.applying() || r.stuck() || r.now.Sub(r.electableAt) > membership.GraceTime
 }
 
 // watchElection puts off our campaign after a message that shows another's leadership or campaign.
 func (r *Replica) watchElection(m *raftpb.Message) {
+	status := r.raft.BasicStatus()
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if status := r.raft.BasicStatus(); status.Lead == m.GetFrom() && status.GetTerm() == m.GetTerm() {
-			r.heardLeader, r.campaignAt, r.campaigns = r.now, r.now.Add(r.timeout()), 0
+		if status.Lead == m.GetFrom() && status.GetTerm() == m.GetTerm() {
+			r.patience = r.timeout() + min(r.now.Sub(r.tickedAt), TickEvery) // The next tick counts from the last.
 			r.clock.Served(r.now)
-		}
-	case raftpb.MsgVote:
-		if status := r.raft.BasicStatus(); status.RaftState == raft.StateCandidate && status.GetTerm() == m.GetTerm() {
-			r.meetRival(m)
 		}
 	case raftpb.MsgPreVote:
 		if m.GetTerm() > r.term {
 			r.loseLeader(m.GetFrom()) // It would not stand if it still led.
 		}
-		// A candidate with a shorter log is about to be refused, and must not hold us back.
-		if term, _ := r.log.Term(r.log.last); m.GetLogTerm() > term || m.GetLogTerm() == term && m.GetIndex() > r.log.last {
-			r.campaignAt = max(r.campaignAt, min(r.now.Add(r.turn()), r.heardLeader.Add(2*r.timeout())))
+		p := r.peer(m.GetFrom())
+		p.askedAt = r.now
+		if r.defersTo(p) {
+			r.patience = max(r.patience, r.timeout())
 		}
 	}
 }
 
-// meetRival settles who stands next, should the vote split. Both rivals come to the same answer, where
-// their turns may differ with what each has applied and heard.
-func (r *Replica) meetRival(ballot *raftpb.Message) {
-	term, _ := r.log.Term(r.log.last)
-	if slices.Compare([]uint64{term, r.log.last, ballot.GetFrom()}, []uint64{ballot.GetLogTerm(), ballot.GetIndex(), r.id}) < 0 {
-		r.campaignAt, r.outrankedIn = max(r.campaignAt, r.now.Add(3*r.pace())), ballot.GetTerm()
-	} else if r.outrankedIn != ballot.GetTerm() {
-		r.campaignAt = min(r.campaignAt, r.now.Add(r.pace()/2))
+// repeatBallots asks again for the votes that may yet come, in case a request or its answer was lost.
+func (r *Replica) repeatBallots() {
+	if r.member() && r.standing() {
+		r.deliver(r.ballots...)
 	}
-}
-
-// deserted reports whether to stop following an ailing server. One that cannot hand over, say because it
-// hears too few of us, commits nothing, and its heartbeats would put off every election. It is followed
-// for as long as there is no majority without it, since it can still answer renewals. The newest
-// configuration counts, since such a leader may never bring us up to it.
-func (r *Replica) deserted(p *peer) bool {
-	well := func(id uint64) bool {
-		g := r.peer(id).gossip
-		return id == r.id && !r.ailing() || r.live(id) && g.GetStage() == pb.Description_MEMBER && !g.Ailing
-	}
-	return p.gossip.GetAiling() && r.now.Sub(p.wellAt) > r.pace() &&
-		membership.Margin(well, membership.Deciders(r.known)...) >= 0
 }
 
 // Disconnected notes that a server closed its connection. If it was the leader it is probably dead, and
 // there is no need to wait. If it is not, the pre-vote fails and its next heartbeat restores it.
 func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 	r.now = now
+	r.peer(id).hungUp = true
 	r.loseLeader(id)
 }
 
@@ -164,7 +285,7 @@ func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 func (r *Replica) loseLeader(id uint64) {
 	if r.member() && r.lead == nil && id == r.leader {
 		_ = r.raft.ForgetLeader()
-		r.campaignAt = r.now.Add(time.Millisecond) // For the others to hear of it too.
+		r.patience = min(r.patience, TickEvery) // For the others to hear of it too.
 	}
 }
 
@@ -176,17 +297,18 @@ func (r *Replica) followLeader() {
 		return
 	}
 	if leader == raft.None && (term != r.term || r.lead != nil) {
-		// An election is under way. Give it time, and more each time, in case links or disks are slow.
-		// But we may be the only one that can win the next, so the wait stays well within a second.
-		patience := min(r.pace()/2<<min(r.campaigns, 3), 4*r.opts.ElectionTimeout)
-		r.campaignAt, r.campaigns = r.now.Add(patience+r.upTo(patience/2)), r.campaigns+1
+		r.patience = r.timeout() // For word of the candidate, if there is one.
 	}
-	r.leader, r.term = leader, term
+	if term != r.term {
+		r.ballots = nil
+	}
+	r.leader, r.term, r.gossipNow = leader, term, true
 	if r.lead != nil {
 		r.stepDown()
 	}
 	if leader == r.id {
-		r.lead, r.ledTerm, r.campaigns = newLeadership(term), term, 0
+		r.lead, r.ledTerm = newLeadership(term), term
+		r.patience = r.timeout() + quorumGrace
 		clear(r.served)
 	}
 	if leader != raft.None {
@@ -194,90 +316,4 @@ func (r *Replica) followLeader() {
 		r.countLeader()
 		r.reroute()
 	}
-}
-
-// A handover moves leadership to a chosen voter. Proposals are held meanwhile, but renewals go on.
-type handover struct {
-	to    uint64
-	since mono.Instant
-	asked bool
-}
-
-// successor chooses who should lead instead, or returns raft.None. It must be a voter that has applied
-// the configuration in force, or it would ignore the request and hold us up for nothing.
-func (r *Replica) successor(only uint64) uint64 {
-	config := r.state.Members.Config()
-	fit := func(id uint64) bool {
-		g := r.peer(id).gossip
-		return id != r.id && r.health(id).KeepingUp() && !g.GetAiling() && g.GetAppliedConfig() >= config.Number
-	}
-	// A stalled leader cannot vote for its successor, and until it goes it can still answer renewals.
-	if r.stalled() && membership.Margin(fit, membership.Deciders(config)...) < 0 {
-		return raft.None
-	}
-	best, bestRank := uint64(raft.None), []uint64(nil)
-	r.raft.WithProgress(func(id uint64, role raft.ProgressType, progress tracker.Progress) {
-		s := config.Server(id)
-		if role == raft.ProgressTypeLearner || !fit(id) || only != raft.None && id != only || s.Leaving && !r.ailing() && id != only {
-			return
-		}
-		// One that we hear well may be cut off from the rest, and would lose the election every time.
-		rank := []uint64{1, ^r.peer(id).handovers, progress.Match}
-		if s.Leaving {
-			rank[0] = 0
-		}
-		if slices.Compare(rank, bestRank) > 0 {
-			best, bestRank = id, rank
-		}
-	})
-	return best
-}
-
-func (r *Replica) startHandover(to uint64, why string) {
-	if l := r.lead; l.handover == nil && to != raft.None && r.now >= l.handoverAfter {
-		l.handover = &handover{to: to, since: r.now}
-		r.peer(to).handovers++
-		r.note(slog.LevelInfo, "handing over", "to", r.nameOf(to), "because", why)
-	}
-}
-
-func (r *Replica) advanceHandover() {
-	l, h := r.lead, r.lead.handover
-	switch waited := r.now.Sub(h.since); {
-	case !h.asked && (len(l.proposed) == 0 || waited > drainTime || r.stalled()):
-		h.asked, h.since = true, r.now
-		r.raft.TransferLeader(h.to)
-	case h.asked && waited > r.timeout()<<min(l.failedHandovers, 2):
-		r.raft.TransferLeader(r.id) // Which calls it off.
-		l.handover, l.handoverAfter, l.failedHandovers = nil, r.now.Add(handoverRest), l.failedHandovers+1
-		r.note(slog.LevelWarn, "the handover was not taken up", "to", r.nameOf(h.to))
-	}
-}
-
-// transfer serves an operator's request. It stays open until another leader is known; see route.
-func (r *Replica) transfer(c *call) {
-	name, only := c.GetTransfer().Name, uint64(raft.None)
-	if name != "" {
-		voters := slices.Concat(membership.Deciders(r.state.Members.Config())...)
-		i := slices.IndexFunc(voters, func(s *pb.Server) bool { return s.Name == name })
-		if i < 0 {
-			r.refuse(c, pb.Refuse(pb.Reason_INVALID, "no voter is named %q", name))
-			return
-		}
-		only = voters[i].Id
-	}
-	switch to := r.successor(only); {
-	case only == r.id:
-		r.answerTransfer(c)
-	case to == raft.None && r.now.Sub(c.arrived) > callPatience/2:
-		r.refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "the voter to hand over to is down or behind").After(r.retryHint()))
-	default:
-		r.startHandover(to, "an operator asked")
-		c.inDoubt = c.inDoubt || r.lead.handover != nil
-		r.lead.blocked = append(r.lead.blocked, c)
-	}
-}
-
-func (r *Replica) answerTransfer(c *call) {
-	r.answer(c, &pb.Answer{Response: &pb.Answer_Transfer{Transfer: &pb.TransferResponse{Leader: r.nameOf(r.leader)}}})
 }

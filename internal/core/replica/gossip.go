@@ -19,7 +19,7 @@ import (
 const (
 	gossipEvery        = 50 * time.Millisecond
 	retiredGossipEvery = 250 * time.Millisecond // Enough to keep pointing callers to the right servers.
-	// A server is live until it has been silent for this long.
+	// A server is live until it has been silent for this long, or for two timeouts.
 	liveFor = 500 * time.Millisecond
 	// The transport reports a stranger several times in this long.
 	strangerMemory = 2 * time.Second
@@ -48,15 +48,18 @@ type gossip struct {
 
 // A peer is what we know about another server.
 type peer struct {
-	id      uint64
-	address string // From its own gossip, for when no configuration of ours has it.
-	heard   bool
-	heardAt mono.Instant
-	led     bool // It was our leader then.
-	boot    uint64
-	knows   uint64 // Its newest configuration's number.
-	gossip  *wire.Gossip
-	wellAt  mono.Instant // When it last said that it was not ailing.
+	id        uint64
+	address   string // From its own gossip, for when no configuration of ours has it.
+	heard     bool
+	heardAt   mono.Instant
+	led       bool // It was our leader then.
+	boot      uint64
+	knows     uint64 // Its newest configuration's number.
+	gossip    *wire.Gossip
+	hungUp    bool         // It has closed its connection since.
+	askedAt   mono.Instant // When it last asked for our pre-vote.
+	touchedAt mono.Instant // When it was last heard, as a member that hears us too; zero if not since its boot.
+	metAt     mono.Instant // When that boot was first heard.
 	// The most that its disk has been known to hold.
 	testimony *wire.Testimony
 	// It has looked at our disk since we started, and found nothing forgotten.
@@ -84,7 +87,13 @@ func (r *Replica) peer(id uint64) *peer {
 }
 
 func (r *Replica) live(id uint64) bool {
-	return id == r.id || r.peer(id).heard && r.now.Sub(r.peer(id).heardAt) < liveFor
+	return id == r.id || r.peer(id).heard && r.now.Sub(r.peer(id).heardAt) < max(liveFor, 2*r.timeout())
+}
+
+// inTouch reports whether a server is a member that we could count on at this moment.
+func (r *Replica) inTouch(id uint64) bool {
+	p := r.peer(id)
+	return id == r.id || p.touchedAt != 0 && !p.hungUp && r.now.Sub(p.touchedAt) <= r.timeout()
 }
 
 func (r *Replica) removed(p *peer) bool {
@@ -108,19 +117,20 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	if e.Boot != p.boot {
 		p.boot, p.knows, p.gossip, p.owed = e.Boot, 0, nil, true
 		r.gossipNow = true // It is waiting to be confirmed.
+		p.metAt, r.electableAt, r.quorumAt, p.touchedAt = r.now, r.now, 0, 0
 	} else if p.led {
-		r.noteSilence(r.now.Sub(p.heardAt))
+		r.timeouts.learn(r.now, r.now.Sub(p.heardAt))
 	}
-	p.led = p.id == r.leader
+	p.led, p.hungUp = p.id == r.leader, false
 	p.heard, p.heardAt, p.knows = true, r.now, max(p.knows, e.Config)
 	g := e.Gossip
+	if last := cmp.Or(g, p.gossip); last.GetHears() && last.Stage == pb.Description_MEMBER {
+		p.touchedAt = r.now
+	}
 	if g == nil {
 		return p
 	}
 	p.gossip, p.address, p.testimony = g, g.RaftAddress, membership.Merge(p.testimony, g.Own)
-	if !g.Ailing {
-		p.wellAt = r.now
-	}
 	if g.Configuration.GetClusterId() == r.known.ClusterId {
 		r.learn(g.Configuration)
 	}
@@ -132,6 +142,7 @@ func (r *Replica) hear(e *wire.Envelope) *peer {
 	// and want the news. Only members answer, or two strangers would keep each other talking for ever.
 	p.owed = p.owed || r.known.Server(r.id) != nil || p.knows < r.known.Number
 	r.hearAboutSelf(p, e)
+	r.hearClaim(p)
 	return p
 }
 
@@ -165,7 +176,10 @@ func (r *Replica) tickGossip() {
 	if r.stage == pb.Description_RETIRED {
 		every = retiredGossipEvery
 	}
-	r.gossipNow = r.gossipNow || r.now.Sub(r.gossipAt) >= every
+	if r.now.Sub(r.gossipAt) >= every {
+		r.gossipNow = true
+		r.repeatBallots()
+	}
 	if r.now.Sub(r.savedAt) >= saveIdentityEvery {
 		maps.DeleteFunc(r.peers, func(id uint64, p *peer) bool {
 			return r.known.Server(id) == nil && r.now.Sub(p.heardAt) > peerMemory && p.envelopes == [wire.Lanes]*wire.Envelope{}
@@ -205,7 +219,7 @@ func (r *Replica) flushGossip() {
 func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	g := &wire.Gossip{
 		RaftAddress: cmp.Or(r.serverOf(r.id).GetRaftAddress(), r.opts.Self.RaftAddress), Removed: r.removed(p),
-		Stage: r.stage, Download: r.download, Ailing: r.ailing(),
+		Stage: r.stage, Download: r.download, Hears: p.heard && r.now.Sub(p.heardAt) < r.timeout()+gossipEvery, DelayNanos: int64(r.delay()),
 		Yours: p.testimony, HeardBoot: p.boot, CommitHint: r.hint,
 	}
 	// One that has fallen silent may have lost power before it saved its invitation, and be a spare again.
@@ -221,19 +235,23 @@ func (r *Replica) gossipFor(p *peer) *wire.Gossip {
 	if own := cmp.Or(r.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > r.hint.GetIndex() {
 		g.CommitHint = own
 	}
+	g.SyncNanos, g.Stuck = int64(r.syncs.usual), r.stuck()
+	g.Term, g.Vote, g.Leader, g.LogEnd = r.log.hard.GetTerm(), r.vote(), r.leader, r.log.end()
+	if theirs := p.gossip.GetLogEnd(); theirs != nil {
+		g.Refuses = theirs.Before(g.LogEnd) || !r.mayVoteFor(theirs)
+	}
+	claim, commit := r.claim()
+	g.Claim, g.CommitNanos, g.Unelectable = claim, int64(commit), r.unelectable()
 	if r.lead == nil {
 		return g
 	}
 	g.SpreadNanos = int64(max(0, r.spreadUntil.Sub(r.now)))
-	confirmed := r.lead.inOffice() && r.now.Sub(r.lead.confirmedAt) < deafTime
-	if confirmed {
-		g.LeaderTerm = r.lead.term
-	} else if r.lead.roundsBegun > uint64(len(r.lead.rounds)) {
-		g.Ailing = true // It heard a majority once, so the links are not merely slow.
+	if r.lead.inOffice() {
+		g.LeaderTerm, g.Vouches = r.lead.term, r.lead.confirmedAsOf > p.metAt
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == p.id && confirmed {
-			g.Matched = progress.Match
+		if id == p.id && r.lead.inOffice() {
+			g.Matched = r.log.idAt(progress.Match)
 		}
 		// Even before taking office, which may itself be waiting for this server.
 		if id == p.id && progress.Next <= r.log.base.Index {

@@ -49,16 +49,17 @@ type leadership struct {
 	proposed     []proposal              // Until the entry is applied.
 	backlogBytes int                     // Of all that is proposed.
 
-	nextRound   []*call
-	rounds      []round // Begun and not confirmed.
-	roundsBegun uint64
-	begunAt     mono.Instant
-	crowded     bool // The last round to begin was.
-	confirmedAt mono.Instant
-	strain      strain
-	reads       []round // Confirmed, and waiting for the state to reach their index.
-	blocked     []*call // Confirmed, and waiting for a proposal.
-	unblock     bool
+	nextRound     []*call
+	rounds        []round // Begun and not confirmed.
+	roundsBegun   uint64
+	begunAt       mono.Instant
+	crowded       bool // The last round to begin was.
+	confirmedAt   mono.Instant
+	confirmedAsOf mono.Instant // When the last round to be confirmed began.
+	strain        strain
+	reads         []round // Confirmed, and waiting for the state to reach their index.
+	blocked       []*call // Confirmed, and waiting for a proposal.
+	unblock       bool
 
 	handover        *handover
 	handoverAfter   mono.Instant
@@ -105,7 +106,7 @@ func (r *Replica) takeOffice() {
 // stepDown sends every open call to whoever leads next.
 func (r *Replica) stepDown() {
 	l := r.lead
-	r.lead, r.heardLeader = nil, r.now
+	r.lead = nil
 	open := slices.Concat(l.nextRound, l.blocked, r.parked, []*call{l.stepCall})
 	r.parked = nil
 	for _, round := range slices.Concat(l.rounds, l.reads) {
@@ -214,7 +215,7 @@ func (r *Replica) tickLeader() {
 	l := r.lead
 	r.trackProgress()
 	if r.ailing() {
-		r.startHandover(r.successor(raft.None), "it is stopping, or its disk has stalled")
+		r.startHandover(r.successor(raft.None), "it is stopping, or its disk is much slower than the others'")
 	}
 	if l.handover != nil {
 		r.advanceHandover()
@@ -222,10 +223,15 @@ func (r *Replica) tickLeader() {
 	if !l.inOffice() {
 		return
 	}
-	l.office.Sweep(r.leaseTime(), len(l.proposed) > 0 && r.now.Sub(l.proposed[0].at) > slowCommit)
+	l.office.Sweep(r.leaseTime(), r.slowLog())
 	l.office.LiftEmbargo(r.leaseTime())
 	l.chooser.Tick(r.leaseTime())
 	l.unblock, l.reconsider = true, true
+}
+
+func (r *Replica) slowLog() bool {
+	proposed := r.lead.proposed
+	return len(proposed) > 0 && r.now.Sub(proposed[0].at) > slowCommit || r.usualCommit() > slowCommit
 }
 
 func (r *Replica) flushLeader() {
@@ -362,6 +368,7 @@ func (r *Replica) confirmRounds(confirmed []raft.ReadState) {
 		r.clock.Served(r.now)
 		r.timeRound(l.rounds[0]) // Raft confirms them in order.
 		calls := l.rounds[0].calls
+		l.confirmedAsOf = l.rounds[0].begunAt
 		l.rounds[0], l.rounds, l.confirmedAt = round{}, l.rounds[1:], r.now
 		if reads := r.decideAll(calls, s.Index <= r.stored); len(reads) > 0 {
 			l.reads = append(l.reads, round{index: s.Index, calls: reads})

@@ -88,6 +88,13 @@ func (l *memoryLog) Term(index uint64) (uint64, error) {
 	return l.terms[after-1].Term, nil
 }
 
+func (l *memoryLog) idAt(index uint64) *wire.EntryID {
+	term, _ := l.Term(index)
+	return &wire.EntryID{Index: index, Term: term}
+}
+
+func (l *memoryLog) end() *wire.EntryID { return l.idAt(l.last) }
+
 func (l *memoryLog) holds(id *wire.EntryID) bool {
 	term, err := l.Term(id.GetIndex())
 	return err == nil && term == id.GetTerm()

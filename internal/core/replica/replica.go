@@ -6,7 +6,11 @@
 //
 //	consensus.go   feeding Raft, and what it wants stored, sent and applied
 //	log.go         the part of the log that is in memory
-//	election.go    when to campaign, and how to hand over
+//	election.go    when to campaign, and when to leave that to another
+//	timeout.go     how long a server may be silent
+//	delay.go       how slow each server's disk is
+//	transfer.go    handing leadership over
+//	recovery.go    what a restarted server may have forgotten
 //	relay.go       carrying a session's calls to the leader
 //	spread.go      when nodes should come through the followers
 //	gossip.go      what servers tell each other beside Raft
@@ -40,10 +44,11 @@ type Replica struct {
 	tickedAt mono.Instant
 	out      Effects
 
-	stage    pb.Description_Stage
-	known    *pb.Configuration // The newest heard of, which may be ahead of the one applied.
-	stopping bool
-	ended    bool
+	stage         pb.Description_Stage
+	known         *pb.Configuration // The newest heard of, which may be ahead of the one applied.
+	stopping      bool
+	stoppingSince mono.Instant
+	ended         bool
 
 	// Nil until a state is installed.
 	raft  *raft.RawNode
@@ -54,6 +59,7 @@ type Replica struct {
 	counts Counts
 	disks
 	election
+	recovery
 	calls
 	relay
 	gossip
@@ -65,9 +71,11 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	r := &Replica{
 		opts: opts, id: disk.Identity.Id, boot: opts.Rand.Uint64() | 1, now: now, bootedAt: now, tickedAt: now,
 		known: disk.Identity.Configuration, state: disk.State, clock: lease.StartClock(now),
-		calls:  calls{queries: map[uint64]*call{}},
-		relay:  relay{relayed: map[uint64]*call{}, served: map[ticketSource]uint64{}},
-		gossip: gossip{peers: map[uint64]*peer{}},
+		election: election{timeouts: adaptiveTimeout{base: opts.ElectionTimeout}, electableAt: now},
+		recovery: recovery{caughtUp: disk.CaughtUp},
+		calls:    calls{queries: map[uint64]*call{}},
+		relay:    relay{relayed: map[uint64]*call{}, served: map[ticketSource]uint64{}},
+		gossip:   gossip{peers: map[uint64]*peer{}},
 	}
 	for _, t := range disk.Identity.Testimony {
 		r.peer(t.Server).testimony = t
@@ -96,13 +104,14 @@ func (r *Replica) Tick(now mono.Instant) {
 	if r.ended {
 		return
 	}
-	switch {
-	case r.stage == pb.Description_PROVING:
+	r.watchDisk(gap)
+	if r.stage == pb.Description_PROVING {
 		r.tickProving()
-	case r.lead != nil:
-		r.tickLeader()
-	case r.member():
+	} else if r.member() {
 		r.tickElection(gap)
+	}
+	if r.lead != nil {
+		r.tickLeader()
 	}
 	r.tickCalls()
 	r.tickGossip()
@@ -122,6 +131,7 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 			r.flushAgain()
 		}
 		r.useCommitHint()
+		r.checkCaughtUp()
 	}
 	if r.log != nil {
 		if r.out.Fetches = r.log.takeWanted(); len(r.out.Fetches) == len(r.log.fetching) {
@@ -144,7 +154,7 @@ func (r *Replica) flushAgain() {
 }
 
 // Stop begins a graceful stop: sessions are sent elsewhere, and a leader hands over.
-func (r *Replica) Stop() { r.stopping, r.gossipNow = true, true }
+func (r *Replica) Stop() { r.stopping, r.stoppingSince, r.gossipNow = true, r.now, true }
 
 // Idle reports whether stopping now would cost nobody anything.
 func (r *Replica) Idle() bool { return r.lead == nil && r.open == [pb.Classes]int{} }

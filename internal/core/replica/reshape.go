@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -46,8 +47,9 @@ func (r *Replica) trackProgress() {
 	}
 	for _, s := range r.state.Members.Config().Servers {
 		g := r.peer(s.Id).gossip
+		lag, known := r.lag(g.GetStored())
 		_, was := l.keepingUp[s.Id]
-		if is := s.Id == r.id || r.live(s.Id) && g.GetStage() == pb.Description_MEMBER && r.lag(g.GetStored()) <= membership.MaxLag; !is {
+		if is := s.Id == r.id || r.live(s.Id) && g.GetStage() == pb.Description_MEMBER && known && lag <= r.maxLag(s.Id); !is {
 			delete(l.keepingUp, s.Id)
 		} else if !was {
 			l.keepingUp[s.Id] = r.now
@@ -55,8 +57,17 @@ func (r *Replica) trackProgress() {
 	}
 }
 
+// maxLag asks of a server that it does not fall behind, and not that it is quick.
+func (r *Replica) maxLag(id uint64) time.Duration {
+	sync := max(r.usualCommit(), time.Duration(r.peer(id).gossip.GetSyncNanos()))
+	return max(membership.MaxLag, 2*sync+r.timeout())
+}
+
 func (r *Replica) health(id uint64) membership.Health {
-	h := membership.Health{KeepingUpSince: mono.Never}
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: r.maxLag(id)}
+	if !r.live(id) {
+		h.Silence = r.now.Sub(max(r.peer(id).heardAt, r.lead.steppedAt))
+	}
 	if since, is := r.lead.keepingUp[id]; is {
 		h.KeepingUpSince = since
 	}

@@ -152,6 +152,11 @@ func (s *script) befall(server *world.Server, c command) {
 		server.Timeless = c.verb == "timeless"
 	case "stall": // [part=log|state]
 		server.Stall(map[string]world.Part{"log": world.Log, "state": world.State, "": world.Log | world.State}[c.options["part"]])
+	case "slow": // by=DURATION: each sync takes that much longer.
+		by := s.duration(c.options["by"])
+		server.SlowSyncs(world.Range{Min: by, Max: by})
+	case "throttle": // runs=DURATION frozen=DURATION
+		server.Throttle(s.duration(c.options["runs"]), s.duration(c.options["frozen"]))
 	case "free":
 		server.Free()
 	case "wipe":

@@ -72,12 +72,24 @@ func (r *Replica) hearAboutSelf(p *peer, e *wire.Envelope) {
 		r.leave()
 	case reason != "":
 		r.condemn(p, reason)
-	case r.stage == pb.Description_PROVING:
-		// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
-		p.confirms = p.confirms || g.HeardBoot == r.boot && g.Own != nil
-		if p.confirms && g.LeaderTerm >= r.log.hard.GetTerm() {
-			r.takePart()
-		}
+	case !r.applying():
+	default:
+		r.hearVerdict(p)
+	}
+}
+
+// hearVerdict takes gossip that has found nothing against our disk.
+func (r *Replica) hearVerdict(p *peer) {
+	g := p.gossip
+	// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
+	current := g.HeardBoot == r.boot && g.Own != nil
+	if current {
+		r.recoverFrom(p, !p.confirms)
+		p.confirms = true
+	}
+	switch {
+	case r.stage == pb.Description_PROVING && r.goal != nil:
+		r.takePart()
 	case r.member() && g.Trimmed != 0 && p.id == r.leader:
 		r.catchUp(p, g.Trimmed)
 	}
@@ -91,10 +103,23 @@ func (r *Replica) forgotten(g *wire.Gossip) string {
 		holds = &wire.Testimony{Term: hard.GetTerm(), Voted: hard.GetVote() != raft.None, Index: r.log.last}
 	}
 	// Only a later leader could have cut what this one has seen acknowledged.
-	if g.LeaderTerm >= holds.Term && g.Matched > holds.Index {
-		return fmt.Sprintf("it had acknowledged entry %d, and its log now ends at %d", g.Matched, holds.Index)
+	if m := g.Matched; g.LeaderTerm >= holds.Term && r.lacks(m) {
+		return fmt.Sprintf("it had acknowledged entry %d of term %d, which its log now lacks", m.Index, m.Term)
 	}
 	return membership.Forgotten(holds, g.Yours)
+}
+
+// lacks takes an entry whose term is zero if the sender no longer knows it.
+func (r *Replica) lacks(id *wire.EntryID) bool {
+	if r.log == nil {
+		return id.GetIndex() > 0
+	}
+	return id.GetIndex() > r.log.last || id.GetTerm() != 0 && id.Index > r.log.base.Index && !r.log.holds(id)
+}
+
+// configurations returns the one that we have applied, and the newest that we know.
+func (r *Replica) configurations() []*pb.Configuration {
+	return []*pb.Configuration{r.state.Members.Config(), r.known}
 }
 
 // contradiction finds the same in a Raft message, because a machine resumed from a memory image never
@@ -129,7 +154,7 @@ func (r *Replica) end(end *End) {
 
 func (r *Replica) tickProving() {
 	confirmed := func(id uint64) bool { return id != r.id && r.peer(id).confirms }
-	for _, config := range []*pb.Configuration{r.state.Members.Config(), r.known} {
+	for _, config := range r.configurations() {
 		if membership.Vindicated(config, r.id, confirmed, r.now.Sub(r.bootedAt), r.opts.Strict) {
 			r.takePart()
 			return
@@ -139,7 +164,7 @@ func (r *Replica) tickProving() {
 
 func (r *Replica) takePart() {
 	r.stage, r.gossipNow = pb.Description_MEMBER, true
-	r.heardLeader, r.campaignAt = r.now, r.now.Add(r.opts.ElectionTimeout/2)
+	r.patience = r.opts.ElectionTimeout / 2
 	r.note(slog.LevelInfo, "taking part", "applied", r.state.Applied.Index, "last", r.log.last)
 }
 
@@ -190,7 +215,7 @@ func (r *Replica) orderSnapshot(index uint64) {
 // they choose differently without a word between them.
 func (r *Replica) rankSources(sources []*pb.Server, leader uint64) {
 	cost := func(s *pb.Server) (cost int) {
-		for _, bad := range []bool{r.peer(s.Id).gossip.Ailing, s.Id == leader, s.Zone != r.opts.Self.Zone} {
+		for _, bad := range []bool{r.delayOf(s.Id) > stallTime, s.Id == leader, s.Zone != r.opts.Self.Zone} {
 			if cost <<= 1; bad {
 				cost++
 			}

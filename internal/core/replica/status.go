@@ -57,7 +57,7 @@ func (r *Replica) Status() Status {
 	self.Id = r.id
 	d := &pb.Description{Server: self, Stage: r.stage, Configuration: r.known, Leader: r.nameOf(r.believedLeader()), Download: r.download}
 	s := Status{
-		Description: d, Stalled: r.stalled(), Counts: r.counts, Needed: r.needed(),
+		Description: d, Stalled: r.diskWait() > stallTime, Counts: r.counts, Needed: r.needed(),
 		View: &pb.View{
 			Configuration: r.known, Server: r.id, Leader: cmp.Or(r.believedLeader(), r.lastLeader), Term: r.counts.term,
 			Serving: (r.member() || r.stage == pb.Description_PROVING) && !r.stopping, Spread: r.spread(),
@@ -114,16 +114,17 @@ func (r *Replica) needed() uint64 {
 	return needed
 }
 
-// lag says how long ago the commit index passed a position, up to about a minute.
-func (r *Replica) lag(position uint64) time.Duration {
+// lag says how long ago the commit index passed a position, up to about a minute. If that was before
+// we began to look, it may have been any time longer.
+func (r *Replica) lag(position uint64) (lag time.Duration, known bool) {
 	commits := r.lead.commits
 	switch passed := sort.Search(len(commits), func(i int) bool { return commits[i].index > position }); {
 	case passed == len(commits):
-		return 0
+		return 0, true
 	case passed == 0 && position+newLeaderSlack < commits[0].index:
-		return max(r.now.Sub(commits[0].at), 2*membership.MaxLag) // It was behind before we began to look.
+		return r.now.Sub(commits[0].at), false
 	default:
-		return r.now.Sub(commits[passed].at)
+		return r.now.Sub(commits[passed].at), true
 	}
 }
 
@@ -152,9 +153,10 @@ func (r *Replica) progress(s *pb.Server) *pb.Progress {
 		stored = r.stored
 	}
 	commit := r.log.hard.GetCommit()
+	lag, _ := r.lag(stored)
 	p := &pb.Progress{
 		Id: s.Id, Name: s.Name, Live: r.live(s.Id), Download: g.GetDownload(),
-		Lag: durationpb.New(r.lag(stored)), LagEntries: commit - min(stored, commit),
+		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(r.now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
 	switch {
@@ -169,12 +171,12 @@ func (r *Replica) progress(s *pb.Server) *pb.Progress {
 		p.Reason = "the log has outrun its download and passed the size limit; it needs a faster link, fewer writes, or a higher limit"
 	case p.Download != nil || g.GetStage() == pb.Description_JOINING:
 		p.Reason = "it is downloading a snapshot"
-	case g.GetAiling():
-		p.Reason = "its disk has stalled, or it is stopping"
+	case r.delayOf(s.Id) > stallTime:
+		p.Reason = "its disk is slow or has stalled, or it is stopping"
 	case !health.KeepingUp():
 		p.Reason = fmt.Sprintf("it is %d entries behind", p.LagEntries)
 	default:
-		p.Reason = fmt.Sprintf("it has kept up for less than %v", membership.SettleTime)
+		p.Reason = "it has only just caught up"
 	}
 	return p
 }

@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What it claims to be, if anything, and how long a write would wait for disks if it led.
+type Gossip_Claim int32
+
+const (
+	Gossip_CLAIM_UNSPECIFIED Gossip_Claim = 0
+	Gossip_PRE_CANDIDATE     Gossip_Claim = 1
+	Gossip_CANDIDATE         Gossip_Claim = 2
+	Gossip_LEADER            Gossip_Claim = 3
+)
+
+// Enum value maps for Gossip_Claim.
+var (
+	Gossip_Claim_name = map[int32]string{
+		0: "CLAIM_UNSPECIFIED",
+		1: "PRE_CANDIDATE",
+		2: "CANDIDATE",
+		3: "LEADER",
+	}
+	Gossip_Claim_value = map[string]int32{
+		"CLAIM_UNSPECIFIED": 0,
+		"PRE_CANDIDATE":     1,
+		"CANDIDATE":         2,
+		"LEADER":            3,
+	}
+)
+
+func (x Gossip_Claim) Enum() *Gossip_Claim {
+	p := new(Gossip_Claim)
+	*p = x
+	return p
+}
+
+func (x Gossip_Claim) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Gossip_Claim) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (Gossip_Claim) Type() protoreflect.EnumType {
+	return &file_wire_peer_proto_enumTypes[0]
+}
+
+func (x Gossip_Claim) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Gossip_Claim.Descriptor instead.
+func (Gossip_Claim) EnumDescriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // An Envelope is everything that one replica has to say to another on one lane at one moment. Any
 // envelope may be lost, repeated or overtaken.
 type Envelope struct {
@@ -152,15 +205,33 @@ type Gossip struct {
 	Stored        uint64       `protobuf:"varint,7,opt,name=stored,proto3" json:"stored,omitempty"`
 	AppliedConfig uint64       `protobuf:"varint,8,opt,name=applied_config,json=appliedConfig,proto3" json:"applied_config,omitempty"`
 	Download      *v1.Download `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
-	// Its disk has stalled, or it is stopping: do not make it leader.
-	Ailing bool `protobuf:"varint,10,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// What the receiver's disk has held, as of hearing from its replica heard_boot.
 	Yours     *Testimony `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
-	// The rest comes only from a leader.
+	// The sender has lately heard from the receiver.
+	Hears bool `protobuf:"varint,17,opt,name=hears,proto3" json:"hears,omitempty"`
+	// How long its disk keeps it waiting at present, and how long a sync usually takes.
+	DelayNanos int64 `protobuf:"varint,18,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
+	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
+	// A write to its log has taken far longer than is usual for it.
+	Stuck bool `protobuf:"varint,20,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// Where it stands in Raft, synced or not.
+	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
+	Vote   uint64   `protobuf:"fixed64,22,opt,name=vote,proto3" json:"vote,omitempty"`
+	Leader uint64   `protobuf:"fixed64,23,opt,name=leader,proto3" json:"leader,omitempty"`
+	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	// It would not vote for the receiver.
+	Refuses bool `protobuf:"varint,25,opt,name=refuses,proto3" json:"refuses,omitempty"`
+	// It could not be elected, and so nobody need wait for it to be.
+	Unelectable bool         `protobuf:"varint,26,opt,name=unelectable,proto3" json:"unelectable,omitempty"`
+	Claim       Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
+	CommitNanos int64        `protobuf:"varint,28,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
+	// The rest comes only from a leader, and all but `trimmed` only once it is in office.
 	LeaderTerm uint64 `protobuf:"varint,13,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	// How much of this leader's log the receiver has acknowledged.
-	Matched uint64 `protobuf:"varint,14,opt,name=matched,proto3" json:"matched,omitempty"`
+	// The last entry of this leader's log that the receiver has acknowledged.
+	Matched *EntryID `protobuf:"bytes,29,opt,name=matched,proto3" json:"matched,omitempty"`
+	// A majority has confirmed this leader since it heard from the receiver's replica heard_boot.
+	Vouches bool `protobuf:"varint,30,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
 	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// For how much longer the fleet is to be spread, whoever leads.
@@ -262,13 +333,6 @@ func (x *Gossip) GetDownload() *v1.Download {
 	return nil
 }
 
-func (x *Gossip) GetAiling() bool {
-	if x != nil {
-		return x.Ailing
-	}
-	return false
-}
-
 func (x *Gossip) GetYours() *Testimony {
 	if x != nil {
 		return x.Yours
@@ -283,6 +347,90 @@ func (x *Gossip) GetHeardBoot() uint64 {
 	return 0
 }
 
+func (x *Gossip) GetHears() bool {
+	if x != nil {
+		return x.Hears
+	}
+	return false
+}
+
+func (x *Gossip) GetDelayNanos() int64 {
+	if x != nil {
+		return x.DelayNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetSyncNanos() int64 {
+	if x != nil {
+		return x.SyncNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
+func (x *Gossip) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Gossip) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *Gossip) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *Gossip) GetLogEnd() *EntryID {
+	if x != nil {
+		return x.LogEnd
+	}
+	return nil
+}
+
+func (x *Gossip) GetRefuses() bool {
+	if x != nil {
+		return x.Refuses
+	}
+	return false
+}
+
+func (x *Gossip) GetUnelectable() bool {
+	if x != nil {
+		return x.Unelectable
+	}
+	return false
+}
+
+func (x *Gossip) GetClaim() Gossip_Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return Gossip_CLAIM_UNSPECIFIED
+}
+
+func (x *Gossip) GetCommitNanos() int64 {
+	if x != nil {
+		return x.CommitNanos
+	}
+	return 0
+}
+
 func (x *Gossip) GetLeaderTerm() uint64 {
 	if x != nil {
 		return x.LeaderTerm
@@ -290,11 +438,18 @@ func (x *Gossip) GetLeaderTerm() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetMatched() uint64 {
+func (x *Gossip) GetMatched() *EntryID {
 	if x != nil {
 		return x.Matched
 	}
-	return 0
+	return nil
+}
+
+func (x *Gossip) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
 }
 
 func (x *Gossip) GetTrimmed() uint64 {
@@ -613,7 +768,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xe7\x04\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xc4\b\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -624,17 +779,37 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.TestimonyR\x03own\x12\x16\n" +
 	"\x06stored\x18\a \x01(\x04R\x06stored\x12%\n" +
 	"\x0eapplied_config\x18\b \x01(\x04R\rappliedConfig\x12/\n" +
-	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12\x16\n" +
-	"\x06ailing\x18\n" +
-	" \x01(\bR\x06ailing\x12,\n" +
+	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12,\n" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.TestimonyR\x05yours\x12\x1d\n" +
 	"\n" +
-	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x1f\n" +
+	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x14\n" +
+	"\x05hears\x18\x11 \x01(\bR\x05hears\x12\x1f\n" +
+	"\vdelay_nanos\x18\x12 \x01(\x03R\n" +
+	"delayNanos\x12\x1d\n" +
+	"\n" +
+	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x14\n" +
+	"\x05stuck\x18\x14 \x01(\bR\x05stuck\x12\x12\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x16 \x01(\x06R\x04vote\x12\x16\n" +
+	"\x06leader\x18\x17 \x01(\x06R\x06leader\x12-\n" +
+	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
+	"\arefuses\x18\x19 \x01(\bR\arefuses\x12 \n" +
+	"\vunelectable\x18\x1a \x01(\bR\vunelectable\x12/\n" +
+	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12!\n" +
+	"\fcommit_nanos\x18\x1c \x01(\x03R\vcommitNanos\x12\x1f\n" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
-	"leaderTerm\x12\x18\n" +
-	"\amatched\x18\x0e \x01(\x04R\amatched\x12\x18\n" +
+	"leaderTerm\x12.\n" +
+	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +
+	"\avouches\x18\x1e \x01(\bR\avouches\x12\x18\n" +
 	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x12!\n" +
-	"\fspread_nanos\x18\x10 \x01(\x03R\vspreadNanos\"x\n" +
+	"\fspread_nanos\x18\x10 \x01(\x03R\vspreadNanos\"L\n" +
+	"\x05Claim\x12\x15\n" +
+	"\x11CLAIM_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rPRE_CANDIDATE\x10\x01\x12\r\n" +
+	"\tCANDIDATE\x10\x02\x12\n" +
+	"\n" +
+	"\x06LEADER\x10\x03J\x04\b\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0f\"x\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
@@ -670,43 +845,48 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 	return file_wire_peer_proto_rawDescData
 }
 
+var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_wire_peer_proto_goTypes = []any{
-	(*Envelope)(nil),          // 0: tenure.wire.Envelope
-	(*Gossip)(nil),            // 1: tenure.wire.Gossip
-	(*RelayedCall)(nil),       // 2: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 3: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 4: tenure.wire.Greeting
-	(*Welcome)(nil),           // 5: tenure.wire.Welcome
-	(*v1.Configuration)(nil),  // 6: tenure.v1.Configuration
-	(*EntryID)(nil),           // 7: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 8: tenure.v1.Description.Stage
-	(*Testimony)(nil),         // 9: tenure.wire.Testimony
-	(*v1.Download)(nil),       // 10: tenure.v1.Download
-	(*v1.Call)(nil),           // 11: tenure.v1.Call
-	(*v1.Answer)(nil),         // 12: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 13: tenure.v1.Notice
-	(*v1.Description)(nil),    // 14: tenure.v1.Description
+	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
+	(*Envelope)(nil),          // 1: tenure.wire.Envelope
+	(*Gossip)(nil),            // 2: tenure.wire.Gossip
+	(*RelayedCall)(nil),       // 3: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 4: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 5: tenure.wire.Greeting
+	(*Welcome)(nil),           // 6: tenure.wire.Welcome
+	(*v1.Configuration)(nil),  // 7: tenure.v1.Configuration
+	(*EntryID)(nil),           // 8: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 9: tenure.v1.Description.Stage
+	(*Testimony)(nil),         // 10: tenure.wire.Testimony
+	(*v1.Download)(nil),       // 11: tenure.v1.Download
+	(*v1.Call)(nil),           // 12: tenure.v1.Call
+	(*v1.Answer)(nil),         // 13: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 14: tenure.v1.Notice
+	(*v1.Description)(nil),    // 15: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	1,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	2,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	3,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	6,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	7,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	8,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	9,  // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
-	10, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	9,  // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
-	11, // 9: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	12, // 10: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	13, // 11: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	14, // 12: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
+	3,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	4,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	7,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	8,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	9,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
+	11, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	10, // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
+	8,  // 9: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 10: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	8,  // 11: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	12, // 12: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	13, // 13: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	14, // 14: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	15, // 15: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -720,13 +900,14 @@ func file_wire_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_wire_peer_proto_goTypes,
 		DependencyIndexes: file_wire_peer_proto_depIdxs,
+		EnumInfos:         file_wire_peer_proto_enumTypes,
 		MessageInfos:      file_wire_peer_proto_msgTypes,
 	}.Build()
 	File_wire_peer_proto = out.File

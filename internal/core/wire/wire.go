@@ -10,7 +10,7 @@ import (
 
 // Version is the version of every format here, and of the files and frames around them. A data
 // directory, a backup and a peer's greeting each carry it, and one that differs is refused.
-const Version = 2
+const Version = 3
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.
@@ -32,4 +32,9 @@ func Encode(m proto.Message) []byte {
 		panic(fmt.Sprintf("encode %T: %v", m, err))
 	}
 	return b
+}
+
+// Before orders the ends of logs as Raft's elections do: by term, and then by index.
+func (id *EntryID) Before(other *EntryID) bool {
+	return id.GetTerm() < other.GetTerm() || id.GetTerm() == other.GetTerm() && id.GetIndex() < other.GetIndex()
 }

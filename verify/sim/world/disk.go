@@ -24,6 +24,7 @@ type Disk struct {
 	state *store // As last flushed; nil until one is installed.
 	// It came from a backup. The directory's seal gives away a copy of the files, but not of the blocks.
 	copied, rolledBack bool
+	lost               promises // What the server had held before it was rolled back.
 }
 
 func (d *Disk) clone() *Disk {

@@ -42,7 +42,11 @@ type host struct {
 	calls    []*openCall
 	view     *pb.View
 
+	dialAt map[uint64]Time  // When the transport next dials each id.
+	awayAt map[*Server]Time // See rollback.go.
+
 	stirred             bool
+	bootedAt            Time
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
 	choresAt, flushedAt Time
@@ -52,8 +56,9 @@ type host struct {
 func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
-	h := &host{Server: s, storer: state.NewStorer(), tickedAt: s.w.now, flushedAt: s.w.now}
+	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, awayAt: map[*Server]Time{}, bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
+	disk.SyncTime = s.syncTime().Min
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
@@ -106,6 +111,7 @@ func (h *host) flush() {
 }
 
 func (h *host) tick() {
+	h.watchPresence()
 	if gap := h.w.now - h.tickedAt; gap > 2*replica.TickEvery || h.Timeless {
 		h.lostTime += gap
 	}
@@ -180,7 +186,7 @@ func (h *host) read(part Part, event func()) { h.onDisk(part, h.w.Store, func() 
 func (h *host) write() {
 	if n := len(h.appends); n > 0 && !h.appending {
 		h.appending = true
-		h.onDisk(Log, h.w.Sync, func() {
+		h.onDisk(Log, h.syncTime(), func() {
 			h.land(n)
 			h.post(func() { h.appending = false; h.replica.Appended(h.Clock(), n) })
 		})
@@ -195,7 +201,7 @@ func (h *host) write() {
 	}
 	if h.identity != nil && !h.saving {
 		h.saving = true
-		h.onDisk(Log, h.w.Save, h.saveIdentity)
+		h.onDisk(Log, h.w.Save.plus(h.slowness).plus(h.slowness), h.saveIdentity)
 	}
 }
 

@@ -20,8 +20,9 @@ type Machine struct {
 	origin mono.Instant
 	links  []Link // By the receiver's index.
 
-	paused bool
-	inbox  []func() // What has happened to it while paused.
+	paused       bool     // For either of these reasons:
+	held, sliced bool     // by Pause, or by Throttle.
+	inbox        []func() // What has happened to it while paused.
 }
 
 func (w *World) newMachine(name string) Machine {
@@ -55,14 +56,37 @@ func (m *Machine) Paused() bool { return m.paused }
 // Pause freezes the process. What arrives meanwhile waits for it.
 func (m *Machine) Pause() {
 	m.logf("is paused")
-	m.paused = true
+	m.held, m.paused = true, true
 }
 
 func (m *Machine) Resume() {
-	if !m.paused {
+	if m.held {
+		m.logf("resumes")
+		m.held = false
+		m.wake()
+	}
+}
+
+// Throttle makes the machine run in slices from now on, as under a CPU quota.
+func (m *Machine) Throttle(running, frozen time.Duration) {
+	m.logf("runs for %v in every %v", running, running+frozen)
+	m.w.frozen = max(m.w.frozen, frozen)
+	var freeze func()
+	freeze = func() {
+		m.sliced, m.paused = true, true
+		m.w.After(frozen, func() {
+			m.w.After(running, freeze)
+			m.sliced = false
+			m.wake()
+		})
+	}
+	freeze()
+}
+
+func (m *Machine) wake() {
+	if m.held || m.sliced {
 		return
 	}
-	m.logf("resumes")
 	inbox := m.inbox
 	m.paused, m.inbox = false, nil
 	for _, do := range inbox {

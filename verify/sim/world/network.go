@@ -20,9 +20,9 @@ type Link struct {
 	Cut   bool
 	Loss  float64
 	Delay Range // On top of the latency.
-
-	dialAt Time
 }
+
+func (l *Link) sound() bool { return !l.Cut && l.Loss == 0 && l.Delay.Max == 0 }
 
 // To returns the link from m to another machine.
 func (m *Machine) To(other *Machine) *Link {
@@ -71,6 +71,9 @@ func (w *World) Release(match func(*Message) bool) (released int) {
 }
 
 func (w *World) send(m *Message) {
+	if m.From.Forgetful() {
+		m.From.host.judgeForgetful(m)
+	}
 	fate := Pass
 	if w.Intercept != nil {
 		fate = w.Intercept(m)
@@ -130,9 +133,9 @@ func (w *World) lose(m *Message) {
 }
 
 func (w *World) meetStranger(m *Message) {
-	h, link := m.From.host, m.From.To(&m.To.Machine)
-	if h != nil && w.now >= link.dialAt && m.From.reaches(&m.To.Machine) {
-		link.dialAt = w.now + redialEvery
+	h := m.From.host
+	if h != nil && w.now >= h.dialAt[m.Envelope.To] && m.From.reaches(&m.To.Machine) {
+		h.dialAt[m.Envelope.To] = w.now + redialEvery
 		found := m.To.Status().Description
 		h.after(w.Draw(w.Latency), func() { h.replica.Stranger(m.From.Clock(), m.Envelope.To, found) })
 	}
@@ -173,6 +176,8 @@ func (m *Message) String() string {
 	if g := e.Gossip; g != nil {
 		parts = append(parts, fmt.Sprintf("gossip %v config=%d stored=%d hint=%d leads=%d trimmed=%d removed=%t",
 			g.Stage, e.Config, g.Stored, g.CommitHint.GetIndex(), g.LeaderTerm, g.Trimmed, g.Removed))
+		parts = append(parts, fmt.Sprintf("term=%d vote=%x log=%d/%d claim=%v refuses=%t unelectable=%t delay=%v",
+			g.Term, g.Vote, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.Refuses, g.Unelectable, time.Duration(g.DelayNanos)))
 	}
 	if len(e.Calls)+len(e.Replies) > 0 {
 		parts = append(parts, fmt.Sprintf("%d calls, %d replies", len(e.Calls), len(e.Replies)))

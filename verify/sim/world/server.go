@@ -22,8 +22,9 @@ type Server struct {
 	sessions []*session
 	off      bool // The machine is down too, so nothing refuses a connection.
 
-	stalled Part
-	blocked []func() // Disk work that waits for the stall to end.
+	slowness Range // Added to each sync.
+	stalled  Part
+	blocked  []func() // Disk work that waits for the stall to end.
 }
 
 // A Part is a part of a disk that can stall by itself.
@@ -172,7 +173,8 @@ func (s *Server) halt() {
 	for _, session := range slices.Clone(s.sessions) {
 		session.close()
 	}
-	s.host, s.paused, s.inbox, s.blocked = nil, false, nil, nil
+	s.host, s.held, s.inbox, s.blocked = nil, false, nil, nil
+	s.paused = s.sliced
 }
 
 // Wipe kills the server and empties its disk.
@@ -186,7 +188,10 @@ func (s *Server) Wipe() {
 func (s *Server) RestoreFiles(backup *Disk) { s.restore(backup, "files").copied = true }
 
 // RestoreBlocks kills the server and rolls its disk back, which only other servers can tell.
-func (s *Server) RestoreBlocks(backup *Disk) { s.restore(backup, "blocks").rolledBack = true }
+func (s *Server) RestoreBlocks(backup *Disk) {
+	disk := s.restore(backup, "blocks")
+	disk.rolledBack, disk.lost = true, s.promised()
+}
 
 func (s *Server) restore(backup *Disk, how string) *Disk {
 	s.Kill()
@@ -221,3 +226,12 @@ func (s *Server) Free() {
 	}
 	s.stalled, s.blocked = 0, nil
 }
+
+// SlowSyncs makes each of the server's syncs take that much longer, from now on.
+func (s *Server) SlowSyncs(by Range) {
+	s.logf("has its syncs slowed by %v", by)
+	s.slowness = by
+	s.w.slowest = max(s.w.slowest, by.Max)
+}
+
+func (s *Server) syncTime() Range { return s.w.Sync.plus(s.slowness) }

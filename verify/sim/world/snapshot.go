@@ -31,7 +31,7 @@ func (h *host) order(order *replica.SnapshotOrder) {
 
 func (h *host) mayDownload(source *host) bool {
 	return source != nil && source.host == source && source.store != nil &&
-		!source.paused && source.stalled&State == 0 && h.reaches(&source.Machine)
+		!source.held && source.stalled&State == 0 && h.reaches(&source.Machine)
 }
 
 func (h *host) fetchChunk() {
@@ -68,5 +68,6 @@ func (h *host) install(s *store) {
 	h.w.stored(h.Server, s)
 	disk := h.disk.load()
 	disk.Trusted = h.store != nil
+	disk.CaughtUp = disk.Trusted && h.replica.CaughtUp()
 	h.boot(disk)
 }

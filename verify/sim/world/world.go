@@ -17,6 +17,7 @@
 //	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
+//	rollback.go  when a disk that has forgotten is excused
 //	record.go    what callers sent and got back, for package judge
 //
 // The checks see only what a replica or a holder does to the world, and never ask it for its opinion.
@@ -40,6 +41,8 @@ type Time = time.Duration
 
 // A Range is a duration to be drawn afresh each time.
 type Range struct{ Min, Max time.Duration }
+
+func (r Range) plus(other Range) Range { return Range{r.Min + other.Min, r.Max + other.Max} }
 
 // Physics says how the world behaves in good health. It may be changed at any moment.
 type Physics struct {
@@ -102,6 +105,9 @@ type World struct {
 	events   []event // A binary heap.
 	sequence uint64
 	err      error
+	excused  bool
+	frozen   time.Duration // The longest that any machine is frozen between slices.
+	slowest  time.Duration // The most that any server's syncs have been slowed.
 	machines int
 	sessions uint64
 	held     []*Message

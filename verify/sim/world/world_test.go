@@ -243,7 +243,7 @@ func TestALeaderThatStandsForElectionIsNotWaitedFor(t *testing.T) {
 	s.Run(time.Second)
 	leader := s.Leader()
 	s.Intercept = func(m *Message) Fate {
-		if m.To == leader || m.Envelope.Gossip.GetAiling() {
+		if g := m.Envelope.Gossip; m.To == leader || m.From == leader && g != nil && g.Claim != wire.Gossip_LEADER {
 			return Drop
 		}
 		return Pass

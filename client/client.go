@@ -98,7 +98,10 @@ type Cluster struct {
 	// move a node onto it, and a StateFile that names the old one is replaced.
 	ID string
 
-	// TLS is nil for plain text. See [LoadTLS].
+	// Certs is a directory that `tenure certs` has written, for mutual TLS. Certificates that are replaced there
+	// are picked up without a restart.
+	Certs string
+	// TLS is used in place of Certs, if it is set. With neither, calls are in plain text.
 	TLS *tls.Config
 	// Dialer replaces the ordinary way of making a TCP connection.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
@@ -106,8 +109,7 @@ type Cluster struct {
 	Log *slog.Logger
 }
 
-// LoadTLS reads a directory that `tenure certs` has written. Certificates that are replaced there
-// are picked up without a restart.
+// LoadTLS returns the configuration that [Cluster.Certs] stands for.
 func LoadTLS(dir string) (*tls.Config, error) {
 	store, err := certs.Load(dir)
 	if err != nil {

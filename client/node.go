@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
 )
@@ -28,6 +29,7 @@ type Node struct {
 
 	mu       sync.Mutex
 	core     *holder.Node
+	servers  *pb.Configuration // The newest heard of.
 	timer    *time.Timer
 	wake     Instant
 	sessions map[holder.SessionID]*session
@@ -53,7 +55,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, core: core, file: file, joined: make(chan struct{}),
+		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
 	}
@@ -163,6 +165,7 @@ func (n *Node) step(event func(now Instant)) {
 		n.bid(shard)
 	}
 	if out.Save != nil {
+		n.servers = out.Save
 		n.file.save(out.Save)
 	}
 	if out.Discover {

@@ -33,15 +33,22 @@ type stateFile struct {
 	written chan struct{}     // Closed when the latest write has ended.
 }
 
-// open checks c, and returns its state file and the configuration in it, if that is to be used.
-func (c *Cluster) open() (*stateFile, *pb.Configuration, error) {
+// open checks c and loads its certificates. It returns its state file and the configuration in it, if that
+// is to be used.
+func (c *Cluster) open() (_ *stateFile, known *pb.Configuration, err error) {
+	if c.TLS == nil && c.Certs != "" {
+		c.TLS, err = LoadTLS(c.Certs)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
 	for _, address := range c.Servers {
 		if err := checkAddress(address); err != nil {
 			return nil, nil, fmt.Errorf("the list of servers: %w", err)
 		}
 	}
 	f := &stateFile{path: c.StateFile, log: c.log()}
-	known, err := f.load()
+	known, err = f.load()
 	if c.ID != "" && (err != nil || known != nil && known.ClusterId != c.ID) {
 		f.log.Warn("the state file is not of the cluster asked for, and will be replaced", "file", f.path, "cluster", c.ID)
 		known = nil

@@ -115,10 +115,8 @@ func (p *program) cluster() (c client.Cluster, err error) {
 	} else if len(c.Servers) == 0 {
 		c.Servers = devAddresses
 	}
-	if p.Certs != "" {
-		c.TLS, err = client.LoadTLS(p.Certs)
-	}
-	return c, err
+	c.Certs = p.Certs
+	return c, nil
 }
 
 // devAddresses are where `tenure dev` listens if it can, and so where commands ask unless told otherwise.

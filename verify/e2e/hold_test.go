@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"tenure/internal/certs"
 )
 
 // hold has a script run `tenure hold`, which is its arguments, in the cluster's directory. Much of what that
@@ -112,6 +114,19 @@ func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
 			equal(t, c.hooks(), []string{"a promote", test.ending, "c promote"})
 		})
 	}
+}
+
+func TestAKilledHoldsWatchdogReleasesUnderTheNodesCertificate(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	holding := func(node string) *process {
+		return c.holding(node, 0, "--ttl=60s", "--certs", c.issue(certs.Request{Role: certs.Node, Name: node}))
+	}
+	a := holding("a")
+	a.prints("msg=leading")
+	b := holding("b")
+	a.kill()
+	b.prints("msg=leading")
+	equal(t, c.hooks(), []string{"a promote", "a stop", "b promote"})
 }
 
 func TestHoldDemotesThroughAnOutageAndThenResumes(t *testing.T) {

@@ -144,6 +144,42 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 	}
 }
 
+// The ttl is longer than the test's patience, so b leads only if the watchdog releases.
+func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
+	t.Parallel()
+	const slowStop = "sleep 2; ./db demote a"
+	restarted := func(p pair, _ *process) { p.node("a").prints("standing") }
+	for name, test := range map[string]struct {
+		flags  []string
+		begun  string
+		faults []fault
+	}{
+		"it leads":                 {nil, "a.leads", []fault{killed}},
+		"it is slow to stop":       {[]string{"--stop", slowStop, "--stop-time=5s"}, "a.leads", []fault{killed}},
+		"a daemon is promoting it": {[]string{"--promote", "exec ./db ask", "--promote-time=8s"}, "promotions", []fault{killed}},
+		"hold is back before that": {[]string{"--stop", slowStop, "--stop-time=5s"}, "a.leads", []fault{killed, restarted}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.daemon("30")
+			a := p.node("a", append(test.flags, "--ttl=60s")...)
+			p.comes(test.begun)
+			p.successor()
+			if !p.has("asked") {
+				a.prints("msg=leading")
+			}
+			for _, fault := range test.faults {
+				fault(p, a)
+			}
+			p.comes("b.leads")
+			if p.has("asked") {
+				p.comes("promoted")
+			}
+			p.neverBothLed()
+		})
+	}
+}
+
 // asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.
 const asNobody = "exec setpriv --reuid=65534 "
 

@@ -16,8 +16,8 @@
 //     has promoted it (keeper.keepWatch).
 //   - No hook's fate depends on the log (output.go).
 //
-// If we and the watchdog are both frozen or killed while the database runs on, only the database's own use
-// of the token protects the data.
+// If we are killed, the watchdog releases the lease as soon as the second rule allows. If we and the watchdog
+// are both frozen or killed while the database runs on, only the database's own use of the token protects the data.
 package sidecar
 
 import (
@@ -114,6 +114,9 @@ func Run(ctx context.Context, o Options) error {
 	}
 	node, err := join(ctx, o)
 	if err == nil {
+		for _, k := range keepers {
+			k.node = node
+		}
 		err = stand(ctx, node, o)
 	}
 	leave()

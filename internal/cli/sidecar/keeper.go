@@ -18,7 +18,8 @@ const restTime = time.Second
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
 type keeper struct {
-	db database
+	db   database
+	node *client.Node // Set before it stands.
 	// unfitUntil is a client.Instant before which a canvass is declined.
 	unfitUntil atomic.Int64
 
@@ -126,7 +127,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		return fmt.Errorf("start the promoter: %w", err)
 	}
 	defer promoter.close()
-	dog, err := db.startWatchdog(lease, promoter, k.doubtUntil)
+	dog, err := db.startWatchdog(k.node, lease, promoter, k.doubtUntil)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -24,7 +25,7 @@ const (
 // A charge is the first line of JSON on the watchdog's input. Orders follow.
 type charge struct {
 	Database database
-	StopAt   client.Instant
+	order
 	// Promoter is the id of the process whose report the watchdog has been given.
 	Promoter int
 	// DoubtUntil is the keeper's, from before this promotion.
@@ -34,12 +35,15 @@ type charge struct {
 type order struct {
 	// StopAt, if set, is a later time for the stop hook.
 	StopAt client.Instant
+	// Will comes with every StopAt, since the servers may have changed.
+	Will client.Will
 	// Dismissed means that the database does not lead.
 	Dismissed bool
 }
 
 // Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
-// comes or its input ends, and then keeps it down for as long as a promotion may still take effect.
+// comes or its input ends, and then keeps it down for as long as a promotion may still take effect. After that
+// it releases the lease, if `tenure hold` is dead.
 func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
@@ -49,10 +53,11 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) er
 	db := c.Database
 	db.host = host
 	promotion := followPromotion(c.Promoter, report)
-	orders := readOrders(lines)
+	orders := readOrders(lines, input)
 	fmt.Fprintln(ready)
 
-	if orders.dismissedBefore(c.StopAt) {
+	latest, keeperDead := orders.follow(c.order)
+	if latest.Dismissed {
 		return nil
 	}
 	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
@@ -72,36 +77,48 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) er
 			return nil
 		}
 	}
-	return nil // The database does not lead, and nothing that was begun can make it.
+	// The database does not lead, and nothing that was begun can make it. But a keeper that is only frozen may
+	// thaw, find the lease renewed, and promote it again.
+	if !keeperDead {
+		return nil
+	}
+	if err := latest.Will.Release(context.Background(), db.Token); err != nil {
+		return fmt.Errorf("release shard %s, whose lease will run out instead: %w", db.Shard, err)
+	}
+	db.log().Info("released the lease")
+	return nil
 }
 
 // orders are those on the watchdog's input.
 type orders chan order
 
-func readOrders(lines *json.Decoder) orders {
+func readOrders(lines *json.Decoder, input io.Reader) orders {
 	s := make(orders)
 	go func() {
 		defer close(s)
 		for o := (order{}); lines.Decode(&o) == nil; o = (order{}) {
 			s <- o
 		}
+		_, _ = io.Copy(io.Discard, input) // A garbled order must not pass for the keeper's death.
 	}()
 	return s
 }
 
-// dismissedBefore returns false when the orders end, or the latest time that they have given comes.
-func (s orders) dismissedBefore(stopAt client.Instant) bool {
-	for tick := time.Tick(watchEvery); client.Now() < stopAt; {
+// follow returns the last order once that is a dismissal, its time has come, or the orders have ended. They end
+// only with the keeper's process, which alone has the pipe, and closes it only after we have gone.
+func (s orders) follow(latest order) (_ order, ended bool) {
+	for tick := time.Tick(watchEvery); !latest.Dismissed && client.Now() < latest.StopAt; {
 		select {
 		case o, open := <-s:
-			if !open || o.Dismissed {
-				return open
+			if !open {
+				return latest, true
 			}
-			stopAt = max(stopAt, o.StopAt)
+			o.StopAt = max(o.StopAt, latest.StopAt)
+			latest = o
 		case <-tick:
 		}
 	}
-	return false
+	return latest, false
 }
 
 // relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
@@ -133,7 +150,7 @@ type watchdog struct {
 }
 
 // startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
-func (db database) startWatchdog(lease *client.Lease, p *promoter, doubtUntil client.Instant) (*watchdog, error) {
+func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, doubtUntil client.Instant) (*watchdog, error) {
 	theirs, ours, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -155,10 +172,12 @@ func (db database) startWatchdog(lease *client.Lease, p *promoter, doubtUntil cl
 		close(dog.exited)
 	}()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
-	stopAt := func() client.Instant { return client.Now().Add(lease.Remaining() - db.StopTime) }
-	err = dog.tell(charge{Database: db, StopAt: stopAt(), Promoter: p.pid, DoubtUntil: doubtUntil})
+	next := func() order {
+		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: node.Will()}
+	}
+	err = dog.tell(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {
-		for err := err; err == nil; err = dog.tell(order{StopAt: stopAt()}) {
+		for err := err; err == nil; err = dog.tell(next()) {
 			time.Sleep(feedEvery)
 		}
 		// One that does not read is frozen, and would stop the database at some later time of its own.

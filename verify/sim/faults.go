@@ -49,6 +49,7 @@ var faults = [...]fault{
 	{"cancel", func(r *run, _ *world.Server) bool { r.cancel(); return true }},
 	{"second request", func(r *run, _ *world.Server) bool { r.reshape(func() {}); return true }},
 	{"node restart", (*run).disturbNode},
+	{"proven death", (*run).crashNode},
 	{"node pause", func(r *run, _ *world.Server) bool { return r.pause(&pick(r, r.fleet...).Machine) }},
 	{"node cut", (*run).cutNode},
 	{"fading node", (*run).fadeNode},

@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/verify/history"
 )
 
 // A dial that nothing accepts is given up after this long.
@@ -72,6 +73,14 @@ func (n *Node) Kill() {
 		n.paused, n.inbox = false, nil
 		n.Do((*holder.Node).Drop)
 	}
+}
+
+// Crash is Kill for a process whose death will be proven, so the judge is told of it. Something that has outlived
+// the process goes on acting on the given leases, until their deadlines.
+func (n *Node) Crash(outliving []Tenure) {
+	n.Kill()
+	n.acting = outliving
+	n.w.deaths = append(n.w.deaths, history.NodeChange{At: n.w.now, Nodes: []int32{n.number}, Now: history.Killed})
 }
 
 func (n *Node) flush() {

@@ -22,6 +22,7 @@ type answers struct {
 	shards, keys []string
 	versions     []version
 	processes    []*Process
+	deaths       []history.NodeChange
 	effects      map[history.Value]int // How often each write with no request id has passed the fence.
 }
 
@@ -147,7 +148,7 @@ func (w *World) Judge(ttl time.Duration) int {
 	for i, name := range w.lookups {
 		w.ops[i].Holder = w.processOf(name, w.ops[i].Token)
 	}
-	record := &history.Record{Ops: w.ops, Notes: history.Notes{Setups: []history.Setup{{TTL: ttl}}}}
+	record := &history.Record{Ops: w.ops, Notes: history.Notes{Setups: []history.Setup{{TTL: ttl}}, NodeChanges: w.deaths}}
 	for _, v := range judge.Answers(record) {
 		w.Violate(linearizable, "%v\nwhere the shards are %v", v, w.shards)
 	}

@@ -30,6 +30,7 @@ type holdCommand struct {
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
 	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads. Three failures in a row give the shard up."`
+	Monitor  string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
 	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
 	Stop     string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
@@ -57,7 +58,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	o := sidecar.Options{
 		Host: host,
 		Hooks: sidecar.Hooks{
-			Position: c.Position, Promote: c.Promote, Check: c.Check, Demote: c.Demote, Stop: c.Stop,
+			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Demote: c.Demote, Stop: c.Stop,
 			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime,
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,6 +91,7 @@ func (p *process) signalBelow(s syscall.Signal, prefix string) {
 
 func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
 	move := func(c *cluster, _ *process) { c.tenure("lease", "move", "orders", "c").succeeds() }
+	monitored := []string{"--monitor", "until test -e dead; do sleep 0.05; done"}
 	for name, test := range map[string]struct {
 		flags  []string
 		fault  func(c *cluster, a *process)
@@ -98,6 +100,7 @@ func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
 		"the shard is moved":     {nil, move, "a demote"},
 		"demote hangs":           {[]string{"--demote", `test -z "$TENURE_TOKEN" || sleep 60`}, move, "a stop"},
 		"the database sickens":   {nil, func(c *cluster, _ *process) { os.WriteFile(c.dir+"/a-sick", nil, 0o600) }, "a demote"},
+		"the database dies":      {monitored, func(c *cluster, _ *process) { os.WriteFile(c.dir+"/dead", nil, 0o600) }, "a demote"},
 		"hold is asked to stop":  {nil, func(_ *cluster, a *process) { a.signal(syscall.SIGTERM); a.succeeds() }, "a demote"},
 		"hold is killed":         {nil, func(_ *cluster, a *process) { a.kill() }, "a stop"},
 		"hold is frozen":         {nil, func(_ *cluster, a *process) { a.freeze() }, "a stop"},
@@ -127,6 +130,19 @@ func TestAKilledHoldsWatchdogReleasesUnderTheNodesCertificate(t *testing.T) {
 	a.kill()
 	b.prints("msg=leading")
 	equal(t, c.hooks(), []string{"a promote", "a stop", "b promote"})
+}
+
+func TestAMonitorHookDoesNotOutliveItsLease(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0, "--monitor", "echo monitoring as $$; exec sleep 60")
+	a.prints(`monitoring as \d+`)
+	pid := regexp.MustCompile(`monitoring as (\d+)`).FindStringSubmatch(a.stderr.String())[1]
+	a.signal(syscall.SIGTERM)
+	a.succeeds()
+	eventually(t, "the hook to die", func() bool {
+		_, err := os.Readlink("/proc/" + pid + "/cwd")
+		return err != nil
+	})
 }
 
 func TestHoldDemotesThroughAnOutageAndThenResumes(t *testing.T) {

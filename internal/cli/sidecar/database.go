@@ -3,6 +3,7 @@ package sidecar
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -61,6 +62,19 @@ func (db database) check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	return db.run(ctx, "check", db.shell(db.Check))
+}
+
+// monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
+// demotion, so a wrong one costs a failover and nothing else.
+func (db database) monitor(ctx context.Context) error {
+	if db.Monitor == "" {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	if err := db.run(ctx, "monitor", db.shell(db.Monitor)); err != nil {
+		return fmt.Errorf("the monitor hook: %w", err)
+	}
+	return errors.New("the monitor hook has ended")
 }
 
 // demote returns once the database does not lead.

@@ -43,6 +43,8 @@ type Hooks struct {
 	Promote string
 	// Check succeeds while the database is fit to go on leading. Optional.
 	Check string
+	// Monitor runs for as long as the database does. Its end gives the shard up at once. Optional.
+	Monitor string
 	// Demote succeeds once the database does not lead. It does nothing to one that already does not.
 	Demote string
 	// Stop does the same by force, when Demote has failed, has no time, or might miss a promotion.

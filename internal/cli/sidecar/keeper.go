@@ -175,7 +175,10 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 // serve returns when the database has to be demoted, with the reason.
 func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog) error {
 	leading, cancel := context.WithCancelCause(lease.Context())
+	var monitoring sync.WaitGroup
+	defer monitoring.Wait() // Until the hook has been killed, which it would not be if we exited first.
 	defer cancel(nil)
+	monitoring.Go(func() { cancel(db.monitor(leading)) })
 	go func() {
 		select {
 		case <-lease.Yield():

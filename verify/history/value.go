@@ -29,9 +29,6 @@ func Preloaded(shard, key int32) Value { return 1<<62 | Value(shard)<<32 | Value
 
 func written(node int32, micros int64) Value { return 1<<63 | Value(node)<<42 | Value(micros) }
 
-// NotBefore reports whether v is w, or a value that the same node wrote later.
-func (v Value) NotBefore(w Value) bool { return v>>42 == w>>42 && v >= w }
-
 // Bytes returns the value at a size of at least MinValueBytes. It does not compress.
 func (v Value) Bytes(size int) []byte {
 	b := binary.LittleEndian.AppendUint64(make([]byte, 0, size+8), uint64(v))

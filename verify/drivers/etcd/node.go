@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 
 	"tenure/verify/history"
 	"tenure/verify/lab/plan"
@@ -19,12 +16,16 @@ import (
 // A node has an etcd lease of its own, which each heartbeat keeps alive. With a lease per node its
 // shards hang on that one too, and a renewal is recorded as riding on the first heartbeat after it falls
 // due. With a lease per shard, each renewal is a keep-alive of its own.
+//
+// A holder key on the node's own lease lasts as long as the node does, whether or not the node knows of
+// it. So the node must come to hold or to delete every such key: it never gives up an acquire or a
+// release, and it claims any key that it finds there (seek.go).
 type node struct {
 	host     system.Host
 	plan     *plan.Plan
 	lookout  *lookout
 	perShard bool
-	grants   chan struct{}
+	grants   *semaphore.Weighted
 	life     context.Context
 	end      context.CancelFunc
 	link     atomic.Pointer[link]
@@ -36,28 +37,25 @@ type node struct {
 	stopWatching context.CancelFunc
 
 	mu   sync.Mutex
-	own  etcdLease
+	own  *etcdLease
 	held map[int32]*holding
+	// taken has the last token that the node has held for each shard.
+	taken map[int32]uint64
 	// suspects are the shards that may be vacant, and when to look.
 	suspects map[int32]history.Time
 }
 
-// An etcdLease is known to last for a ttl from when it was last refreshed.
-type etcdLease struct {
-	id        int64
-	refreshed history.Time
-}
-
 type holding struct {
 	system.Lease
-	etcdLease int64
-	due       history.Time // Of its next renewal.
+	under *etcdLease
+	due   history.Time // Of its next renewal.
 }
 
 func (c *cluster) Connect(host system.Host) (system.Node, error) {
 	n := &node{
 		host: host, plan: host.Plan(), lookout: c.lookout(), perShard: c.settings.Style == leasePerShard, grants: c.grants,
-		stopWatching: func() {}, suspected: make(chan struct{}, 1), held: map[int32]*holding{}, suspects: map[int32]history.Time{},
+		stopWatching: func() {}, suspected: make(chan struct{}, 1),
+		held: map[int32]*holding{}, taken: map[int32]uint64{}, suspects: map[int32]history.Time{},
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	n.seeking, n.stopSeeking = context.WithCancel(n.life)
@@ -68,27 +66,34 @@ func (c *cluster) Connect(host system.Host) (system.Node, error) {
 }
 
 func (n *node) Join(ctx context.Context) error {
-	own, ok := n.grant(ctx)
-	if !ok {
-		return ctx.Err()
+	if err := n.grantOwn(ctx); err != nil {
+		return err
 	}
-	n.mu.Lock()
-	n.own = own
-	n.mu.Unlock()
 	n.every(n.plan.HeartbeatInterval, n.plan.HeartbeatPhase(n.host.Number()), func() bool { return true }, n.heartbeat)
 	go n.seek()
 	return nil
 }
 
-func (n *node) grant(ctx context.Context) (lease etcdLease, ok bool) {
-	request := &pb.LeaseGrantRequest{TTL: int64(math.Ceil(n.plan.LeaseTTL.Seconds()))}
-	ok = n.persist(ctx, func(ctx context.Context, l *link) error {
-		lease.refreshed = n.host.Now()
-		granted, err := pb.NewLeaseClient(l.conn).LeaseGrant(ctx, request)
-		lease.id = granted.GetID()
+func (n *node) grantOwn(ctx context.Context) error {
+	own, err := n.grant(ctx)
+	if err != nil {
 		return err
-	})
-	return lease, ok
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.own = own
+	return nil
+}
+
+func (n *node) ownLease() *etcdLease {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.own
+}
+
+// replaceOwn returns once the node has a lease in place of one that has died, or has ended.
+func (n *node) replaceOwn(dead *etcdLease) {
+	dead.replacing.Do(func() { _ = n.grantOwn(n.life) })
 }
 
 // next returns the first time after now that is at the given phase of an interval.
@@ -108,70 +113,32 @@ func (n *node) every(interval, phase time.Duration, wanted func() bool, send fun
 	})
 }
 
-// keepAlive refreshes an etcd lease, and fills in the answer of the op that stands for that.
-func (n *node) keepAlive(id int64, op *history.Op) {
-	ctx, cancel := n.until(op.Due)
-	defer cancel()
-	n.persist(ctx, func(ctx context.Context, l *link) error {
-		op.Attempt = n.host.Now()
-		alive, err := l.keepAlive(ctx, id)
-		if err != nil || alive {
-			if alive {
-				op.Outcome = history.OK
-			}
-			return err
-		}
-		// etcd calls a lease dead some time before it deletes its keys, and until then their tokens pass.
-		_, err = pb.NewLeaseClient(l.conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: id})
-		if err != nil && !errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
-			return err
-		}
-		op.Outcome = history.Stale
-		return nil
-	})
-	op.Ended = n.host.Now()
-}
-
 func (n *node) heartbeat(due history.Time) {
 	n.mu.Lock()
-	id := n.own.id
+	own := n.own
 	op := history.Op{Kind: history.Heartbeat, Node: n.host.Number(), Due: due, Sent: n.host.Now()}
 	var riding []*holding
 	for _, h := range n.held {
 		if !n.perShard && h.due <= due {
-			riding, h.due = append(riding, h), n.renewalDue(h.Shard)
+			riding = append(riding, h)
+			h.due = n.renewalDue(h.Shard)
 		}
 	}
 	n.mu.Unlock()
 
-	n.keepAlive(id, &op)
+	n.keepAlive(own, &op)
 	for _, h := range riding {
 		renewal := op
-		if h.etcdLease != id && op.Outcome == history.OK { // It hung on a lease that has been replaced.
+		if h.under != own && op.Outcome == history.OK { // It hung on a lease that has been replaced.
 			renewal.Outcome = history.Stale
 		}
 		n.renewed(h, renewal)
 	}
 	if op.Outcome == history.Stale {
 		op.Outcome = history.Refused
-		defer n.replaceOwn(id)
+		defer n.replaceOwn(own)
 	}
 	n.host.Journal().Add(op)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if op.Outcome == history.OK && n.own.id == id {
-		n.own.refreshed = max(n.own.refreshed, op.Attempt)
-	}
-}
-
-// replaceOwn gets the node a new lease, unless another heartbeat has already.
-func (n *node) replaceOwn(dead int64) {
-	own, ok := n.grant(n.life)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if ok && n.own.id == dead {
-		n.own = own
-	}
 }
 
 func (n *node) renewalDue(shard int32) history.Time {
@@ -179,19 +146,20 @@ func (n *node) renewalDue(shard int32) history.Time {
 }
 
 // hold starts keeping a shard that has been granted.
-func (n *node) hold(l system.Lease, under etcdLease) {
-	h := &holding{Lease: l, etcdLease: under.id, due: n.renewalDue(l.Shard)}
+func (n *node) hold(l system.Lease, under *etcdLease, until history.Time) {
+	h := &holding{Lease: l, under: under, due: n.renewalDue(l.Shard)}
 	n.mu.Lock()
 	n.held[l.Shard] = h
+	n.taken[l.Shard] = l.Token
 	n.mu.Unlock()
-	n.host.Holds(l, under.refreshed+n.plan.LeaseTTL)
+	n.host.Holds(l, until)
 	if !n.perShard {
 		return
 	}
 	n.every(n.plan.RenewInterval, n.plan.RenewPhase(n.host.Number(), l.Shard), func() bool { return n.holds(h) }, func(due history.Time) {
 		// The time is read first: a release that is not seen here is then sent after it.
 		if op := (history.Op{Node: n.host.Number(), Due: due, Sent: n.host.Now()}); n.holds(h) {
-			n.keepAlive(under.id, &op)
+			n.keepAlive(under, &op)
 			n.renewed(h, op)
 		}
 	})
@@ -233,6 +201,9 @@ func (n *node) Release(_ context.Context, l system.Lease, due history.Time) {
 	pending := n.host.Journal().Begin(op)
 	n.Do(&op)
 	pending.End(op)
+	if op.Outcome == history.Unknown { // To the lab it is given up, which means that it may yet take effect.
+		go n.commit(n.life, release(l))
+	}
 }
 
 func (n *node) Close(ctx context.Context) {

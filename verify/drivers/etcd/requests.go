@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -42,17 +44,49 @@ func fenced(l system.Lease, then ...*pb.RequestOp) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: []*pb.Compare{createdAt(holderKey(l.Shard), l.Token)}, Success: then}
 }
 
+func release(l system.Lease) *pb.TxnRequest { return fenced(l, remove(holderKey(l.Shard))) }
+
 func leaseOf(op *history.Op) system.Lease { return system.Lease{Shard: op.Shard, Token: op.Token} }
 
 func valueOf(got *pb.RangeResponse) history.Value {
 	if len(got.Kvs) == 0 {
 		return history.Absent
 	}
-	return history.Identify(got.Kvs[0].Value)
+	return history.Identify(got.Kvs[0].Value[stampBytes:])
+}
+
+// A stored value begins with a stamp that sorts in the order of writing: the token, and then the value's
+// name, which rises with each that a node sends.
+const stampBytes = 16
+
+// write sets a key, unless it has been given this value or a later one. etcd has no request ids, and a
+// deposed leader forwards what it was sent, so without that a first copy could land after its retry
+// had been answered, and undo the writes that followed.
+func (n *node) write(l system.Lease, key int32, value history.Value) *pb.RequestOp {
+	name := metaKey(l.Shard, key)
+	stamp := binary.BigEndian.AppendUint64(nil, l.Token)
+	stamp = binary.BigEndian.AppendUint64(stamp, uint64(value))
+	superseded := &pb.Compare{Key: name, Target: pb.Compare_VALUE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Value{Value: stamp}}
+	return nested(&pb.TxnRequest{
+		Compare: []*pb.Compare{superseded},
+		Failure: []*pb.RequestOp{put(name, slices.Concat(stamp, value.Bytes(n.plan.Size(l.Shard, key))), 0)},
+	})
 }
 
 func (l *link) txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	return pb.NewKVClient(l.conn).Txn(ctx, txn)
+}
+
+// commit sends a transaction that is safe to repeat until it is answered, or ctx ends.
+func (n *node) commit(ctx context.Context, txn *pb.TxnRequest) (answer *pb.TxnResponse, err error) {
+	answered := n.persist(ctx, func(ctx context.Context, l *link) error {
+		answer, err = l.txn(ctx, txn)
+		return err
+	})
+	if !answered {
+		return nil, ctx.Err()
+	}
+	return answer, nil
 }
 
 // until returns a context that ends when a request due at the given time is to be given up.
@@ -81,17 +115,15 @@ func (n *node) Do(op *history.Op) {
 func (n *node) send(ctx context.Context, l *link, op *history.Op, again bool) error {
 	var answer *pb.TxnResponse
 	var err error
-	switch key := holderKey(op.Shard); {
+	switch {
 	case op.Kind == history.Read, op.Kind == history.Lookup:
 		return l.read(ctx, op)
 	case op.Kind == history.Renew:
 		answer, err = l.txn(ctx, fenced(leaseOf(op)))
 	case op.Kind == history.Release:
-		answer, err = l.txn(ctx, fenced(leaseOf(op), remove(key)))
-	case again:
-		answer, err = l.rewrite(ctx, op, n.write(op))
+		answer, err = l.txn(ctx, release(leaseOf(op)))
 	default:
-		answer, err = l.txn(ctx, fenced(leaseOf(op), n.write(op)))
+		answer, err = l.txn(ctx, fenced(leaseOf(op), n.write(leaseOf(op), op.Key, op.Value)))
 	}
 	if err != nil {
 		return err
@@ -124,36 +156,6 @@ func (l *link) read(ctx context.Context, op *history.Op) error {
 	return nil
 }
 
-func (n *node) write(op *history.Op) *pb.RequestOp {
-	return put(metaKey(op.Shard, op.Key), op.Value.Bytes(n.plan.Size(op.Shard, op.Key)), 0)
-}
-
-// rewrite repeats a write whose first copy may have taken effect. etcd has no request ids, and a write
-// that landed twice could undo a later one. So if the key has this value, or one that the node sent
-// after it, the write is as good as done; and otherwise it is made only if the key has not moved.
-func (l *link) rewrite(ctx context.Context, op *history.Op, write *pb.RequestOp) (*pb.TxnResponse, error) {
-	key := metaKey(op.Shard, op.Key)
-	for {
-		answer, err := l.txn(ctx, fenced(leaseOf(op), get(key)))
-		if err != nil || !answer.Succeeded {
-			return answer, err
-		}
-		got := answer.Responses[0].GetResponseRange()
-		if valueOf(got).NotBefore(op.Value) {
-			return answer, nil
-		}
-		unmoved := &pb.Compare_ModRevision{}
-		for _, kv := range got.Kvs {
-			unmoved.ModRevision = kv.ModRevision
-		}
-		txn := fenced(leaseOf(op), write)
-		txn.Compare = append(txn.Compare, &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: unmoved})
-		if answer, err = l.txn(ctx, txn); err != nil || answer.Succeeded {
-			return answer, err
-		}
-	}
-}
-
 // preloadBytes keeps a transaction well under etcd's limit of 1.5 MiB.
 const preloadBytes = 256 << 10
 
@@ -161,12 +163,12 @@ func (n *node) Preload(ctx context.Context, lease system.Lease, first, count int
 	for key, end := first, first+count; key < end; {
 		txn := fenced(lease)
 		for bytes := 0; key < end && bytes < preloadBytes && len(txn.Success) < maxBatch; key++ {
-			value := history.Preloaded(lease.Shard, key).Bytes(n.plan.Size(lease.Shard, key))
-			txn.Success, bytes = append(txn.Success, put(metaKey(lease.Shard, key), value, 0)), bytes+len(value)
+			txn.Success = append(txn.Success, n.write(lease, key, history.Preloaded(lease.Shard, key)))
+			bytes += n.plan.Size(lease.Shard, key)
 		}
-		var answer *pb.TxnResponse
-		if !n.persist(ctx, func(ctx context.Context, l *link) (err error) { answer, err = l.txn(ctx, txn); return err }) {
-			return ctx.Err()
+		answer, err := n.commit(ctx, txn)
+		if err != nil {
+			return err
 		}
 		if !answer.Succeeded {
 			return errors.New("the lease was lost")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"tenure/verify/history"
@@ -20,10 +21,10 @@ const (
 	staggerStep = 50 * time.Millisecond
 	// maxBatch is the most shards, or keys, in one transaction.
 	maxBatch = 128
-	// maxGrants is the most shards that the nodes of one process seek at once with a lease for each. etcd
-	// refuses everything while 5,000 entries wait to be applied, and a lease that queues for long is dead
-	// before it is first renewed.
-	maxGrants = 48
+	// The nodes of one process seek at most so many shards at once. A keep-alive may have to wait for all
+	// that etcd has yet to apply, and a lease that queues for long is dead before it is first renewed.
+	maxGrantsOnNodeLeases  = 2 * maxBatch
+	maxGrantsOnShardLeases = 48 // Each is two entries, and etcd refuses everything while 5,000 wait.
 )
 
 // Stand is called at most twice, so it simply begins the watch again.
@@ -105,7 +106,7 @@ func (n *node) seek() {
 	for n.seeking.Err() == nil {
 		shards, next := n.ripeSuspects()
 		if len(shards) > 0 {
-			n.acquire(n.wantedAndVacant(shards))
+			n.acquire(n.obtainable(shards))
 			continue
 		}
 		select {
@@ -135,89 +136,105 @@ func (n *node) ripeSuspects() (ripe []int32, next history.Time) {
 	return ripe, next
 }
 
-func (n *node) wantedAndVacant(shards []int32) (vacant []int32) {
+// obtainable reads some shards, and returns those that are vacant and wanted, or the node's unawares.
+func (n *node) obtainable(shards []int32) (found []int32) {
 	txn := new(pb.TxnRequest)
 	for _, shard := range shards {
 		txn.Success = append(txn.Success, get(holderKey(shard)))
 	}
-	var answer *pb.TxnResponse
-	n.persist(n.seeking, func(ctx context.Context, l *link) (err error) { answer, err = l.txn(ctx, txn); return err })
+	answer, _ := n.commit(n.seeking, txn) // It fails only when the node is leaving.
 	for i, got := range answer.GetResponses() {
-		switch {
-		case len(got.GetResponseRange().Kvs) > 0:
-		case n.host.Wants(shards[i]):
-			vacant = append(vacant, shards[i])
+		shard := shards[i]
+		switch keys := got.GetResponseRange().Kvs; {
+		case len(keys) > 0 && !n.unclaimed(shard, keys[0]):
+		case len(keys) > 0, n.host.Wants(shard):
+			found = append(found, shard)
 		default:
-			n.suspectLater(shards[i])
+			n.suspectLater(shard)
 		}
 	}
-	return vacant
+	return found
+}
+
+// unclaimed reports whether a holder key was made by a copy of an acquire that landed after another copy
+// had been answered. It can only have landed in a vacancy, and the node looks at each of those until it
+// has seen a key, so none is missed.
+func (n *node) unclaimed(shard int32, key *mvccpb.KeyValue) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return key.Lease == n.own.id && uint64(key.CreateRevision) > n.taken[shard]
 }
 
 func (n *node) suspectLater(shard int32) {
 	time.AfterFunc(n.plan.HeartbeatInterval, func() { n.suspect(shard) })
 }
 
-// acquire tries to create the holder keys of some shards, in one transaction.
+// acquire tries to create the holder keys of some shards, in one transaction, however long that takes.
 func (n *node) acquire(shards []int32) {
 	if len(shards) == 0 {
 		return
 	}
-	if n.perShard {
-		n.grants <- struct{}{}
-		defer func() { <-n.grants }()
+	if n.grants.Acquire(n.seeking, int64(len(shards))) != nil {
+		return
 	}
+	defer n.grants.Release(int64(len(shards)))
 	now := n.host.Now()
-	ctx, cancel := n.until(now)
-	defer cancel()
-	pending, txn := make([]history.Pending, len(shards)), new(pb.TxnRequest)
-	leases := n.leasesFor(ctx, len(shards))
-	for i, shard := range shards {
-		pending[i] = n.host.Journal().Begin(history.Op{Kind: history.Acquire, Node: n.host.Number(), Shard: shard, Due: now, Sent: now})
+	lease, err := n.leaseToHangOn()
+	if err != nil {
+		return
+	}
+	txn := new(pb.TxnRequest)
+	var pending []history.Pending
+	for _, shard := range shards {
+		pending = append(pending, n.host.Journal().Begin(history.Op{Kind: history.Acquire, Node: n.host.Number(), Shard: shard, Due: now, Sent: now}))
 		key := holderKey(shard)
 		txn.Success = append(txn.Success, nested(&pb.TxnRequest{
 			Compare: []*pb.Compare{createdAt(key, 0)},
-			Success: []*pb.RequestOp{put(key, strconv.AppendInt(nil, int64(n.host.Number()), 10), leases[i].id)},
+			Success: []*pb.RequestOp{put(key, strconv.AppendInt(nil, int64(n.host.Number()), 10), lease.id)},
 			Failure: []*pb.RequestOp{get(key)},
 		}))
 	}
 	var answer *pb.TxnResponse
 	attempts := 0
-	n.persist(ctx, func(ctx context.Context, l *link) (err error) {
+	n.persist(n.life, func(ctx context.Context, l *link) (err error) {
 		attempts++
-		if answer, err = l.txn(ctx, txn); errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
+		answer, err = l.txn(ctx, txn)
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound) {
+			lease.dead.Store(true)
 			return nil
 		}
 		return err
 	})
+	refreshed := lease.lastRefreshed() // Heartbeats that were answered meanwhile count for the new keys too.
 	for i, p := range pending {
 		op := p.Op()
-		if op.Attempt, op.Ended = leases[i].refreshed, n.host.Now(); attempts > 1 {
+		op.Attempt = refreshed
+		op.Ended = n.host.Now()
+		if attempts > 1 {
 			op.Flags |= history.Doubt
 		}
 		if answer != nil {
-			op.Outcome, op.Token = grantIn(answer, i, leases[i].id)
+			op.Outcome, op.Token = grantIn(answer, i, lease.id)
 		}
-		switch p.End(op); op.Outcome {
+		p.End(op)
+		switch op.Outcome {
 		case history.OK:
-			n.hold(system.Lease{Shard: op.Shard, Token: op.Token}, leases[i])
+			n.hold(system.Lease{Shard: op.Shard, Token: op.Token}, lease, refreshed+n.plan.LeaseTTL)
 		case history.Unknown:
 			n.suspectLater(op.Shard)
 		}
 	}
 }
 
-// leasesFor returns the etcd lease on which to hang each of some shards. If it fails, ctx has ended.
-func (n *node) leasesFor(ctx context.Context, count int) []etcdLease {
-	n.mu.Lock()
-	leases := slices.Repeat([]etcdLease{n.own}, count)
-	n.mu.Unlock()
+// leaseToHangOn returns the etcd lease for the keys of one acquire, which has one shard if each has its own.
+func (n *node) leaseToHangOn() (*etcdLease, error) {
 	if n.perShard {
-		for i := range leases {
-			leases[i], _ = n.grant(ctx)
-		}
+		return n.grant(n.life)
 	}
-	return leases
+	if own := n.ownLease(); own.dead.Load() {
+		n.replaceOwn(own)
+	}
+	return n.ownLease(), nil
 }
 
 // grantIn reads the answer for one shard. A key on the node's own lease was made by an earlier copy.

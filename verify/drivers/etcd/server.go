@@ -37,13 +37,14 @@ func serve(args []string) int {
 	flags.StringVar(&s.DataDir, "data-dir", "", "its directory")
 	flags.TextVar(&s.Address, "listen", netip.AddrPort{}, "IP:PORT for nodes; the next two ports are used too")
 	flags.TextVar(&s.PeerListen, "peer-listen", netip.AddrPort{}, "where to listen for other servers, if not on the next port")
+	electionMs := flags.Uint("election-timeout", 1000, "in milliseconds")
 	_ = flags.Parse(args[1:]) // It exits on an error.
 	s.Peer = portAfter(s.Address, 1)
 	s.PeerListen = cmp.Or(s.PeerListen, s.Peer)
 
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	defer stop()
-	if err := runEtcd(ctx, s); err != nil && ctx.Err() == nil {
+	if err := runEtcd(ctx, s, *electionMs); err != nil && ctx.Err() == nil {
 		fmt.Fprintln(os.Stderr, "etcd:", err)
 		return 1
 	}
@@ -56,8 +57,8 @@ func portAfter(a netip.AddrPort, n uint16) netip.AddrPort {
 
 func urlOf(a netip.AddrPort) url.URL { return url.URL{Scheme: "http", Host: a.String()} }
 
-// configure leaves every timeout at etcd's default, and lifts the limits that would hold it back.
-func configure(s system.Server) *embed.Config {
+// configure lifts the limits that would hold etcd back.
+func configure(s system.Server, electionMs uint) *embed.Config {
 	c := embed.NewConfig()
 	c.Name, c.Dir = s.Name, s.DataDir
 	c.ListenClientUrls, c.AdvertiseClientUrls = []url.URL{urlOf(s.Address)}, []url.URL{urlOf(s.Address)}
@@ -65,8 +66,10 @@ func configure(s system.Server) *embed.Config {
 	c.InitialCluster = c.InitialClusterFromName(s.Name)
 	c.PeerTLSInfo.LocalAddr = s.Address.Addr().String() // So that a cut catches its outgoing connections.
 
-	c.QuotaBackendBytes = 32 << 30 // Room for every revision of a run, so that it never has to compact.
-	c.MaxTxnOps = 4 * maxBatch     // Nested transactions count against their parent's allowance.
+	c.ElectionMs = electionMs
+	c.TickMs = min(c.TickMs, electionMs/5) // As long as it may be: three missed ticks put keep-alives on a slow path.
+	c.QuotaBackendBytes = 32 << 30         // Room for every revision of a run, so that it never has to compact.
+	c.MaxTxnOps = 4 * maxBatch             // Nested transactions count against their parent's allowance.
 	c.MaxLearners = 7
 	c.StrictReconfigCheck = false // Or it refuses changes for 5 s after any server connects.
 	// 25 s of 20,000 writes a second. With the default 5,000, a newcomer's snapshot is out of date on arrival.
@@ -90,8 +93,8 @@ func spareStatus(ctx context.Context, request any, info *grpc.UnaryServerInfo, h
 	return handle(ctx, request)
 }
 
-func runEtcd(ctx context.Context, s system.Server) error {
-	config := configure(s)
+func runEtcd(ctx context.Context, s system.Server, electionMs uint) error {
+	config := configure(s, electionMs)
 	if _, err := os.Stat(filepath.Join(s.DataDir, "member", "wal")); err != nil {
 		told, err := awaitCluster(ctx, s.Address)
 		if err != nil {

@@ -2,18 +2,22 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"golang.org/x/sync/semaphore"
 
 	"tenure/client"
 	"tenure/verify/lab/process"
@@ -30,9 +34,9 @@ const (
 // A cluster is etcd as one process of a run sees it.
 type cluster struct {
 	settings system.Settings
-	lookout  func() *lookout // Started by the first node.
-	grants   chan struct{}   // Has an element for each shard being sought, up to maxGrants.
-	names    sync.Map        // Of members, by id. A learner cannot be asked for them.
+	lookout  func() *lookout     // Started by the first node.
+	grants   *semaphore.Weighted // Counts the shards being sought.
+	names    sync.Map            // Of members, by id. A learner cannot be asked for them.
 
 	mu      sync.Mutex
 	changes []*change // A change's number is its place here, from 1.
@@ -52,14 +56,26 @@ func open(settings system.Settings) (system.System, error) {
 	if settings.Discovery != "" {
 		source, err = client.ParseSource(settings.Discovery)
 	}
+	maxGrants := int64(maxGrantsOnNodeLeases)
+	if settings.Style == leasePerShard {
+		maxGrants = maxGrantsOnShardLeases
+	}
 	return &cluster{
-		settings: settings, grants: make(chan struct{}, maxGrants),
+		settings: settings, grants: semaphore.NewWeighted(maxGrants),
 		lookout: sync.OnceValue(func() *lookout { return newLookout(settings.Voters, source) }),
 	}, err
 }
 
 func (c *cluster) Command(s system.Server) (*exec.Cmd, error) {
-	return process.Self("serve", "--name", s.Name, "--data-dir", s.DataDir, "--listen", s.Address.String(), "--peer-listen", s.PeerListen.String()), nil
+	return process.Self("serve", "--name", s.Name, "--data-dir", s.DataDir, "--listen", s.Address.String(), "--peer-listen", s.PeerListen.String(),
+		"--election-timeout", cmp.Or(os.Getenv("ETCD_ELECTION_TIMEOUT"), electionTimeout(c.settings.Workload.LeaseTTL))), nil
+}
+
+// electionTimeout is etcd's default, in milliseconds, unless a lease would not outlast an election. That
+// begins up to two timeouts after the leader is lost, and no lease is renewed until it is over. etcd also
+// lengthens any lease that is under one and a half timeouts, so its default allows none below 2 s.
+func electionTimeout(ttl time.Duration) string {
+	return fmt.Sprint(min(time.Second, ttl/4).Milliseconds())
 }
 
 var becameLeader = regexp.MustCompile(`became leader at term (\d+)`)

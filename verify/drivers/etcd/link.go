@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,6 +22,8 @@ import (
 
 const (
 	retryPause = 50 * time.Millisecond
+	// maxBackoff bounds the pause after etcd has said that it is overloaded, which doubles each time.
+	maxBackoff = time.Second
 	// maxSilence is how long a node waits for any answer from its server before it tries another.
 	maxSilence = 3 * time.Second
 	// window is fixed, which spares the server gRPC's pings to measure the link.
@@ -68,7 +72,7 @@ type keepAlives struct {
 	waiting chan chan bool
 }
 
-// maxKeepAlives bounds a node's unanswered renewals: three rounds of a thousand leases. More wait their turn.
+// maxKeepAlives bounds a node's unanswered renewals: one for each of 3,000 leases. More wait their turn.
 const maxKeepAlives = 3000
 
 // keepAlive renews a lease, and reports whether it was alive.
@@ -165,15 +169,21 @@ func (n *node) once(ctx context.Context, attempt func(context.Context, *link) er
 
 // persist makes attempts until one succeeds, and reports false if ctx ends first.
 func (n *node) persist(ctx context.Context, attempt func(context.Context, *link) error) bool {
-	for {
+	backoff := retryPause
+	for ctx.Err() == nil {
 		l := n.link.Load()
-		if n.once(ctx, attempt) == nil {
+		switch err := n.once(ctx, attempt); {
+		case err == nil:
 			return true
-		}
-		if ctx.Err() != nil || l == n.link.Load() && !sleep(ctx, retryPause) {
-			return false
+		case l != n.link.Load(): // Its successor is tried at once.
+		case errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests):
+			backoff = min(2*backoff, maxBackoff)
+			sleep(ctx, backoff/2+rand.N(backoff))
+		default:
+			sleep(ctx, retryPause)
 		}
 	}
+	return false
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

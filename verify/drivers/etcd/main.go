@@ -2,7 +2,8 @@
 // what `tenure-lab --system etcd` runs, and is a module of its own so that the product does not depend
 // on etcd. Its servers are etcd's own server package, each in a process of its own (server.go).
 //
-// It means to show etcd at its best, with its default timeouts. --style picks how shards are kept:
+// It means to show etcd at its best. Its election timeout is the default, or a quarter of the ttl if that is
+// less; ETCD_ELECTION_TIMEOUT, in milliseconds, overrides both. --style picks how shards are kept:
 //
 //	node    one etcd lease for each node, kept alive by its heartbeats, with its shards attached
 //	shard   one etcd lease for each shard, kept alive by that shard's renewals

@@ -2,7 +2,7 @@
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers bench test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers test-drivers bench test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -11,6 +11,10 @@ build:
 drivers:
 	go build -trimpath -o bin/tenure-lab-echo ./verify/drivers/echo
 	go build -C verify/drivers/etcd -trimpath -o $(CURDIR)/bin/tenure-lab-etcd
+
+# Without -short they also put etcd through a run of the lab, which it passes only on a quiet machine.
+test-drivers: drivers
+	go test -C verify/drivers/etcd -short ./...
 
 # The measurements of docs/evidence/performance.md, as root on 32 cores: hours for all, minutes for ROW=leader.
 RUNS ?= 3

@@ -16,6 +16,9 @@ func TestMain(m *testing.M) {
 }
 
 func TestEtcdPassesAFailoverAndASwap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes 40 s")
+	}
 	for _, style := range []string{leasePerNode, leasePerShard} {
 		t.Run(style, func(t *testing.T) {
 			t.Parallel()

@@ -16,13 +16,15 @@ type Config struct {
 	// Address is where routers reach the node, and Zone is where it runs.
 	Address, Zone string
 
-	// TTL is how long the node's shards go unled if it dies, and about how long an outage of the
+	// TTL is how long the node's shards go unled if its machine dies, and about how long an outage of the
 	// cluster its leases survive. It is from 2 s to 60 s; the default is 10 s.
 	TTL time.Duration
 	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
 	// time ends this long before its deadline, and one that Close ends is kept this long before it
-	// is released.
+	// is released. So is one whose process has died.
 	Margin time.Duration
+	// Coroner ends the node's leases early if its process dies.
+	Coroner Coroner
 
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
 	// chosen for as a candidate, and those that resume after a lapse. It runs on a goroutine of its

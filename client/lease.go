@@ -84,8 +84,8 @@ func (l *Lease) Held() bool {
 }
 
 // Remaining is the time for which no other node can be granted the shard, unless this Lease is
-// released or its Node is closed. Once the Lease has ended it counts down the time left for stopping,
-// which nothing but its own Release cuts short.
+// released, its Node is closed, or its process dies and has a [Coroner]. Once the Lease has ended it counts
+// down the time left for stopping, which nothing but its own Release, or that death, cuts short.
 func (l *Lease) Remaining() time.Duration { return max(0, l.deadline().Sub(Now())) }
 
 // Deadline is when Remaining runs out, unless a renewal moves it on.

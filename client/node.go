@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/internal/mailbox"
 )
 
 // A Node is one process of a database node, known to the cluster. It is safe for concurrent use.
@@ -26,6 +27,7 @@ type Node struct {
 	life        context.Context // Ends with the Node, and with the same cause.
 	end         context.CancelCauseFunc
 	file        *stateFile
+	reshaped    mailbox.Bell // Rung when servers has changed.
 
 	mu       sync.Mutex
 	core     *holder.Node
@@ -44,6 +46,23 @@ type Node struct {
 // Join finds the cluster and registers the node, which supersedes any earlier process with its
 // name. It keeps trying until ctx ends; ctx has no bearing on the Node that it returns.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
+	program, err := cfg.coronerProgram()
+	if err != nil {
+		return nil, err
+	}
+	n, err := register(ctx, cfg)
+	if err != nil || program == "" {
+		return n, err
+	}
+	err = n.appointCoroner(program)
+	if err != nil {
+		n.Drop()
+		return nil, err
+	}
+	return n, nil
+}
+
+func register(ctx context.Context, cfg Config) (*Node, error) {
 	file, known, err := cfg.Cluster.open()
 	if err != nil {
 		return nil, err
@@ -55,7 +74,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}),
+		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
 	}
@@ -127,7 +146,7 @@ func (n *Node) Close(ctx context.Context) error {
 	return nil
 }
 
-// Drop ends the Node at once and tells nobody, as a crash would. Its leases run out by themselves.
+// Drop ends the Node at once and tells nobody, as the loss of its machine would. Its leases run out by themselves.
 func (n *Node) Drop() {
 	n.step(n.core.Drop)
 	n.file.wait()
@@ -166,6 +185,7 @@ func (n *Node) step(event func(now Instant)) {
 	}
 	if out.Save != nil {
 		n.servers = out.Save
+		n.reshaped.Ring()
 		n.file.save(out.Save)
 	}
 	if out.Discover {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 )
 
 // willTimeout outlasts several elections. If the cluster is away for longer, the leases are left to run out.
@@ -20,6 +21,8 @@ const willTimeout = 10 * time.Second
 type Will struct {
 	Node        string
 	Incarnation uint64
+	// Margin is how long the process's work can outlast it.
+	Margin time.Duration
 
 	// These are as in a [Cluster].
 	ClusterID string
@@ -32,13 +35,16 @@ func (n *Node) Will() Will {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	w := Will{Node: n.cfg.Name, Incarnation: n.Incarnation(), ClusterID: n.servers.GetClusterId(), Certs: n.cfg.Cluster.Certs}
+	if !n.cfg.Coroner.SkipMargin {
+		w.Margin = n.cfg.Margin
+	}
 	for _, server := range n.servers.GetServers() {
 		w.Servers = append(w.Servers, server.Address)
 	}
 	return w
 }
 
-// ReleaseAll ends the incarnation and every lease of it.
+// ReleaseAll ends the incarnation and every lease of it, once the Margin has passed from now.
 func (w Will) ReleaseAll(ctx context.Context) error {
 	return w.deregister(ctx, &pb.DeregisterRequest{Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}})
 }
@@ -51,6 +57,11 @@ func (w Will) Release(ctx context.Context, token uint64) error {
 func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) error {
 	if w.ClusterID == "" { // Another cluster at the same addresses may have a live incarnation with the same number.
 		return fmt.Errorf("the will of node %s names no cluster", w.Node)
+	}
+	select {
+	case <-time.After(mono.AtLeast(w.Margin)):
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 	conn, err := Dial(Cluster{ID: w.ClusterID, Servers: w.Servers, Certs: w.Certs})
 	if err != nil {

@@ -44,6 +44,9 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == asDatabase {
+		runDatabase(os.Args[2:])
+	}
 	if os.Getenv(asTenure) != "" {
 		os.Exit(cli.Main(os.Args[1:], func(o *server.Options) { o.Linger, _ = time.ParseDuration(os.Getenv(lingerFor)) }))
 	}

@@ -116,6 +116,7 @@ func TestARoleAllowsOnlyItsOwnCalls(t *testing.T) {
 		equal(t, web.ask(c, "lease/get", object{"shard": "a"}).ok()["holder"], "a")
 		web.ask(c, "node/register", object{"node": "a"}).refused(403, "FORBIDDEN")
 		forbidden(o.Leases.Release(ctx, release))
+		forbidden(o.Nodes.Deregister(ctx, &pb.DeregisterRequest{Node: "a", Incarnation: a.Incarnation()}))
 		session := must(pb.NewSessionServiceClient(o.Conn).Open(ctx))
 		check(t, session.Send(&pb.Calls{Calls: []*pb.Call{{Id: 1, Request: &pb.Call_Release{Release: release}}}}))
 		var delivery *pb.Delivery

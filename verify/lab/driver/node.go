@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -19,6 +20,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/verify/history"
+	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"
 )
 
@@ -96,7 +98,10 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
 	}
 	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)
-	cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
+	cfg.Coroner = client.Coroner{Off: !w.HasCoroner(int(self)), Program: cmp.Or(t.Program, process.Self().Path)}
+	if t.authority != nil {
+		cfg.Cluster.Certs, err = t.certificate(certs.Node, cfg.Name)
+	}
 	return cfg, errors.Join(err, os.MkdirAll(lists, 0o755))
 }
 

@@ -79,6 +79,14 @@ func (f *Fleet) kill(b *block, how string) (err error) {
 		w.AwaitStopped(stopPatience)
 		f.fellSilent(b, w)
 		b.powerOn = func() error { w.Signal(syscall.SIGKILL); return nil }
+	case f.rig.Plan.HasCoroner(b.First):
+		// The coroners may hear of the death before we do, and the record would then show two holders. So it is
+		// stopped first, which proves nothing to them.
+		w.Signal(syscall.SIGSTOP)
+		if w.AwaitStopped(stopPatience) {
+			f.fellSilent(b, w)
+		}
+		w.Signal(syscall.SIGKILL)
 	default:
 		w.Signal(syscall.SIGKILL)
 	}

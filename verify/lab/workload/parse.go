@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,6 +54,9 @@ func Parse(text []byte) (*Workload, error) {
 	if p.err == nil {
 		p.checkTimeline(w)
 	}
+	if p.err == nil {
+		p.checkCoroners(w)
+	}
 	if p.err != nil {
 		return nil, p.err
 	}
@@ -63,6 +67,7 @@ func parseWorkload(v value) *Workload {
 	f := v.fields()
 	replicas, renewInterval := f.required("replicas"), f.required("renew_interval_s")
 	groups, sizes, timeline, pass := f.optional("groups"), f.required("value_bytes"), f.required("timeline"), f.required("pass")
+	coroners := f.optional("coroners")
 	w := &Workload{
 		Name:              f.required("name").text(),
 		Seed:              parseSeed(f.required("seed")),
@@ -94,8 +99,33 @@ func parseWorkload(v value) *Workload {
 	for i, item := range timeline.list() {
 		w.Timeline = append(w.Timeline, parseEvent(i, item))
 	}
+	w.Coroners = parseCoroners(coroners, w)
 	w.Pass = parseLimits(pass)
 	return w
+}
+
+func parseCoroners(v value, w *Workload) (ranges []Range) {
+	for _, word := range v.words() {
+		r, ok := w.NodesNamed(word)
+		if !ok {
+			v.must("list groups, and %q is none", word)
+		}
+		ranges = append(ranges, r)
+	}
+	return ranges
+}
+
+// checkCoroners refuses the faults that would miss a coroner, which does not connect from its node's address.
+func (p *parser) checkCoroners(w *Workload) {
+	hasCoroner := func(word string) bool {
+		hit, _ := w.NodesNamed(word)
+		return slices.ContainsFunc(w.Coroners, func(r Range) bool { return r.First <= hit.Last && hit.First <= r.Last })
+	}
+	for _, e := range w.Timeline {
+		if (e.Do == Cut || e.How == Power) && slices.ContainsFunc(w.nodeWords(e.Target), hasCoroner) {
+			p.fail(e.Line, "a node that has a coroner cannot be cut off or lose power")
+		}
+	}
 }
 
 func parseSeed(v value) uint64 {

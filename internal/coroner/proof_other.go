@@ -1,0 +1,17 @@
+//go:build !linux
+
+package coroner
+
+import (
+	"errors"
+	"os"
+)
+
+// Supported reports whether this system can prove a death.
+const Supported = false
+
+func openSelf() (*os.File, error) { return nil, errors.ErrUnsupported }
+func lifeline() (*os.File, error) { return nil, errors.ErrUnsupported }
+func closeStrays() error          { return errors.ErrUnsupported }
+func awaitExit(int) error         { return errors.ErrUnsupported }
+func awaitHangup(int) error       { return errors.ErrUnsupported }

@@ -1,0 +1,303 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/certs"
+)
+
+// asDatabase, as the first argument, makes the test binary a database that embeds the client.
+const asDatabase = "database"
+
+// runDatabase holds a shard, and then does as its input says. Its ttl is longer than a test's patience, so
+// the shard falls vacant in time only by a proof.
+func runDatabase(args []string) {
+	cfg := client.Config{Name: "a", TTL: pb.MaxTTL}
+	flags := flag.NewFlagSet(asDatabase, flag.ExitOnError)
+	servers := flags.String("servers", "", "")
+	shard := flags.String("shard", "orders", "")
+	flags.StringVar(&cfg.Cluster.Certs, "certs", "", "")
+	flags.StringVar(&cfg.Cluster.StateFile, "state-file", "", "")
+	flags.DurationVar(&cfg.Margin, "margin", 0, "")
+	flags.BoolVar(&cfg.Coroner.SkipMargin, "skip-margin", false, "")
+	flags.BoolVar(&cfg.Coroner.Off, "no-coroner", false, "")
+	flags.Parse(args)
+	cfg.Cluster.Servers = strings.Split(*servers, ",")
+	node := must(client.Join(context.Background(), cfg))
+	must(node.Acquire(context.Background(), *shard))
+	fmt.Println("holding")
+	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println("done:", orders.Text()) {
+		switch orders.Text() {
+		case "fork":
+			must(0, exec.Command("sh", "-c", "setsid sh -c 'until [ -e finish ]; do sleep 0.05; done' &").Run())
+		case "close every pipe":
+			closePipes()
+		case "drop":
+			node.Drop()
+		case "panic":
+			go func() { os.Stderr.Close(); panic("as ordered") }()
+		}
+	}
+	select {}
+}
+
+// closePipes closes all but the standard three, as a careless library might.
+func closePipes() {
+	for fd := 3; fd < 100; fd++ {
+		if target, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); strings.HasPrefix(target, "pipe:") {
+			syscall.Close(fd)
+		}
+	}
+}
+
+// A database is a process of runDatabase. Its certificate and its state file are in its directory.
+type database struct {
+	*process
+	dir    string
+	orders *os.File
+}
+
+func (c *cluster) database(flags ...string) database {
+	return c.databaseIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), nil, flags...)
+}
+
+// databaseIn runs it under a wrapper, if there is one. It has the default Coroner, and tenure on its PATH.
+func (c *cluster) databaseIn(dir string, wrapper []string, flags ...string) database {
+	bin := c.t.TempDir()
+	check(c.t, os.Symlink(must(os.Executable()), filepath.Join(bin, "tenure")))
+	args := append(wrapper, must(os.Executable()), asDatabase,
+		"-servers", strings.Join(addresses(c.servers[:3]), ","), "-certs", ".", "-state-file", "servers.json")
+	cmd := exec.Command(args[0], append(args[1:], flags...)...)
+	cmd.Dir = dir
+	cmd.Env = []string{asTenure + "=1", "PATH=" + bin + ":" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0"}
+	input, orders, err := os.Pipe()
+	check(c.t, err)
+	defer input.Close()
+	cmd.Stdin = input
+	db := database{start(c.t, cmd), dir, orders}
+	c.t.Cleanup(func() {
+		killAllIn(c.t, dir)
+		orders.Close()
+	})
+	db.prints("holding")
+	return db
+}
+
+func (db database) order(what string) {
+	fmt.Fprintln(db.orders, what)
+	db.prints("done: " + what)
+}
+
+// crash does not wait, since the coroner keeps the process's output open.
+func (db database) crash() { db.signal(syscall.SIGKILL) }
+
+func (db database) coroners() (pids []int) {
+	for pid, command := range descendants(db.cmd.Process.Pid) {
+		if strings.HasSuffix(command, "/tenure coroner ") {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func (c *cluster) tokenOf(shard string) uint64 {
+	o := c.operator()
+	defer o.Close()
+	lease, err := o.Leases.Get(c.t.Context(), &pb.GetLeaseRequest{Shard: shard})
+	check(c.t, err)
+	return lease.Token
+}
+
+func (c *cluster) fallsVacant(shard string) {
+	c.t.Helper()
+	eventually(c.t, shard+" to fall vacant", func() bool { return c.tokenOf(shard) == 0 })
+}
+
+// staysHeld gives a wrong proof a hundred times as long as a right one takes.
+func (c *cluster) staysHeld(shard string) {
+	c.t.Helper()
+	time.Sleep(2 * time.Second)
+	if c.tokenOf(shard) == 0 {
+		c.t.Fatalf("the lease on %s was ended without a proof", shard)
+	}
+}
+
+func TestADeadProcesssLeasesEndAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, die := range map[string]func(database){
+		"it is killed":        database.crash,
+		"it panics":           func(db database) { fmt.Fprintln(db.orders, "panic") },
+		"its group is killed": func(db database) { syscall.Kill(-db.cmd.Process.Pid, syscall.SIGKILL) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).secured().founded()
+			die(c.database())
+			c.fallsVacant("orders")
+		})
+	}
+}
+
+func TestNothingButADeathIsProof(t *testing.T) {
+	t.Parallel()
+	for name, befall := range map[string]func(database){
+		"it is frozen":        func(db database) { db.freeze() },
+		"it closes its pipes": func(db database) { db.order("close every pipe") },
+		// A service manager does that to everything that it is about to stop.
+		"its coroner is asked to stop": func(db database) {
+			time.Sleep(time.Second) // Until a program has started, it cannot withstand a signal.
+			db.signalBelow(syscall.SIGTERM, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).secured().founded()
+			db := c.database()
+			befall(db)
+			c.staysHeld("orders")
+			eventually(t, "there to be a coroner", func() bool { return len(db.coroners()) == 1 })
+			db.crash()
+			c.fallsVacant("orders")
+		})
+	}
+}
+
+// The child has left the process's group, session and tree.
+func TestAChildThatLivesOnKeepsTheLeases(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.database()
+	db.order("fork")
+	db.crash()
+	c.staysHeld("orders")
+	check(t, os.WriteFile(filepath.Join(db.dir, "finish"), nil, 0o600))
+	c.fallsVacant("orders")
+}
+
+func TestAKilledCoronerIsReplacedByOneThatKnowsOfEarlierChildren(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.database()
+	db.order("fork")
+	first := db.coroners()[0]
+	syscall.Kill(first, syscall.SIGKILL)
+	eventually(t, "another coroner", func() bool { now := db.coroners(); return len(now) == 1 && now[0] != first })
+	c.staysHeld("orders")
+	db.crash()
+	c.staysHeld("orders")
+	check(t, os.WriteFile(filepath.Join(db.dir, "finish"), nil, 0o600))
+	c.fallsVacant("orders")
+}
+
+func TestADeadProcessIsLeftItsMargin(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	const margin = 3 * time.Second
+	db := c.database("-margin", margin.String())
+	died := time.Now()
+	db.crash()
+	c.fallsVacant("orders")
+	if waited := time.Since(died); waited < margin {
+		t.Errorf("the lease ended %v after the death", waited)
+	}
+
+	c.database("-margin=40s", "-skip-margin").crash()
+	c.fallsVacant("orders")
+}
+
+func TestLeasesRunOutIfThatWasPromised(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	c.database("-no-coroner").crash()
+	c.staysHeld("orders")
+
+	dropped := c.database("-shard=carts")
+	dropped.order("drop")
+	eventually(t, "the coroner to be dismissed", func() bool { return len(dropped.coroners()) == 0 })
+	dropped.crash()
+	c.staysHeld("carts")
+}
+
+// The clone has the original's name, certificate and files, and even its boot id and inodes. Both run.
+func TestAClonesDeathSaysNothingOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	for name, clone := range map[string][]string{"copied files": {"cp", "-a"}, "the same inodes": {"cp", "-al"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).secured().founded()
+			original := c.database()
+			eventually(t, "the state file", func() bool { return len(must(filepath.Glob(original.dir+"/servers.json"))) == 1 })
+			original.freeze() // Or it would soon learn that it is superseded, and stop.
+			dir := filepath.Join(c.dir, "clone")
+			check(t, exec.Command(clone[0], clone[1], original.dir, dir).Run())
+			c.databaseIn(dir, nil, "-shard=carts").crash()
+			c.fallsVacant("carts")
+			c.staysHeld("orders")
+		})
+	}
+}
+
+func TestALateProofEndsOnlyItsOwnIncarnation(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	first := c.database()
+	late := first.coroners()[0]
+	syscall.Kill(late, syscall.SIGSTOP)
+	first.crash()
+	c.database("-shard=carts")
+	syscall.Kill(late, syscall.SIGCONT)
+	c.fallsVacant("orders")
+	c.staysHeld("carts")
+}
+
+// A new cluster at the same addresses numbers its incarnations from the start.
+func TestAProofMeansNothingToAnotherCluster(t *testing.T) {
+	c := newCluster(t).founded()
+	old, _ := c.holder("a", pb.MaxTTL)
+	will := old.Will()
+	old.Drop()
+	for _, m := range c.servers {
+		m.kill()
+	}
+	for _, m := range c.servers {
+		m.wipe()
+	}
+	c.tenure(append([]string{"cluster", "init"}, addresses(c.servers)...)...).succeeds()
+	namesake, lease := c.holder("a", pb.MaxTTL)
+	will.Incarnation = namesake.Incarnation() // It usually is already.
+	if err := will.ReleaseAll(within(t, 2*time.Second)); err == nil {
+		t.Error("the will was carried out")
+	}
+	stillHeld(t, lease)
+}
+
+func TestACoronerFollowsTheServers(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.database()
+	old := c.servers[:3]
+	c.tenure(append([]string{"cluster", "reshape"}, addresses(c.spares(3))...)...).succeeds()
+	for _, m := range old {
+		m.kill()
+	}
+	db.crash()
+	c.fallsVacant("orders")
+}
+
+// When a container's first process ends, the kernel kills all the others. This is the entry point that the guide gives.
+func TestACoronerWorksInAContainerWhoseFirstProcessLingers(t *testing.T) {
+	container := []string{"unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc"}
+	if exec.Command(container[0], append(container[1:], "true")...).Run() != nil {
+		t.Skip("this needs user namespaces")
+	}
+	c := newCluster(t).secured().founded()
+	const entry = `"$@" & trap 'kill $!' TERM; wait $! || wait $!; status=$?; sleep 10; exit $status`
+	db := c.databaseIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), append(container, "sh", "-c", entry, "sh"))
+	db.signalBelow(syscall.SIGKILL, must(os.Executable()))
+	c.fallsVacant("orders")
+}

@@ -64,19 +64,19 @@ func closePipes() {
 	}
 }
 
-// A database is a process of runDatabase. Its certificate and its state file are in its directory.
-type database struct {
+// An embedder is a process of runDatabase. Its certificate and its state file are in its directory.
+type embedder struct {
 	*process
 	dir    string
 	orders *os.File
 }
 
-func (c *cluster) database(flags ...string) database {
-	return c.databaseIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), nil, flags...)
+func (c *cluster) embedder(flags ...string) embedder {
+	return c.embedderIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), nil, flags...)
 }
 
-// databaseIn runs it under a wrapper, if there is one. It has the default Coroner, and tenure on its PATH.
-func (c *cluster) databaseIn(dir string, wrapper []string, flags ...string) database {
+// embedderIn runs it under a wrapper, if there is one. It has the default Coroner, and tenure on its PATH.
+func (c *cluster) embedderIn(dir string, wrapper []string, flags ...string) embedder {
 	bin := c.t.TempDir()
 	check(c.t, os.Symlink(must(os.Executable()), filepath.Join(bin, "tenure")))
 	args := append(wrapper, must(os.Executable()), asDatabase,
@@ -88,7 +88,7 @@ func (c *cluster) databaseIn(dir string, wrapper []string, flags ...string) data
 	check(c.t, err)
 	defer input.Close()
 	cmd.Stdin = input
-	db := database{start(c.t, cmd), dir, orders}
+	db := embedder{start(c.t, cmd), dir, orders}
 	c.t.Cleanup(func() {
 		killAllIn(c.t, dir)
 		orders.Close()
@@ -97,15 +97,15 @@ func (c *cluster) databaseIn(dir string, wrapper []string, flags ...string) data
 	return db
 }
 
-func (db database) order(what string) {
+func (db embedder) order(what string) {
 	fmt.Fprintln(db.orders, what)
 	db.prints("done: " + what)
 }
 
 // crash does not wait, since the coroner keeps the process's output open.
-func (db database) crash() { db.signal(syscall.SIGKILL) }
+func (db embedder) crash() { db.signal(syscall.SIGKILL) }
 
-func (db database) coroners() (pids []int) {
+func (db embedder) coroners() (pids []int) {
 	for pid, command := range descendants(db.cmd.Process.Pid) {
 		if strings.HasSuffix(command, "/tenure coroner ") {
 			pids = append(pids, pid)
@@ -138,14 +138,14 @@ func (c *cluster) staysHeld(shard string) {
 
 func TestADeadProcesssLeasesEndAtOnce(t *testing.T) {
 	t.Parallel()
-	for name, die := range map[string]func(database){
-		"it is killed":        database.crash,
-		"it panics":           func(db database) { fmt.Fprintln(db.orders, "panic") },
-		"its group is killed": func(db database) { syscall.Kill(-db.cmd.Process.Pid, syscall.SIGKILL) },
+	for name, die := range map[string]func(embedder){
+		"it is killed":        embedder.crash,
+		"it panics":           func(db embedder) { fmt.Fprintln(db.orders, "panic") },
+		"its group is killed": func(db embedder) { syscall.Kill(-db.cmd.Process.Pid, syscall.SIGKILL) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).secured().founded()
-			die(c.database())
+			die(c.embedder())
 			c.fallsVacant("orders")
 		})
 	}
@@ -153,18 +153,18 @@ func TestADeadProcesssLeasesEndAtOnce(t *testing.T) {
 
 func TestNothingButADeathIsProof(t *testing.T) {
 	t.Parallel()
-	for name, befall := range map[string]func(database){
-		"it is frozen":        func(db database) { db.freeze() },
-		"it closes its pipes": func(db database) { db.order("close every pipe") },
+	for name, befall := range map[string]func(embedder){
+		"it is frozen":        func(db embedder) { db.freeze() },
+		"it closes its pipes": func(db embedder) { db.order("close every pipe") },
 		// A service manager does that to everything that it is about to stop.
-		"its coroner is asked to stop": func(db database) {
+		"its coroner is asked to stop": func(db embedder) {
 			time.Sleep(time.Second) // Until a program has started, it cannot withstand a signal.
 			db.signalBelow(syscall.SIGTERM, "")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).secured().founded()
-			db := c.database()
+			db := c.embedder()
 			befall(db)
 			c.staysHeld("orders")
 			eventually(t, "there to be a coroner", func() bool { return len(db.coroners()) == 1 })
@@ -177,7 +177,7 @@ func TestNothingButADeathIsProof(t *testing.T) {
 // The child has left the process's group, session and tree.
 func TestAChildThatLivesOnKeepsTheLeases(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	db := c.database()
+	db := c.embedder()
 	db.order("fork")
 	db.crash()
 	c.staysHeld("orders")
@@ -187,7 +187,7 @@ func TestAChildThatLivesOnKeepsTheLeases(t *testing.T) {
 
 func TestAKilledCoronerIsReplacedByOneThatKnowsOfEarlierChildren(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	db := c.database()
+	db := c.embedder()
 	db.order("fork")
 	first := db.coroners()[0]
 	syscall.Kill(first, syscall.SIGKILL)
@@ -202,7 +202,7 @@ func TestAKilledCoronerIsReplacedByOneThatKnowsOfEarlierChildren(t *testing.T) {
 func TestADeadProcessIsLeftItsMargin(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	const margin = 3 * time.Second
-	db := c.database("-margin", margin.String())
+	db := c.embedder("-margin", margin.String())
 	died := time.Now()
 	db.crash()
 	c.fallsVacant("orders")
@@ -210,16 +210,16 @@ func TestADeadProcessIsLeftItsMargin(t *testing.T) {
 		t.Errorf("the lease ended %v after the death", waited)
 	}
 
-	c.database("-margin=40s", "-skip-margin").crash()
+	c.embedder("-margin=40s", "-skip-margin").crash()
 	c.fallsVacant("orders")
 }
 
 func TestLeasesRunOutIfThatWasPromised(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	c.database("-no-coroner").crash()
+	c.embedder("-no-coroner").crash()
 	c.staysHeld("orders")
 
-	dropped := c.database("-shard=carts")
+	dropped := c.embedder("-shard=carts")
 	dropped.order("drop")
 	eventually(t, "the coroner to be dismissed", func() bool { return len(dropped.coroners()) == 0 })
 	dropped.crash()
@@ -232,12 +232,12 @@ func TestAClonesDeathSaysNothingOfItsOriginal(t *testing.T) {
 	for name, clone := range map[string][]string{"copied files": {"cp", "-a"}, "the same inodes": {"cp", "-al"}} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).secured().founded()
-			original := c.database()
+			original := c.embedder()
 			eventually(t, "the state file", func() bool { return len(must(filepath.Glob(original.dir+"/servers.json"))) == 1 })
 			original.freeze() // Or it would soon learn that it is superseded, and stop.
 			dir := filepath.Join(c.dir, "clone")
 			check(t, exec.Command(clone[0], clone[1], original.dir, dir).Run())
-			c.databaseIn(dir, nil, "-shard=carts").crash()
+			c.embedderIn(dir, nil, "-shard=carts").crash()
 			c.fallsVacant("carts")
 			c.staysHeld("orders")
 		})
@@ -246,11 +246,11 @@ func TestAClonesDeathSaysNothingOfItsOriginal(t *testing.T) {
 
 func TestALateProofEndsOnlyItsOwnIncarnation(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	first := c.database()
+	first := c.embedder()
 	late := first.coroners()[0]
 	syscall.Kill(late, syscall.SIGSTOP)
 	first.crash()
-	c.database("-shard=carts")
+	c.embedder("-shard=carts")
 	syscall.Kill(late, syscall.SIGCONT)
 	c.fallsVacant("orders")
 	c.staysHeld("carts")
@@ -279,7 +279,7 @@ func TestAProofMeansNothingToAnotherCluster(t *testing.T) {
 
 func TestACoronerFollowsTheServers(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	db := c.database()
+	db := c.embedder()
 	old := c.servers[:3]
 	c.tenure(append([]string{"cluster", "reshape"}, addresses(c.spares(3))...)...).succeeds()
 	for _, m := range old {
@@ -297,7 +297,7 @@ func TestACoronerWorksInAContainerWhoseFirstProcessLingers(t *testing.T) {
 	}
 	c := newCluster(t).secured().founded()
 	const entry = `"$@" & trap 'kill $!' TERM; wait $! || wait $!; status=$?; sleep 10; exit $status`
-	db := c.databaseIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), append(container, "sh", "-c", entry, "sh"))
+	db := c.embedderIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), append(container, "sh", "-c", entry, "sh"))
 	db.signalBelow(syscall.SIGKILL, must(os.Executable()))
 	c.fallsVacant("orders")
 }

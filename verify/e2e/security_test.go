@@ -141,6 +141,7 @@ func TestARoleAllowsOnlyItsOwnCalls(t *testing.T) {
 	asB, stale := c.as(certs.Node, "b"), refusedWith(t, pb.Reason_STALE_TOKEN)
 	stale(asB.Leases.Release(ctx, &pb.ReleaseRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation()}))
 	stale(asB.Meta.Put(ctx, &pb.PutRequest{Shard: "a", Token: lease.Token(), Node: "b", Incarnation: b.Incarnation(), Key: "k"}))
+	must(asB.Nodes.Deregister(ctx, &pb.DeregisterRequest{Node: "b", Incarnation: a.Incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: lease.Token()}}))
 	beat, err := asB.Nodes.Heartbeat(ctx, &pb.HeartbeatRequest{Node: "b", Incarnation: b.Incarnation(), Tokens: []uint64{lease.Token()}})
 	check(t, err)
 	equal(t, beat.Stale, []uint64{lease.Token()})

@@ -1264,7 +1264,7 @@ func (x *AcceptRequest) GetRequestId() uint64 {
 
 type AcceptResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each shard. For a zero, ask again with an acquire.
+	// One for each shard. A zero means that the invitation no longer stands; another may follow.
 	Tokens        []uint64 `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,6 +32,7 @@ type Office struct {
 	ending   map[Token]int
 	changing map[string]int
 	lifting  bool
+	backlog  backlog
 
 	sweptAt   mono.Instant
 	nextShard ShardID
@@ -52,6 +53,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		n.heard = now
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, sweptAt: now}
+	t.office.backlog.asking = map[string]int{}
 	return t.office
 }
 
@@ -82,6 +84,7 @@ func (o *Office) TakeProposals() []*wire.Command {
 }
 
 func (o *Office) count(cmd *wire.Command, by int) {
+	o.backlog.count(cmd.GetCall(), by)
 	switch call := cmd.GetCall(); {
 	case call.GetRelease() != nil:
 		add(o.ending, Token(call.GetRelease().Token), by)

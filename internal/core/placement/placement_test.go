@@ -15,6 +15,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
+const tick = 5 * time.Millisecond
+
 // A fleet is the nodes n1 to n3 under one leader. They stay alive until they are silenced.
 type fleet struct {
 	t       *testing.T
@@ -22,6 +24,7 @@ type fleet struct {
 	office  *lease.Office
 	chooser *Chooser
 	silent  []string
+	told    []string // Since the last expect.
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -97,33 +100,39 @@ func (f *fleet) decline(node, shard string) {
 
 func (f *fleet) run(d time.Duration) {
 	for end := f.now.Add(d); f.now < end; {
-		f.now = f.now.Add(scanEvery)
+		f.now = f.now.Add(tick)
 		for _, n := range f.office.Nodes() {
 			if !slices.Contains(f.silent, n.Name) {
 				f.office.Renew(f.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
 			}
 		}
 		f.chooser.Tick(f.now)
+		f.takeNotices()
 	}
+}
+
+func (f *fleet) takeNotices() {
+	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
+		name := f.office.Node(id).Name
+		for _, shard := range n.Canvass {
+			f.told = append(f.told, name+" canvass "+shard)
+		}
+		for _, shard := range n.Invite {
+			f.told = append(f.told, name+" invite "+shard)
+		}
+		if len(n.Yield) > 0 {
+			f.told = append(f.told, fmt.Sprintf("%s yield %d", name, len(slices.Compact(n.Yield))))
+		}
+	})
 }
 
 // expect takes the notices since the last call. It does not count repeats.
 func (f *fleet) expect(want ...string) {
 	f.t.Helper()
-	var got []string
-	f.chooser.TakeNotices(f.now, func(id lease.NodeID, n *pb.Notice) {
-		name := f.office.Node(id).Name
-		for _, shard := range n.Canvass {
-			got = append(got, name+" canvass "+shard)
-		}
-		for _, shard := range n.Invite {
-			got = append(got, name+" invite "+shard)
-		}
-		if len(n.Yield) > 0 {
-			got = append(got, fmt.Sprintf("%s yield %d", name, len(slices.Compact(n.Yield))))
-		}
-	})
-	if got = slices.Compact(got); !slices.Equal(got, want) {
+	f.takeNotices()
+	got := slices.Compact(slices.Sorted(slices.Values(f.told)))
+	f.told = nil
+	if !slices.Equal(got, want) {
 		f.t.Fatalf("the notices are [%s], want [%s]", strings.Join(got, ", "), strings.Join(want, ", "))
 	}
 }
@@ -131,10 +140,10 @@ func (f *fleet) expect(want ...string) {
 func TestTheFirstCandidateDoesNotWinByStartingFirst(t *testing.T) {
 	f := newFleet(t)
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1")
-	f.run(gatherTime - scanEvery)
+	f.run(gatherTime - tick)
 	f.expect()
 	f.stand(&pb.Candidacy{Shard: "a"}, "n2")
-	f.run(scanEvery)
+	f.run(tick)
 	f.expect("n1 canvass a", "n2 canvass a")
 }
 
@@ -188,10 +197,15 @@ func TestAnInvitationPassesOn(t *testing.T) {
 	f.expect("n1 invite a")
 	f.decline("n1", "a")
 	f.expect("n2 invite a")
-	f.run(f.chooser.answerTimeout())
-	f.expect("n2 invite a") // Repeated, in case it was lost.
-	f.run(scanEvery)
+	for range timesTold - 1 {
+		f.run(repeatEvery)
+		f.expect("n2 invite a") // Repeated, in case it was lost.
+	}
+	f.run(repeatEvery)
 	f.expect("n3 invite a")
+	if !f.permits("a", "n2") || f.permits("a", "n1") {
+		t.Error("an accept that comes late should still win, unless its node has declined")
+	}
 	f.decline("n3", "a")
 	f.run(repeatEvery)
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a") // With nobody left, it starts again.
@@ -242,21 +256,15 @@ func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
 	f.expect("n2 canvass a")
 }
 
-func TestANodeThatKeepsChangingSessionsCostsLittle(t *testing.T) {
-	f := newFleet(t)
-	for i := range 3 * scanAtOnce {
-		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
-	}
-	f.run(gatherTime + 4*scanEvery)
-	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
-	f.run(scanEvery)
-	for range 1000 { // The heartbeats of one intake, on two sessions in turn.
+func TestANodeThatKeepsChangingSessionsCostsLittleAndIsPassedOver(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 9, 8, 7)
+	for !slices.Contains(f.told, "n2 invite a") {
+		if len(f.told) > 2*timesTold {
+			t.Fatalf("the notices are %v, and n2 is still not invited", f.told)
+		}
 		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
-	}
-	told := 0
-	f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) { told += len(n.Canvass) })
-	if told == 0 || told > scanAtOnce {
-		t.Errorf("n1 was told again of %d shards, want some and at most %d", told, scanAtOnce)
+		f.run(tick)
 	}
 }
 
@@ -295,6 +303,7 @@ func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
 	for _, node := range []string{"n1", "n2", "n3"} {
 		f.apply(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}})
 		f.chooser.Drain(f.now, f.office.NodeNamed(node))
+		f.takeNotices()
 	}
 	f.expect("n1 yield 1")
 	f.release("a")
@@ -306,61 +315,15 @@ func TestAShardYieldedToNodesThatAreThenDrainedIsLedAgain(t *testing.T) {
 	f.expect() // It is stranded there, and is not passed round.
 }
 
-func TestManyVacanciesTakeTurns(t *testing.T) {
-	const shards = 30 * scanAtOnce // 750 ms for each to have its turn.
-	f := newFleet(t)
-	for i := range shards {
-		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1")
-	}
-	told, done, ticks := map[string]int{}, 0, 0
-	for done < shards {
-		if f.run(scanEvery); f.now.Sub(0) > 4*time.Second {
-			t.Fatalf("n1 was canvassed %d times for only %d shards", timesTold, done)
-		}
-		ticks++
-		f.chooser.TakeNotices(f.now, func(_ lease.NodeID, n *pb.Notice) {
-			first := 0
-			for _, shard := range n.Canvass {
-				switch told[shard]++; told[shard] {
-				case 1:
-					first++
-				case timesTold:
-					done++
-				case timesTold + 1:
-					t.Fatalf("n1 was canvassed more than %d times for shard %s", timesTold, shard)
-				}
-			}
-			if again := len(n.Canvass) - first; first > ticks*beginAtOnce || again > ticks*scanAtOnce {
-				t.Fatalf("%d ticks began %d canvasses and repeated %d", ticks, first, again)
-			}
-			ticks = 0
-		})
-	}
-	f.bid("20000", 1) // Late, but no later than the leader is with its questions.
-	f.now = f.now.Add(maxAwaited / awaitedPerMillisecond * time.Millisecond)
-	f.expect("n1 invite 20000")
-}
-
-func TestCanvassingSlowsWhileManyAnswersAreAwaited(t *testing.T) {
-	f := newFleet(t)
-	for i := range maxAwaited {
-		f.stand(&pb.Candidacy{Shard: fmt.Sprint(i)}, "n1", "n2")
-	}
-	f.run(gatherTime + 30*scanEvery)
-	if got := f.chooser.awaited; got <= maxAwaited+2*beginAtOnce || got > maxAwaited+4*beginAtOnce {
-		t.Errorf("%d answers are awaited, want a little over %d, and still rising", got, maxAwaited)
-	}
-}
-
 func TestAReturningFleetIsGatheredToo(t *testing.T) {
 	f := canvassed(t)
 	f.silent = []string{"n1", "n2", "n3"}
 	f.run(2 * time.Second)
-	f.chooser.TakeNotices(f.now, func(lease.NodeID, *pb.Notice) {})
+	f.told = nil
 	f.silent = []string{"n2", "n3"}
-	f.run(gatherTime - scanEvery)
+	f.run(gatherTime - tick)
 	f.expect()
 	f.silent = []string{"n3"}
-	f.run(2 * scanEvery)
+	f.run(2 * tick)
 	f.expect("n1 canvass a", "n2 canvass a")
 }

@@ -7,7 +7,8 @@
 // It does not know what an answer means, nor which stream is best. A method that finishes an Op of the
 // node's own gives that Op back, for the caller to take to whichever part has its Purpose.
 //
-// Every copy is made by copyFor, and only resend queues an Op for a second one.
+// Every copy is made by copyFor, and only resend queues an Op for a second one, which then waits for the
+// retryBudget.
 package calls
 
 import (
@@ -78,6 +79,7 @@ type Table struct {
 
 	ready   [classes]queue[*Op]
 	windows [classes]aimdWindow
+	budgets [classes]retryBudget
 	streams streamSet    // Those that are open...
 	owed    [classes]int // ...and how many answers they owe between them.
 }
@@ -208,7 +210,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 	refusal := answer.GetRefusal()
 	t.seenRevision = max(t.seenRevision, revision(answer.Revision))
 	if !refusal.GetReason().Transient() {
-		t.windows[classOf(op.Call)].served(now)
+		t.served(now, op)
 	}
 	switch {
 	case op.purpose == ToProbe:
@@ -219,6 +221,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 
 	overloaded := refusal.GetReason() == pb.Reason_OVERLOADED
 	if overloaded {
+		op.turnedAway = true
 		t.backOff(now, classOf(op.Call), refusal)
 	}
 	if refusal.GetReason().Transient() && !(overloaded && op.Shed) {
@@ -233,6 +236,23 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 		t.finish(now, op, nil)
 	}
 	return Final
+}
+
+// served takes an answer that is no reason to ask again, as news of how much may be sent.
+func (t *Table) served(now mono.Instant, op *Op) {
+	c := classOf(op.Call)
+	t.windows[c].served(now)
+	switch {
+	case c == Vital:
+		for i := range t.budgets {
+			t.budgets[i].age(now)
+		}
+	case op.purpose == ToProbe:
+	case !op.done:
+		t.budgets[c].answered(op.Copies)
+	case op.Answer != nil: // Two copies were served, so the one that was given back was not needed.
+		t.budgets[c].spend()
+	}
 }
 
 // backOff obeys the hint of an overloaded server, and fails the writes that would rather not wait.

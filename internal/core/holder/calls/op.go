@@ -34,14 +34,15 @@ type Op struct {
 	// Token is the lease that an Acquire got.
 	Token uint64
 
-	purpose   Purpose
-	giveUpAt  mono.Instant
-	on        streamSet // Where a copy awaits its answer.
-	queued    bool
-	done      bool
-	refusal   *pb.Refusal // The last transient one.
-	overtaken bool        // A later Op is sent in its place...
-	overtook  *Op         // ...and points back to it.
+	purpose    Purpose
+	giveUpAt   mono.Instant
+	on         streamSet // Where a copy awaits its answer.
+	queued     bool
+	done       bool
+	refusal    *pb.Refusal // The last transient one.
+	turnedAway bool        // The last copy was refused as OVERLOADED.
+	overtaken  bool        // A later Op is sent in its place...
+	overtook   *Op         // ...and points back to it.
 }
 
 // NewOp returns an Op that the node makes for itself.
@@ -83,8 +84,11 @@ const (
 
 func PurposeOf(op *Op) Purpose { return op.purpose }
 
-// persistent calls are never given up, because the node must come to know their outcome.
-func (p Purpose) persistent() bool { return p == ToRegister || p == ToRelease || p == ToStand }
+// persistent calls are never given up, because the node must come to know their outcome. An accept that was
+// given up would be granted all the same, and its shards would be unled until those leases ended.
+func (p Purpose) persistent() bool {
+	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToStand
+}
 
 // A Class is a queue of calls. Classes are sent in this order, and a retry hint holds back only its own.
 type Class int

@@ -141,7 +141,7 @@ func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
 		for q := &t.ready[c]; q.len() > 0; {
 			op := q.first()
 			wanted := !op.done && !op.overtaken
-			if wanted && !(admits(c) && t.windowAllows(now, s, c)) {
+			if wanted && !(admits(c) && t.windowAllows(now, s, c) && t.budgetAllows(s, op)) {
 				break
 			}
 			q.pop()
@@ -156,6 +156,10 @@ func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
 func (t *Table) windowAllows(now mono.Instant, s *Stream, c Class) bool {
 	window := &t.windows[c]
 	return t.alarm.Due(now, window.heldUntil) && (c == Vital || window.allows(s.owed[c]))
+}
+
+func (t *Table) budgetAllows(s *Stream, op *Op) bool {
+	return op.on&s.bit != 0 || !op.needsBudget() || t.budgets[classOf(op.Call)].allows()
 }
 
 // SendAlone puts a copy of an Op on a stream at once, in a message of its own.
@@ -176,6 +180,10 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op) *pb.Call {
 		s.beatUnheard = true
 	}
 	class := classOf(op.Call)
+	if op.needsBudget() {
+		t.budgets[class].spend()
+	}
+	op.turnedAway = false
 	op.on |= s.bit
 	s.owed[class]++
 	t.owed[class]++

@@ -183,6 +183,10 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 			b.fail(now, a, call)
 		case token != 0:
 			b.granted(now, a, leases.Grant{Lease: leases.Lease{Shard: shard, Token: leases.Token(token)}, From: call.Sent})
+		default:
+			// The invitation is out of date, and the leader will send another if it wants to. To ask for each
+			// shard by itself would turn one call into a thousand, just when the leader is behind.
+			a.invited = false
 		}
 		if a.wanted() {
 			b.ask(now, a)

@@ -1,0 +1,274 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+const (
+	// A shard's first candidate waits this long for the others, or it would win by starting first.
+	gatherTime = 150 * time.Millisecond
+	// A canvass that nobody has won is begun again after this long, and the gathering.
+	retryAfter = 250 * time.Millisecond
+)
+
+// A vacancy is idle until it has a candidate who could be given it, then gathers the others, and then has
+// bids. At most one of those is invited.
+type vacancy struct {
+	shard    lease.ShardID
+	releaser lease.NodeID
+	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
+	in    *queue[wait]
+	until mono.Instant
+	bids  []bid
+}
+
+// A bid is one candidate's part in one canvass.
+type bid struct {
+	node     lease.NodeID
+	stage    stage
+	position uint64
+	question
+}
+
+type stage uint8
+
+const (
+	out stage = iota
+	asked
+	offered
+	invited
+	passedOver // It was invited and did not answer. If it does after all, it is still the best.
+)
+
+func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
+func (b *bid) running() bool { return b.stage != out && b.stage != passedOver }
+
+func (v *vacancy) bid(n lease.NodeID) *bid {
+	for i := 0; v != nil && i < len(v.bids); i++ {
+		if v.bids[i].node == n {
+			return &v.bids[i]
+		}
+	}
+	return nil
+}
+
+func (v *vacancy) has(s stage) bool {
+	return slices.ContainsFunc(v.bids, func(b bid) bool { return b.stage == s })
+}
+
+func (v *vacancy) waitIn(q *queue[wait], until mono.Instant) {
+	v.in = q
+	v.until = until
+	q.push(wait{v.shard, until})
+}
+
+// nextIn takes a wait from the queue, and returns its vacancy if that is still waiting there.
+func (c *Chooser) nextIn(q *queue[wait]) *vacancy {
+	w := q.pop()
+	v := c.vacancies.at(w.shard)
+	if v == nil || v.in != q || v.until != w.until {
+		return nil
+	}
+	v.in = nil
+	return v
+}
+
+// gather starts the wait for a vacancy's other candidates, once it has one.
+func (c *Chooser) gather(now mono.Instant, v *vacancy) {
+	switch {
+	case v.in == &c.gathering:
+	case !c.office.Embargoed() && c.hasOther(now, c.office.Shard(v.shard)):
+		v.waitIn(&c.gathering, now.Add(gatherTime))
+	case v.in == nil:
+		v.waitIn(&c.idle, now)
+	}
+}
+
+func (c *Chooser) wakeIdle(now mono.Instant) {
+	for range min(c.idle.len(), sliceSize) {
+		switch v := c.nextIn(&c.idle); {
+		case v == nil:
+		case now < v.until:
+			v.waitIn(&c.idle, v.until)
+		default:
+			c.gather(now, v)
+		}
+	}
+}
+
+func (c *Chooser) endGatherings(now mono.Instant) {
+	for budget := sliceSize; budget > 0 && c.gathering.len() > 0 && now >= c.gathering.first().until; budget-- {
+		if v := c.nextIn(&c.gathering); v != nil {
+			c.canvass(now, v)
+		}
+	}
+}
+
+// Bid takes a node's answers to canvasses, and its refusals of invitations.
+func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
+	for _, answer := range bids {
+		v := c.vacancies.at(c.office.ShardNamed(answer.Shard))
+		b := v.bid(n.ID)
+		if b == nil || !answer.Decline && b.stage != asked {
+			continue
+		}
+		c.window.answered(now, b.notice)
+		if answer.Decline {
+			c.enter(now, v, b, out)
+		} else {
+			b.position = answer.Position
+			c.enter(now, v, b, offered)
+		}
+		if answer.Decline || !v.has(asked) {
+			c.canvass(now, v)
+		}
+	}
+}
+
+// Permits takes a node's request for a vacant shard, and reports whether it may have it: it was invited, or
+// nobody could be.
+func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
+	if b := c.vacancies.at(shard).bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
+		c.window.answered(now, b.notice)
+		return true
+	}
+	return !c.hasOther(now, c.office.Shard(shard))
+}
+
+// canvass asks the candidates who have not been asked, and invites the best once all have answered.
+func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
+	s := c.office.Shard(v.shard)
+	for i := range v.bids {
+		if b := &v.bids[i]; b.running() && !c.eligible(now, s, s.Candidate(b.node)) {
+			c.enter(now, v, b, out)
+		}
+	}
+	if v.has(invited) {
+		return
+	}
+	// An operator's choice needs no canvass: the holder has finished its work for that very node.
+	if b := c.bidOf(now, v, s, s.Candidate(s.Successor), invited); b != nil && b.running() {
+		c.enter(now, v, b, invited)
+		return
+	}
+	for i := range s.Candidates {
+		c.bidOf(now, v, s, &s.Candidates[i], asked)
+	}
+	switch {
+	case v.has(asked):
+	case v.has(offered):
+		c.enter(now, v, c.best(v, s), invited)
+	case len(v.bids) > 0:
+		c.dismiss(v)
+		v.waitIn(&c.idle, now.Add(retryAfter))
+	default:
+		v.waitIn(&c.idle, now)
+	}
+}
+
+// bidOf returns a candidate's bid. One that has none, and is eligible, is given one at the first stage.
+func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate *lease.Candidate, first stage) *bid {
+	if candidate == nil {
+		return nil
+	}
+	b := v.bid(candidate.Node)
+	if b == nil && !c.office.Embargoed() && c.eligible(now, s, candidate) {
+		v.bids = append(slices.Grow(v.bids, max(0, len(s.Candidates)-len(v.bids))), bid{node: candidate.Node})
+		b = &v.bids[len(v.bids)-1]
+		c.enter(now, v, b, first)
+	}
+	return b
+}
+
+func (c *Chooser) best(v *vacancy, s *lease.Shard) (best *bid) {
+	for i := range v.bids {
+		if b := &v.bids[i]; b.stage == offered && (best == nil || c.compare(v, s, b, best) > 0) {
+			best = b
+		}
+	}
+	return best
+}
+
+// compare ranks bids: anyone before the node that has just given the shard up, then the furthest
+// ahead, then by priority, then the least loaded.
+func (c *Chooser) compare(v *vacancy, s *lease.Shard, a, b *bid) int {
+	load := func(n lease.NodeID) int { return len(c.office.Node(n).Held) + c.node(n).invited }
+	switch v.releaser {
+	case a.node:
+		return -1
+	case b.node:
+		return +1
+	}
+	return cmp.Or(
+		cmp.Compare(a.position, b.position),
+		cmp.Compare(s.Candidate(a.node).Priority, s.Candidate(b.node).Priority),
+		cmp.Compare(load(b.node), load(a.node)),
+	)
+}
+
+func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {
+	if candidate == nil || candidate.Unfit {
+		return false
+	}
+	n := c.office.Node(candidate.Node)
+	return (!n.Drained || c.office.LastResort(n, s)) && c.office.Live(now, n)
+}
+
+// hasOther reports whether any node but the holder could be given the shard.
+func (c *Chooser) hasOther(now mono.Instant, s *lease.Shard) bool {
+	for i := range s.Candidates {
+		if s.Candidates[i].Node != s.Holder && c.eligible(now, s, &s.Candidates[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// recheck stops a canvass from waiting for a node that has fallen silent, or has been drained.
+func (c *Chooser) recheck(now mono.Instant, n *node, id lease.ShardID) {
+	if v := c.vacancies.at(id); v.bid(n.id) != nil {
+		c.canvass(now, v)
+	}
+}
+
+// enter is the only way in which a bid changes its stage.
+func (c *Chooser) enter(now mono.Instant, v *vacancy, b *bid, next stage) {
+	if b.stage == next {
+		return
+	}
+	n := c.node(b.node)
+	n.count(b, -1)
+	b.stage = next
+	b.question = question{due: b.due}
+	n.count(b, +1)
+	if b.awaited() {
+		c.tell(now, v, b)
+	}
+}
+
+func (n *node) count(b *bid, by int) {
+	if b.awaited() {
+		n.awaited += by
+	}
+	if b.stage == invited {
+		n.invited += by
+	}
+	if n.awaited < 0 {
+		panic(fmt.Sprintf("a bid of node %d leaves stage %d, and %d are awaited", b.node, b.stage, n.awaited))
+	}
+}
+
+// dismiss ends a vacancy's canvass.
+func (c *Chooser) dismiss(v *vacancy) {
+	for i := range v.bids {
+		c.node(v.bids[i].node).count(&v.bids[i], -1)
+	}
+	v.bids = nil
+}

@@ -1,0 +1,186 @@
+package placement
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+const (
+	// A notice names at most this many shards. Its accept is then a few milliseconds' work, and a node that
+	// stands for a great many takes turns with the rest.
+	maxNamed = 1024
+	// A live node is passed over when it has left this many notices of a shard unanswered.
+	timesTold = 3
+)
+
+// A node is what the Chooser has to say to one, and expects of it.
+type node struct {
+	id      lease.NodeID
+	awaited int // Its bids that are asked or invited.
+	invited int // Of those, the invitations, which count as load.
+
+	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
+	due      []lease.ShardID
+	yield    []uint64
+	queued   bool
+	queuedAt mono.Instant
+
+	recheck, retell, drain walk
+	drainAt                mono.Instant // When it may next be asked to drain.
+}
+
+// A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
+type question struct {
+	notice       noticeID // The last one that asked it.
+	due          bool
+	lost, retold uint8
+}
+
+func (c *Chooser) node(id lease.NodeID) *node {
+	if missing := int(id) + 1 - len(c.nodes); missing > 0 {
+		c.nodes = append(c.nodes, make([]*node, missing)...)
+	}
+	if c.nodes[id] == nil {
+		stands := func(n *lease.Node) []lease.ShardID { return n.Stands }
+		held := func(n *lease.Node) []lease.ShardID { return n.Held }
+		n := &node{id: id}
+		n.recheck = walk{node: n, over: stands, visit: (*Chooser).recheck}
+		n.retell = walk{node: n, over: stands, visit: (*Chooser).retell}
+		n.drain = walk{node: n, over: held, visit: (*Chooser).drain}
+		c.nodes[id] = n
+	}
+	return c.nodes[id]
+}
+
+// tell has the bid's question put to its node, in the node's next turn.
+func (c *Chooser) tell(now mono.Instant, v *vacancy, b *bid) {
+	if !b.due {
+		b.due = true
+		n := c.node(b.node)
+		n.due = append(n.due, v.shard)
+		c.awaitTurn(now, n)
+	}
+}
+
+func (c *Chooser) awaitTurn(now mono.Instant, n *node) {
+	if !n.queued {
+		n.queued = true
+		n.queuedAt = now
+		c.turns.push(n)
+	}
+}
+
+func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
+	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.window.hasRoom(c.office.Backlog()); {
+		n := c.turns.pop()
+		n.queued = false
+		budget -= 1 + min(len(n.due), maxNamed)
+		if message := c.takeTurn(now, n); message != nil {
+			send(n.id, message)
+		}
+		if len(n.due)+len(n.yield) > 0 {
+			c.awaitTurn(now, n)
+		}
+	}
+}
+
+// takeTurn returns the node's next notice, or nil if there is nothing to send or nowhere to send it. In the
+// last case the notice counts as lost, and takes no room.
+func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
+	message := &pb.Notice{Yield: takeSome(&n.yield)}
+	sent := notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
+	for _, id := range sent.shards {
+		b := c.vacancies.at(id).bid(n.id)
+		if b == nil || !b.due {
+			continue
+		}
+		b.due = false
+		b.notice = sent.id
+		switch name := c.office.Shard(id).Name; b.stage {
+		case asked:
+			message.Canvass = append(message.Canvass, name)
+		case invited:
+			message.Invite = append(message.Invite, name)
+		}
+	}
+	asks := len(message.Canvass)+len(message.Invite) > 0
+	reachable := c.reachable(n.id)
+	if reachable && c.office.Live(now, c.office.Node(n.id)) {
+		sent.weight = weigh(message)
+	}
+	if asks {
+		c.window.add(sent)
+	}
+	if !reachable || !asks && len(message.Yield) == 0 {
+		return nil
+	}
+	return message
+}
+
+// takeSome takes from the front of a list as much as a notice may name.
+func takeSome[T any](list *[]T) []T {
+	count := min(len(*list), maxNamed)
+	some := (*list)[:count:count]
+	*list = (*list)[count:]
+	if len(*list) == 0 {
+		*list = nil
+	}
+	return some
+}
+
+// repeat asks again what overdue notices asked, and passes over a node that has ignored too many.
+func (c *Chooser) repeat(now mono.Instant) {
+	for budget := 4 * sliceSize; budget > 0; {
+		sent, ok := c.window.takeOverdue(now)
+		if !ok {
+			return
+		}
+		budget -= len(sent.shards)
+		switch {
+		case c.node(sent.node).awaited == 0:
+		case c.office.Accepting(c.office.Node(sent.node)):
+			// It is our log that is slow. The node has answered, or will when its last accept is through.
+			c.window.extend(now, sent)
+		default:
+			c.repeatNotice(now, sent)
+		}
+	}
+}
+
+func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
+	for _, id := range sent.shards {
+		v := c.vacancies.at(id)
+		b := v.bid(sent.node)
+		if b == nil || !b.awaited() || b.due || b.notice != sent.id {
+			continue
+		}
+		b.lost++
+		switch {
+		case b.lost < timesTold:
+			c.tell(now, v, b)
+		case b.stage == invited:
+			c.enter(now, v, b, passedOver)
+		default:
+			c.enter(now, v, b, out)
+		}
+		c.canvass(now, v)
+	}
+}
+
+// Rerouted has a node told again what awaits its answer, since notices have had no way to it, or one that it
+// has left.
+func (c *Chooser) Rerouted(id lease.NodeID) {
+	if n := c.node(id); n.awaited > 0 {
+		c.startWalk(&n.retell, len(c.office.Node(id).Stands))
+	}
+}
+
+// retell starts the wait for an answer again, so a node that keeps changing sessions gets it only so often.
+func (c *Chooser) retell(now mono.Instant, n *node, id lease.ShardID) {
+	v := c.vacancies.at(id)
+	if b := v.bid(n.id); b != nil && b.awaited() && !b.due && b.retold < timesTold {
+		b.retold++
+		c.tell(now, v, b)
+	}
+}

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+const (
+	// windowSize bounds the work that notices have asked for and the leader has not finished, by
+	// pb.Kind.Weight: 16,000 grants, 32,000 bids or a thousand short messages. Each is under a tenth of a
+	// second's work, and more than an idle leader finishes in the time that an answer takes to come.
+	windowSize = 4 << 10
+	// A notice, its call and that call's answer cost this much, whatever they name.
+	messageWeight = 4
+	// With this much in the log, more may well be waiting to be taken in, and answers behind it.
+	busyBacklog = windowSize / 4
+)
+
+// weigh returns the weight of the calls that will answer a notice.
+func weigh(n *pb.Notice) int { return messageWeight + len(n.Canvass)/8 + len(n.Invite)/4 }
+
+// A noticeID counts notices from one. Zero is none.
+type noticeID uint64
+
+// A notice is one that asked something.
+type notice struct {
+	id     noticeID
+	node   lease.NodeID
+	shards []lease.ShardID
+	weight int
+	since  mono.Instant // When it was sent; later, when our own queues ceased to explain a lack of answers.
+}
+
+// A window paces notices by their answers, and tells our own slowness from a node's.
+//
+// A notice is in flight while its answer may be in one of our queues. Those are first in, first out, so one
+// answer lands its own notice and every earlier one, like a cumulative acknowledgement in TCP. A node that is
+// dead or slow thus takes no more room than one that answers. Only after a notice has landed does the time
+// run against its node.
+type window struct {
+	last       noticeID
+	flight     queue[notice]
+	weight     int          // Of the flight.
+	progressAt mono.Instant // When we were last seen to be working through our queues.
+	landed     queue[notice]
+}
+
+func (w *window) nextID() noticeID { return w.last + 1 }
+
+// hasRoom counts the log's backlog as ours. Other calls share that, so they are not allowed to shut us out.
+func (w *window) hasRoom(log lease.Backlog) bool {
+	return w.weight+log.Weight < windowSize || w.weight == 0 && !log.Grants
+}
+
+func (w *window) add(n notice) {
+	w.last = n.id
+	w.weight += n.weight
+	w.flight.push(n)
+}
+
+// answered notes that some of the answer to a notice has reached us.
+func (w *window) answered(now mono.Instant, id noticeID) {
+	for w.flight.len() > 0 && w.flight.first().id <= id {
+		w.progressAt = now
+		w.land(now)
+	}
+}
+
+// expire lands the notices that nothing has overtaken, once our queues have been quiet for long enough.
+func (w *window) expire(now mono.Instant, log lease.Backlog) {
+	if log.Weight >= busyBacklog {
+		w.progressAt = now
+	}
+	for w.flight.len() > 0 {
+		quietSince := max(w.flight.first().since, w.progressAt)
+		if now.Sub(quietSince) < repeatEvery {
+			return
+		}
+		w.land(quietSince)
+	}
+}
+
+func (w *window) land(since mono.Instant) {
+	n := w.flight.pop()
+	w.weight -= n.weight
+	w.extend(since, n)
+}
+
+// extend gives the node of a notice that has landed its time to answer, from now.
+func (w *window) extend(now mono.Instant, n notice) {
+	n.since = now
+	w.landed.push(n)
+}
+
+// takeOverdue returns a notice whose node has had its time, whether or not it has answered.
+func (w *window) takeOverdue(now mono.Instant) (n notice, ok bool) {
+	if w.landed.len() == 0 || now.Sub(w.landed.first().since) < repeatEvery {
+		return notice{}, false
+	}
+	return w.landed.pop(), true
+}

@@ -4,13 +4,13 @@ set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 
 if [ "${1:-}" != --staged ]; then
-	if ! [ -x /usr/lib/postgresql/15/bin/postgres ] || ! command -v jq pkill >/dev/null; then
-		echo "This needs Debian's packages: apt-get install postgresql-15 jq procps" >&2
+	if ! [ -x /usr/lib/postgresql/15/bin/postgres ] || ! command -v jq >/dev/null; then
+		echo "This needs Debian's packages: apt-get install postgresql-15 jq" >&2
 		exit 1
 	fi
 	dir=$(mktemp -d -t tenure-postgres-XXXXXX)
-	(cd "$here/../.." && go build -o "$dir/" ./cmd/tenure)
-	cp "$here"/{run,node}.sh "$dir"
+	(cd "$here/../.." && go build -o "$dir/" ./cmd/tenure && go build -o "$dir/tenure-postgres" ./examples/postgres)
+	cp "$here/run.sh" "$dir"
 	as=()
 	if [ "$(id -u)" = 0 ]; then # PostgreSQL refuses to run as root.
 		chown -R postgres "$dir"
@@ -40,10 +40,12 @@ export TENURE_SERVERS
 port=${PORT:-15432}
 addresses=("127.0.0.1:$port" "127.0.0.1:$((port + 1))" "127.0.0.1:$((port + 2))")
 mkdir pg1
-NODE_DIR=$here/pg1 ./node.sh init ../pg2 ../pg3
+tenure-postgres init --dir pg1
+cp -a pg1 pg2
+cp -a pg1 pg3
 for i in 0 1 2; do
-	NODE=pg$((i + 1)) NODE_DIR=$here/pg$((i + 1)) ADDRESS=${addresses[i]} PEERS="${addresses[i - 1]} ${addresses[i - 2]}" \
-		setsid ./node.sh run &
+	setsid tenure-postgres run --dir pg$((i + 1)) --node pg$((i + 1)) --address "${addresses[i]}" \
+		--peers "${addresses[i - 1]},${addresses[i - 2]}" &
 	nodes+=($!)
 done
 

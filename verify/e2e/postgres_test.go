@@ -56,11 +56,12 @@ type write struct {
 func (c *cluster) database() *database {
 	d := &database{cluster: c, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
 	c.t.Cleanup(func() { os.RemoveAll(d.dir) })
-	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && cp examples/postgres/node.sh "$0" && mkdir "$0/pg1" && chown -R postgres "$0"`, d.dir, must(os.Executable()))
+	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && go build -o "$0/tenure-postgres" ./examples/postgres && mkdir "$0/pg1" && chown -R postgres "$0"`, d.dir, must(os.Executable()))
 	for i := range 3 {
 		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint("pg", i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, 101+i), group: 30_000 + rand.N[uint32](30_000)})
 	}
-	start(c.t, d.script(d.nodes[0], "init", "../pg2", "../pg3")).succeeds()
+	start(c.t, d.script(d.nodes[0], "init")).succeeds()
+	succeeding(c.t, "sh", "-c", `cp -a "$0/pg1" "$0/pg2" && cp -a "$0/pg1" "$0/pg3"`, d.dir)
 	for _, n := range d.nodes {
 		d.start(n)
 	}
@@ -72,11 +73,11 @@ func (d *database) script(n *postgres, args ...string) *exec.Cmd {
 	for _, other := range d.others(n) {
 		peers = append(peers, other.address)
 	}
-	cmd := exec.Command(filepath.Join(d.dir, "node.sh"), args...)
+	cmd := exec.Command(filepath.Join(d.dir, "tenure-postgres"), args...)
 	cmd.Env = []string{
-		asTenure + "=1", "PATH=" + d.dir + ":/usr/bin:/bin", "TENURE_TTL=8s",
+		asTenure + "=1", "PATH=" + d.dir + ":/usr/bin:/bin", "TENURE_TTL=8s", "PROMOTE_TIME=10s",
 		"TENURE_SERVERS=" + strings.Join(addresses(d.servers[:3]), ","),
-		"NODE=" + n.name, "NODE_DIR=" + filepath.Join(d.dir, n.name), "ADDRESS=" + n.address, "PEERS=" + strings.Join(peers, " "),
+		"NODE=" + n.name, "NODE_DIR=" + filepath.Join(d.dir, n.name), "ADDRESS=" + n.address, "PEERS=" + strings.Join(peers, ","),
 	}
 	uid := must(strconv.Atoi(must(user.Lookup("postgres")).Uid))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: n.group}}
@@ -89,8 +90,15 @@ func (d *database) others(n *postgres) []*postgres {
 
 func (d *database) start(n *postgres) {
 	n.process = start(d.t, d.script(n, "run"))
-	d.t.Cleanup(func() { d.crash(n) })
+	d.t.Cleanup(func() {
+		d.crash(n)
+		if log, _ := os.ReadFile(d.path(n, "postgres.log")); d.t.Failed() {
+			d.t.Logf("the end of %s's postgres.log:\n%s", n.name, log[max(0, len(log)-4096):])
+		}
+	})
 }
+
+func (d *database) path(n *postgres, name string) string { return filepath.Join(d.dir, n.name, name) }
 
 // crash kills every process of a node. They are those that work in its directory.
 func (d *database) crash(n *postgres) { killAllIn(d.t, filepath.Join(d.dir, n.name)) }

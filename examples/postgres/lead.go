@@ -1,0 +1,123 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// These are the hooks of `tenure hold`.
+
+var errNotStandby = errors.New("PostgreSQL is not running as a standby")
+
+// printPosition gives a hint for Tenure's choice: the more reigns first, and then the more WAL.
+func (n *node) printPosition(ctx context.Context) error {
+	h, err := knownHistory()
+	if err != nil {
+		return err
+	}
+	var end lsn
+	const query = "select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' where pg_is_in_recovery()"
+	if err := ask(ctx, n.Address, query, &end); err != nil {
+		return err
+	}
+	const lsnBits = 50 // A pebibyte of WAL.
+	_, err = fmt.Println(uint64(len(h.reached(end)))<<lsnBits + uint64(end))
+	return err
+}
+
+// promote makes a primary of this node if it and a peer have sealed for the token, and the peer has nothing that
+// it lacks. Otherwise it fails, hold releases the lease, and the canvass is run again.
+func (n *node) promote(ctx context.Context, token uint64) error {
+	promises := n.gatherPromises(ctx, token)
+	// We seal last. If the old primary still runs, whoever seals first falls behind.
+	var theirs []position
+	select {
+	case p := <-promises:
+		theirs = append(theirs, p)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return exclusively(ctx, func() error {
+		if last, err := promised(); err != nil {
+			return err
+		} else if token <= last {
+			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last)
+		}
+		h, ours, err := n.seal(ctx, token)
+		if err != nil {
+			return err
+		}
+		if len(promises) > 0 {
+			theirs = append(theirs, <-promises)
+		}
+		if !slices.ContainsFunc(theirs, ours.covers) {
+			return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours, theirs)
+		}
+		return n.beginReign(ctx, append(h, reign{Token: token, Start: ours.End}))
+	})
+}
+
+// gatherPromises yields each peer's position once it has sealed for the token.
+func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position {
+	promises := make(chan position, len(n.Peers))
+	for _, address := range n.Peers {
+		go func() {
+			peer := session{address: address}
+			defer peer.close()
+			var p promise
+			err := until(ctx, func() (bool, error) {
+				var text string
+				err := peer.ask(ctx, "select pg_read_file('../"+promiseFile+"', 0, 1024, true)", &text)
+				return err == nil && json.Unmarshal([]byte(text), &p) == nil && p.Token == token, nil
+			})
+			if err == nil {
+				promises <- p.position
+			}
+		}()
+	}
+	return promises
+}
+
+func (n *node) beginReign(ctx context.Context, h history) error {
+	if err := save(historyFile, h); err != nil {
+		return err
+	}
+	if err := n.assume(leading(h.last().Token)); err != nil {
+		return err
+	}
+	local := session{address: n.Address}
+	defer local.close()
+	err := local.ask(ctx, "select from pg_promote(wait => false)")
+	if err == nil {
+		err = until(ctx, func() (promoted bool, err error) {
+			err = local.ask(ctx, "select not pg_is_in_recovery()", &promoted)
+			return promoted, err
+		})
+	}
+	if err != nil {
+		// The request may yet take effect, and a hook that has answered must leave nothing that can.
+		return errors.Join(err, n.halt(context.WithoutCancel(ctx), killed))
+	}
+	return nil
+}
+
+// check fails if the primary does not answer. That it has died is for monitor to say.
+func (n *node) check(ctx context.Context) error {
+	return ask(ctx, n.Address, "select where not pg_is_in_recovery()")
+}
+
+// mayLead is false only if no process of the server can write. PostgreSQL removes the file before any does.
+func mayLead() bool { return !exists(standbyFile) }
+
+// demote ends a primary of any making. hold runs it twice a second on a standby too, which it leaves alone.
+func (n *node) demote(ctx context.Context, how shutdown) error {
+	if !mayLead() {
+		return nil
+	}
+	return n.haltWhile(ctx, how, mayLead)
+}

@@ -1,0 +1,108 @@
+//go:build linux
+
+// Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
+// the node following whoever holds the lease, and it is each of hold's hooks.
+//
+// README.md says why no committed row can be lost. The rules are in history.go, and the steps that keep them in
+// seal.go, lead.go and follow.go. A node's directory has:
+//
+//	data/          PostgreSQL's
+//	data/reigns    the history of its WAL
+//	promise        the latest that this node has made
+//	role.conf      whom it follows, or whose acknowledgements it needs
+//	rewinding      if present, pg_rewind may have left the data in pieces
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+)
+
+// A node is the settings of one. Hooks are given them in their environment.
+type node struct {
+	Name    string   `name:"node" env:"NODE" help:"This node's name, as in its certificate."`
+	Dir     string   `env:"NODE_DIR" required:"" type:"path" help:"Its directory."`
+	Address string   `env:"ADDRESS" help:"Where its PostgreSQL listens, as HOST:PORT."`
+	Peers   []string `env:"PEERS" help:"The addresses of the other two."`
+	Bin     string   `env:"PGBIN" default:"/usr/lib/postgresql/15/bin" help:"Where PostgreSQL's programs are."`
+}
+
+type commands struct {
+	Node node `embed:""`
+
+	Init struct{}   `cmd:"" help:"Make the data of a new cluster. Copy the directory to the other two nodes before any runs."`
+	Run  runCommand `cmd:"" help:"Run PostgreSQL and tenure hold, until SIGTERM."`
+
+	Position struct{} `cmd:"" hidden:""`
+	Promote  struct {
+		Token uint64 `env:"TENURE_TOKEN" required:""`
+	} `cmd:"" hidden:""`
+	Check   struct{} `cmd:"" hidden:""`
+	Monitor struct{} `cmd:"" hidden:""`
+	Demote  struct{} `cmd:"" hidden:""`
+	Stop    struct{} `cmd:"" hidden:""`
+}
+
+func main() {
+	var c commands
+	parsed := kong.Parse(&c, kong.Name("tenure-postgres"))
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parsed.FatalIfErrorf(c.execute(ctx, parsed.Command()))
+}
+
+func (c *commands) execute(ctx context.Context, command string) (err error) {
+	n := &c.Node
+	// PostgreSQL's processes are known by their directory, which the kernel gives without links.
+	if n.Dir, err = filepath.EvalSymlinks(n.Dir); err != nil {
+		return err
+	}
+	if err := os.Chdir(n.Dir); err != nil {
+		return err
+	}
+	switch command {
+	case "init":
+		return n.initialize(ctx)
+	case "run":
+		return c.Run.run(ctx, n)
+	case "position":
+		return n.printPosition(ctx)
+	case "promote":
+		return n.promote(ctx, c.Promote.Token)
+	case "check":
+		return n.check(ctx)
+	case "monitor":
+		return n.monitor()
+	case "demote":
+		return n.demote(ctx, fast)
+	case "stop":
+		return n.halt(ctx, killed) // A standby too, since it may have been asked to promote.
+	}
+	panic(command)
+}
+
+// pollEvery is the pace of the waits that a failover is made of. A wait that is not over by the time
+// that one should be goes on at a tenth of its age, up to a second.
+const pollEvery = 2 * time.Millisecond
+
+// until calls done until it reports true or fails.
+func until(ctx context.Context, done func() (bool, error)) error {
+	for began := time.Now(); ; {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(min(max(pollEvery, time.Since(began)/10), time.Second)):
+		}
+	}
+}

@@ -1,0 +1,185 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// tendEvery is how often a node looks at its server when the lease has not changed. No failover waits for it.
+const tendEvery = 500 * time.Millisecond
+
+type runCommand struct {
+	Shard       string        `env:"SHARD" default:"postgres" help:"The name of the lease."`
+	TTL         time.Duration `env:"TENURE_TTL" default:"2s" help:"How long commits stop if the primary's machine dies."`
+	PromoteTime time.Duration `env:"PROMOTE_TIME" default:"1m" help:"The longest that a standby takes to replay what it has received."`
+	Servers     []string      `env:"TENURE_SERVERS" required:"" help:"Tenure's servers."`
+	Certs       string        `env:"TENURE_CERTS" help:"This node's directory from 'tenure certs'."`
+}
+
+// run ends when hold has, which gives up the lease first.
+func (c *runCommand) run(ctx context.Context, n *node) error {
+	// Two nodes are taken for a majority, so there must be three.
+	if n.Name == "" || n.Address == "" || len(n.Peers) != 2 {
+		return errors.New("give --node, --address, and the two other addresses as --peers")
+	}
+	if !exists(roleFile) {
+		if err := sealed.save(); err != nil {
+			return err
+		}
+	}
+	conn, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	hold, err := c.hold(ctx, n)
+	if err != nil {
+		return err
+	}
+	holding, held := context.WithCancel(context.Background())
+	var tending sync.WaitGroup
+	tending.Go(func() { n.tend(holding, c.watch(holding, conn)) })
+	err = hold.Run()
+	held()
+	tending.Wait()
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		err = nil
+	}
+	return errors.Join(err, n.halt(context.Background(), fast))
+}
+
+func (c *runCommand) dial() (_ *client.Conn, err error) {
+	cluster := client.Cluster{Servers: c.Servers, StateFile: "watch.json"}
+	if c.Certs != "" {
+		if cluster.TLS, err = client.LoadTLS(c.Certs); err != nil {
+			return nil, err
+		}
+	}
+	return client.Dial(cluster)
+}
+
+func (c *runCommand) hold(ctx context.Context, n *node) (*exec.Cmd, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	// A fifth of the ttl for a clean shutdown and a fifth for a kill leave the rest for renewing.
+	hookTime := (c.TTL / 5).String()
+	args := []string{"hold", c.Shard, "--node", n.Name, "--address", n.Address, "--ttl", c.TTL.String(),
+		"--servers", strings.Join(c.Servers, ","), "--certs", c.Certs, "--state-file", "servers.json",
+		"--promote-time", c.PromoteTime.String(), "--demote-time", hookTime, "--stop-time", hookTime}
+	for _, hook := range []string{"position", "promote", "check", "monitor", "demote", "stop"} {
+		args = append(args, "--"+hook, `exec "$TENURE_POSTGRES" `+hook)
+	}
+	cmd := exec.CommandContext(ctx, "tenure", args...)
+	cmd.Env = append(os.Environ(), "TENURE_POSTGRES="+self,
+		"NODE="+n.Name, "NODE_DIR="+n.Dir, "ADDRESS="+n.Address, "PEERS="+strings.Join(n.Peers, ","), "PGBIN="+n.Bin)
+	cmd.Stderr = os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // A node that cannot seal should not stand.
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd, nil
+}
+
+// watch yields the holder whenever that changes, and nobody when the shard falls vacant.
+func (c *runCommand) watch(ctx context.Context, conn *client.Conn) <-chan primary {
+	holders := make(chan primary)
+	tell := func(l *pb.Lease) {
+		if l.GetShard() != c.Shard {
+			return
+		}
+		select {
+		case holders <- primary{name: l.Holder, address: l.Address, token: l.Token}:
+		case <-ctx.Done():
+		}
+	}
+	go until(ctx, func() (bool, error) {
+		err := conn.Watch(ctx, c.Shard, 0, func(news *pb.WatchResponse) error {
+			for _, l := range news.Holders {
+				tell(l)
+			}
+			for _, change := range news.Changes {
+				tell(change.Lease)
+			}
+			return nil
+		})
+		if ctx.Err() == nil {
+			slog.Warn("watching the lease afresh", "because", err)
+		}
+		return false, nil
+	})
+	return holders
+}
+
+// tend keeps the node in step with the lease. Whatever it is doing for one holder is dropped for the next.
+func (n *node) tend(ctx context.Context, holders <-chan primary) {
+	var holder primary
+	for ctx.Err() == nil {
+		reign, end := context.WithCancel(ctx)
+		var tending sync.WaitGroup
+		tending.Go(func() { n.tendUnder(reign, holder) })
+		next := holder
+		for next == holder && ctx.Err() == nil {
+			select {
+			case next = <-holders:
+			case <-ctx.Done():
+			}
+		}
+		end()
+		tending.Wait()
+		holder = next
+	}
+}
+
+func (n *node) tendUnder(ctx context.Context, holder primary) {
+	for tick := time.Tick(tendEvery); ctx.Err() == nil; {
+		if err := n.step(ctx, holder); err != nil && ctx.Err() == nil {
+			slog.Warn("will try again", "error", err)
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) step(ctx context.Context, holder primary) error {
+	if holder.name != "" && holder.name != n.Name {
+		return exclusively(ctx, func() error { return n.follow(ctx, holder) })
+	}
+	if n.running() {
+		return n.checkpointReign(ctx)
+	}
+	return exclusively(ctx, func() error {
+		if _, err := knownHistory(); err != nil {
+			return fmt.Errorf("waiting for a primary: %w", err)
+		}
+		return n.start(ctx)
+	})
+}
+
+// checkpointReign finishes a new primary's first checkpoint, which PostgreSQL would spread over minutes. Until then
+// it could not be rewound.
+func (n *node) checkpointReign(ctx context.Context) error {
+	local := session{address: n.Address}
+	defer local.close()
+	const due = `select from pg_control_checkpoint() where not pg_is_in_recovery()
+		and lpad(upper(to_hex(timeline_id)), 8, '0') <> left(pg_walfile_name(pg_current_wal_lsn()), 8)`
+	if !mayLead() || local.ask(ctx, due) != nil {
+		return nil
+	}
+	_, err := local.checkpoint(ctx)
+	return err
+}

@@ -1,0 +1,178 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file starts and stops the server without pg_ctl, which looks only ten times a second, and takes a
+// server for stopped when its postmaster is dead and its backends are not.
+
+var errNotRunning = errors.New("PostgreSQL is not running")
+
+// serves reports whether a process is one of this node's PostgreSQL. A process id from a file proves nothing.
+func (n *node) serves(pid int) bool {
+	if cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); cwd != filepath.Join(n.Dir, dataDir) {
+		return false
+	}
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	return string(name) == "postgres\n"
+}
+
+func (n *node) postmaster() (pid int, running bool) {
+	text, _ := os.ReadFile("data/postmaster.pid") // There is none after a clean shutdown.
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	pid, err := strconv.Atoi(string(line))
+	return pid, err == nil && n.serves(pid)
+}
+
+func (n *node) running() bool {
+	_, running := n.postmaster()
+	return running
+}
+
+// processes are the postmaster and its children, which can outlive it.
+func (n *node) processes() (pids []int, err error) {
+	entries, err := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && n.serves(pid) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, err
+}
+
+// start runs the server, unless it is running. It only ever starts as a standby: nothing but promote makes a primary.
+func (n *node) start(ctx context.Context) error {
+	if n.running() {
+		return nil
+	}
+	// What is left of a primary goes first, since demote takes standbyFile for proof that there is none.
+	if err := n.halt(ctx, killed); err != nil {
+		return err
+	}
+	if err := replace(standbyFile, nil); err != nil {
+		return err
+	}
+	// Its process is dead, but PostgreSQL would believe the file if the id had been reused or not yet reaped.
+	if err := os.RemoveAll("data/postmaster.pid"); err != nil {
+		return err
+	}
+	log, err := os.OpenFile("postgres.log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	host, port, err := net.SplitHostPort(n.Address)
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), "-D", dataDir, "-h", host, "-p", port)
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	starting, exited := context.WithCancelCause(context.WithoutCancel(ctx)) // Or the next caller might start another.
+	go func() { exited(fmt.Errorf("PostgreSQL did not start (%v); see postgres.log", cmd.Wait())) }()
+	return until(starting, func() (bool, error) { return n.running(), nil })
+}
+
+// assume saves a role, and has the server take it up.
+func (n *node) assume(r role) error {
+	if err := r.save(); err != nil {
+		return err
+	}
+	return n.reload()
+}
+
+// reload also wakes recovery, if that is waiting for WAL.
+func (n *node) reload() error {
+	pid, running := n.postmaster()
+	if !running {
+		return errNotRunning
+	}
+	return syscall.Kill(pid, syscall.SIGHUP)
+}
+
+// A shutdown is a way to end the server.
+type shutdown int
+
+const (
+	// fast writes a checkpoint and sends the standbys all the WAL, so that it can follow them without a rewind.
+	fast shutdown = iota
+	// killed is a crash. It ends even a process that is frozen.
+	killed
+)
+
+// halt returns when the server has no process left.
+func (n *node) halt(ctx context.Context, how shutdown) error {
+	return n.haltWhile(ctx, how, func() bool { return true })
+}
+
+// haltWhile gives up as soon as wanted is false. That is asked after the processes have been listed, so it
+// never hits a server that was started since.
+func (n *node) haltWhile(ctx context.Context, how shutdown, wanted func() bool) error {
+	for {
+		pids, err := n.processes()
+		if err != nil || len(pids) == 0 || !wanted() {
+			return err
+		}
+		// Signalling a process that has just ended fails, and that is as good.
+		if postmaster, running := n.postmaster(); how == fast && running && slices.Contains(pids, postmaster) {
+			_ = syscall.Kill(postmaster, syscall.SIGINT)
+		} else {
+			for _, pid := range pids {
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+			}
+		}
+		if err := until(ctx, func() (bool, error) { return !slices.ContainsFunc(pids, n.serves), nil }); err != nil {
+			return err
+		}
+	}
+}
+
+// monitor returns when the primary's postmaster has died. The kernel says so, and nothing is polled.
+func (n *node) monitor() error {
+	pid, running := n.postmaster()
+	if !running {
+		return errNotRunning
+	}
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return err
+	}
+	if !mayLead() {
+		return errors.New("PostgreSQL has been restarted as a standby")
+	}
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, -1); err != unix.EINTR {
+			return errors.Join(errNotRunning, err)
+		}
+	}
+}
+
+// tool runs one of PostgreSQL's programs. It dies with us, since it would go on without the lock.
+func (n *node) tool(ctx context.Context, name string, args ...string) error {
+	cmd := exec.CommandContext(ctx, filepath.Join(n.Bin, name), args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output))
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// answerTime is how long a server may take to accept a session or answer a question.
+const answerTime = 2 * time.Second
+
+func superuser() string { return cmp.Or(os.Getenv("PGUSER"), "postgres") }
+
+// conninfo leaves passwords and TLS to libpq's environment, such as PGPASSFILE and PGSSLMODE.
+func conninfo(address string) string {
+	return fmt.Sprintf("postgresql://%s@%s/postgres?connect_timeout=%.0f", superuser(), address, answerTime.Seconds())
+}
+
+// A session is a connection to one server, which is made when it is needed and again when it has broken.
+type session struct {
+	address string
+	conn    *pgx.Conn
+}
+
+func (s *session) connect(ctx context.Context) (err error) {
+	if s.conn == nil || s.conn.IsClosed() {
+		s.conn, err = pgx.Connect(ctx, conninfo(s.address))
+	}
+	return err
+}
+
+// ask scans the one row of a query.
+func (s *session) ask(ctx context.Context, query string, into ...any) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	if err := s.connect(ctx); err != nil {
+		return err
+	}
+	return s.conn.QueryRow(ctx, query, pgx.QueryExecModeExec).Scan(into...)
+}
+
+// checkpoint takes as long as it takes, and returns the timeline that is then in the control file.
+func (s *session) checkpoint(ctx context.Context) (timeline int, err error) {
+	if err := s.connect(ctx); err != nil {
+		return 0, err
+	}
+	if _, err := s.conn.Exec(ctx, "checkpoint"); err != nil {
+		return 0, err
+	}
+	err = s.ask(ctx, "select timeline_id from pg_control_checkpoint()", &timeline)
+	return timeline, err
+}
+
+func (s *session) close() {
+	if s.conn != nil {
+		_ = s.conn.Close(context.Background()) // It only says goodbye.
+	}
+}
+
+// ask puts one question to a server.
+func ask(ctx context.Context, address, query string, into ...any) error {
+	s := session{address: address}
+	defer s.close()
+	return s.ask(ctx, query, into...)
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const postgresBin = "/usr/lib/postgresql/15/bin"
+
+// A site is a directory and a subnet of loopback, in which three coordinators and three databases run.
+type site struct {
+	dir, subnet string
+	owner       syscall.Credential // PostgreSQL refuses to run as root.
+	nodes       []*node
+}
+
+// A node is a database and what steers it. Its processes are those that work in its directory.
+type node struct{ name, host, dir string }
+
+func (n *node) address() string { return n.host + ":15432" }
+
+func newSite() (*site, error) {
+	owner, err := user.Lookup("postgres")
+	if err != nil {
+		return nil, err
+	}
+	uid, _ := strconv.Atoi(owner.Uid) // On Linux they are numbers.
+	gid, _ := strconv.Atoi(owner.Gid)
+	s := &site{subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)), owner: syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}}
+	if s.dir, err = os.MkdirTemp("", "tenure-failover-"); err != nil {
+		return nil, err
+	}
+	for i := range 3 {
+		name := fmt.Sprint("pg", i+1)
+		s.nodes = append(s.nodes, &node{name: name, host: fmt.Sprint(s.subnet, 101+i), dir: filepath.Join(s.dir, name)})
+	}
+	if err := os.Chown(s.dir, uid, gid); err != nil {
+		return nil, err
+	}
+	return s, s.run(context.Background(), "mkdir", "pg1", "pg2", "pg3")
+}
+
+func (s *site) close(keep bool) {
+	killAllIn(s.dir)
+	if keep {
+		fmt.Fprintln(os.Stderr, "the logs are in", s.dir)
+	} else if err := os.RemoveAll(s.dir); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+}
+
+// coordinators are the addresses of the three, at a port.
+func (s *site) coordinators(port int) (all []string) {
+	for i := range 3 {
+		all = append(all, fmt.Sprintf("%s%d:%d", s.subnet, i+1, port))
+	}
+	return all
+}
+
+func (s *site) command(ctx context.Context, dir string, args []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	cmd.Dir = dir
+	cmd.Env = []string{"PATH=" + s.dir + ":/usr/bin:/bin", "HOME=" + s.dir}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &s.owner, Setsid: true}
+	return cmd
+}
+
+func (s *site) run(ctx context.Context, args ...string) error {
+	return complete(s.command(ctx, s.dir, args))
+}
+
+func complete(cmd *exec.Cmd) error {
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", cmd, err, output)
+	}
+	return nil
+}
+
+// spawn leaves a program running in a directory, and keeps what it prints under a name.
+func (s *site) spawn(name, dir string, args ...string) error {
+	log, err := os.OpenFile(filepath.Join(s.dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := s.command(context.Background(), dir, args)
+	cmd.Stdout = log
+	cmd.Stderr = log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go cmd.Wait()
+	return nil
+}
+
+func (n *node) postmaster() (int, error) {
+	text, err := os.ReadFile(filepath.Join(n.dir, "data/postmaster.pid"))
+	if err != nil {
+		return 0, err
+	}
+	line, _, _ := strings.Cut(string(text), "\n")
+	return strconv.Atoi(line)
+}
+
+func (n *node) processes() []int { return processesIn(n.dir) }
+func (n *node) kill()            { killAllIn(n.dir) }
+
+func processesIn(dir string) (pids []int) {
+	links, _ := filepath.Glob("/proc/[0-9]*/cwd") // The pattern is well formed.
+	for _, link := range links {
+		if cwd, _ := os.Readlink(link); strings.HasPrefix(cwd+"/", dir+"/") {
+			pid, _ := strconv.Atoi(strings.Split(link, "/")[2])
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+func killAllIn(dir string) {
+	for pids := processesIn(dir); len(pids) > 0; pids = processesIn(dir) {
+		signalAll(pids, syscall.SIGKILL)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func signalAll(pids []int, sig syscall.Signal) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, sig) // It may have ended.
+	}
+}

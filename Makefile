@@ -1,8 +1,8 @@
-# Everything here needs only Go, except `acceptance` and `audit`, which install Debian packages.
+# Everything here needs only Go, except `acceptance`, `audit` and `failover`, which install Debian packages.
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers test-drivers bench test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers test-drivers bench failover test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -20,6 +20,12 @@ test-drivers: drivers
 RUNS ?= 3
 bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
+
+# From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, a quarter of an hour.
+FAILOVER_PACKAGES := postgresql-15 patroni python3-etcd etcd-server
+failover:
+	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(FAILOVER_PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(FAILOVER_PACKAGES)
+	go run ./verify/failover $(FLAGS)
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
 # `test` leaves out those that spend ten seconds or more waiting, and leaves vetting to `lint`. It then takes

@@ -17,6 +17,7 @@ import (
 // The files of a node's directory, in which every command runs.
 const (
 	dataDir       = "data"
+	spareDir      = "spare"
 	historyFile   = "data/reigns"
 	standbyFile   = "data/standby.signal"
 	promiseFile   = "promise"
@@ -178,7 +179,9 @@ func exclusively(ctx context.Context, f func() error) error {
 		return err
 	}
 	defer lock.Close()
-	err = until(ctx, func() (bool, error) { return syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil, nil })
+	err = until(ctx, func() (bool, error) {
+		return syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil, nil
+	})
 	if err != nil {
 		return err
 	}

@@ -8,10 +8,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 )
+
+// patience is how long a node waits for another to take its part, before it logs why not or does without.
+const patience = 10 * time.Second
 
 // A primary is the node that holds the lease, whether or not it has been promoted yet.
 type primary struct {
@@ -20,15 +25,16 @@ type primary struct {
 }
 
 // history waits until the primary has been promoted under its token.
-func (p primary) history(ctx context.Context) (h history, err error) {
+func (p primary) history(ctx context.Context) (h history, why error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	s := session{address: p.address}
 	defer s.close()
-	var why error
-	err = until(ctx, func() (bool, error) {
+	_ = until(ctx, func() (bool, error) { // The last attempt's error says more than that time ran out.
 		h, why = p.reigning(ctx, &s)
 		return why == nil, nil
 	})
-	return h, err
+	return h, why
 }
 
 // reigning is the history of a primary that leads under its token now.
@@ -104,6 +110,9 @@ func (n *node) keepFollowing(ctx context.Context, p primary) error {
 
 // rewind takes back the WAL that this node has and p lacks, none of which was committed.
 func (n *node) rewind(ctx context.Context, p primary, ours history) error {
+	if !n.thirdFollows(ctx, p) {
+		return n.clone(ctx, p, errors.New("a rewind could leave only one node whole"))
+	}
 	slog.Info("rewinding", "primary", p.name, "token", p.token)
 	// pg_rewind takes each side's timeline from its last checkpoint, and does nothing if they are the same.
 	local := session{address: n.Address}
@@ -148,6 +157,20 @@ func (n *node) rewind(ctx context.Context, p primary, ours history) error {
 	return endRewinding()
 }
 
+// thirdFollows reports whether the node that is neither we nor p is a standby of p, or soon becomes one. Only then
+// may we rewind. A rewind that is cut short is mended by cloning a primary, and it takes two whole nodes to make one.
+func (n *node) thirdFollows(ctx context.Context, p primary) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	const query = "select pg_read_file('../" + roleFile + "') where pg_read_file('../" + rewindingFile + "', 0, 0, true) is null"
+	return until(ctx, func() (bool, error) {
+		return slices.ContainsFunc(n.Peers, func(peer string) bool {
+			var theirs string
+			return ask(ctx, peer, query, &theirs) == nil && role(theirs) == following(p)
+		}), nil
+	}) == nil
+}
+
 func endRewinding() error {
 	if err := os.RemoveAll(rewindingFile); err != nil {
 		return err
@@ -155,20 +178,20 @@ func endRewinding() error {
 	return syncPath(".")
 }
 
-// clone copies p afresh. The old data stays until the new is whole, and known to be of p's reign.
+// clone copies p afresh. The old data serves until the new is whole and known to be of p's reign, and is then
+// set aside until the next clone, in case somebody wants rows that were never committed.
 func (n *node) clone(ctx context.Context, p primary, why error) error {
-	const spare = "copy"
 	if _, err := p.history(ctx); err != nil {
 		return err
 	}
 	slog.Warn("cloning", "primary", p.name, "token", p.token, "because", why)
-	if err := os.RemoveAll(spare); err != nil {
+	if err := os.RemoveAll(spareDir); err != nil {
 		return err
 	}
-	if err := n.tool(ctx, "pg_basebackup", "--dbname", conninfo(p.address), "--pgdata", spare, "--checkpoint", "fast", "--no-manifest"); err != nil {
+	if err := n.tool(ctx, "pg_basebackup", "--dbname", conninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {
 		return err
 	}
-	if err := p.isSourceOf(ctx, spare+"/reigns"); err != nil {
+	if err := p.isSourceOf(ctx, spareDir+"/reigns"); err != nil {
 		return err
 	}
 	if err := n.halt(ctx, killed); err != nil {
@@ -182,10 +205,13 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if exists(dataDir) {
 		swap = unix.RENAME_EXCHANGE
 	}
-	if err := unix.Renameat2(unix.AT_FDCWD, spare, unix.AT_FDCWD, dataDir, swap); err != nil {
+	if err := unix.Renameat2(unix.AT_FDCWD, spareDir, unix.AT_FDCWD, dataDir, swap); err != nil {
 		return fmt.Errorf("put the copy in place: %w", err)
 	}
-	if err := errors.Join(syncPath("."), endRewinding(), os.RemoveAll(spare)); err != nil {
+	if err := syncPath("."); err != nil {
+		return err
+	}
+	if err := endRewinding(); err != nil {
 		return err
 	}
 	return n.follow(ctx, p)

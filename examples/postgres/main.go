@@ -8,6 +8,7 @@
 //
 //	data/          PostgreSQL's
 //	data/reigns    the history of its WAL
+//	spare/         a clone that is being made, or the data that one has replaced
 //	promise        the latest that this node has made
 //	role.conf      whom it follows, or whose acknowledgements it needs
 //	rewinding      if present, pg_rewind may have left the data in pieces

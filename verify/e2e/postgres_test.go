@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,10 +29,13 @@ import (
 // applicationHost is where the test's own connections come from. It can reach a node that is cut off.
 const applicationHost = "127.255.0.1"
 
+var storm = flag.Duration("storm", 20*time.Second, "for how long PostgreSQL's nodes are crashed")
+
 // A database is three nodes of examples/postgres, and an application that tries to write to each of them.
 type database struct {
 	*cluster
 	dir   string
+	env   []string // Added to each node's.
 	nodes []*postgres
 
 	mu     sync.Mutex
@@ -53,8 +57,8 @@ type write struct {
 	acked      time.Time
 }
 
-func (c *cluster) database() *database {
-	d := &database{cluster: c, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
+func (c *cluster) database(env ...string) *database {
+	d := &database{cluster: c, env: env, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
 	c.t.Cleanup(func() { os.RemoveAll(d.dir) })
 	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && go build -o "$0/tenure-postgres" ./examples/postgres && mkdir "$0/pg1" && chown -R postgres "$0"`, d.dir, must(os.Executable()))
 	for i := range 3 {
@@ -79,6 +83,7 @@ func (d *database) script(n *postgres, args ...string) *exec.Cmd {
 		"TENURE_SERVERS=" + strings.Join(addresses(d.servers[:3]), ","),
 		"NODE=" + n.name, "NODE_DIR=" + filepath.Join(d.dir, n.name), "ADDRESS=" + n.address, "PEERS=" + strings.Join(peers, ","),
 	}
+	cmd.Env = append(cmd.Env, d.env...)
 	uid := must(strconv.Atoi(must(user.Lookup("postgres")).Uid))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: n.group}}
 	return cmd
@@ -251,6 +256,174 @@ func TestAcceptancePostgresDemotesAStandbyThatIsPromotedByHand(t *testing.T) {
 		return len(after) == 1 && after[0] > before[0]
 	})
 	d.whole()
+}
+
+// run has a node carry out some statements, one by one.
+func (d *database) run(n *postgres, statements ...string) {
+	d.t.Helper()
+	ctx := within(d.t, patience)
+	conn, err := n.connect(ctx)
+	check(d.t, err)
+	defer conn.Close(ctx)
+	for _, statement := range statements {
+		_, err := conn.Exec(ctx, statement)
+		check(d.t, err)
+	}
+}
+
+// diverge leaves a primary with rows that no standby has, for as long as it runs.
+func (d *database) diverge(primary *postgres) {
+	d.refuseStandbys(primary)
+	d.run(primary, "set synchronous_commit = local", "insert into writes select generate_series(-5000, -1)", "checkpoint")
+}
+
+func (d *database) refuseStandbys(n *postgres) {
+	check(d.t, os.WriteFile(d.path(n, "data/pg_hba.conf"), []byte("host all all 127.0.0.0/8 trust\n"), 0o600))
+	d.run(n, "select pg_reload_conf()")
+	for refused := 0; refused < 5; time.Sleep(100 * time.Millisecond) { // The reload is not waited for.
+		refused++
+		if len(n.column("select pg_terminate_backend(pid)::int from pg_stat_replication")) > 0 {
+			refused = 0
+		}
+	}
+}
+
+// allAgree waits until both standbys have just the primary's rows.
+func (d *database) allAgree(primary *postgres) {
+	d.t.Helper()
+	d.whole()
+	d.noRowIsLost(primary)
+	const query = "select id from writes order by id"
+	for _, n := range d.others(primary) {
+		eventually(d.t, n.name+" to have the primary's rows", func() bool { return slices.Equal(n.column(query), primary.column(query)) })
+	}
+}
+
+// directories tells each node's data from a clone, which is made beside it.
+func (d *database) directories() (inodes []uint64) {
+	for _, n := range d.nodes {
+		inodes = append(inodes, must(os.Stat(d.path(n, "data"))).Sys().(*syscall.Stat_t).Ino)
+	}
+	return inodes
+}
+
+func (n *postgres) startedAt() []int64 {
+	return n.column("select (extract(epoch from pg_postmaster_start_time()) * 1e6)::bigint")
+}
+
+func TestAcceptancePostgresRewindsAKilledPrimaryAndDisturbsNoStandby(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	standbys := d.others(first.node)
+	started := slices.Concat(standbys[0].startedAt(), standbys[1].startedAt())
+	directories := d.directories()
+	d.diverge(first.node)
+
+	// A backend that is busy does not notice that its postmaster has died, and could go on writing.
+	busy := must(first.node.connect(t.Context()))
+	defer busy.Close(t.Context())
+	backend := int(busy.PgConn().PID())
+	check(t, syscall.Kill(backend, syscall.SIGSTOP))
+	postmaster := first.node.column(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`)[0]
+	check(t, syscall.Kill(int(postmaster), syscall.SIGKILL))
+
+	second := d.primaryAfter(first.token)
+	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", backend)); err == nil {
+		t.Error("a backend of the old primary has outlived its reign")
+	}
+	first.node.prints(`(?s)stepping down.*the monitor hook.*msg=rewinding`)
+	stop()
+	d.allAgree(second.node)
+	equal(t, d.directories(), directories)
+	equal(t, slices.Concat(standbys[0].startedAt(), standbys[1].startedAt()), started)
+	d.noReignsOverlap(func(write) bool { return true })
+}
+
+// Two nodes that are promoted without hearing of each other take the same timeline, at the same place.
+func TestAcceptancePostgresTellsApartTwoReignsOnOneTimeline(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	const timeline = "select ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
+	lonely := d.others(first.node)[0]
+	d.refuseStandbys(lonely)
+	d.tenure("lease", "move", "postgres", lonely.name).succeeds()
+	eventually(t, "its promotion", func() bool { return len(lonely.column(timeline)) == 1 })
+	d.diverge(lonely)
+	reused := lonely.column(timeline)
+	token := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Token
+	for _, n := range d.others(lonely) {
+		// They get as far as to hear of the timeline, which is the first thing that a standby fetches.
+		n.prints(fmt.Sprintf(`msg=following .* token=%d\b`, token))
+		name := fmt.Sprintf("data/pg_wal/%08X.history", reused[0])
+		succeeding(t, "cp", "-a", d.path(lonely, name), d.path(n, name))
+	}
+
+	d.crash(lonely)
+	next := d.primaryAfter(token)
+	equal(t, next.node.column(timeline), reused)
+	d.start(lonely)
+	stop()
+	d.allAgree(next.node)
+}
+
+func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	primary := d.primaryAfter(0).node
+	stop()
+	standby := d.others(primary)[0]
+	for _, mishap := range []struct {
+		reason string
+		befall func()
+	}{
+		{"there is none", func() { succeeding(t, "find", d.path(standby, ""), "-mindepth", "1", "-delete") }},
+		{"a rewind did not finish", func() { succeeding(t, "touch", d.path(standby, "rewinding")) }},
+		{"no longer has the WAL", func() {
+			d.run(primary, "alter system set wal_keep_size = 0", "select pg_reload_conf()")
+			oldest := "select ('x' || right(min(name), 8))::bit(32)::int from pg_ls_waldir() where length(name) = 24"
+			needed := primary.column("select ((pg_current_wal_lsn() - '0/0') / 2^24)::int")[0]
+			eventually(t, "the WAL to be removed", func() bool {
+				d.run(primary, "select pg_switch_wal()", "checkpoint")
+				return primary.column(oldest)[0] > needed
+			})
+			d.run(primary, "alter system reset wal_keep_size", "select pg_reload_conf()")
+		}},
+	} {
+		d.crash(standby)
+		mishap.befall()
+		d.start(standby)
+		standby.prints("(?s)msg=cloning.*" + mishap.reason + ".*msg=following")
+		d.allAgree(primary)
+	}
+}
+
+// Faults come faster than failovers, rewinds and clones can finish.
+func TestAcceptancePostgresThroughAStormOfCrashes(t *testing.T) {
+	d := newCluster(t).founded().database("TENURE_TTL=2s")
+	stop := d.application()
+	d.primaryAfter(0)
+	for began := time.Now(); time.Since(began) < *storm; time.Sleep(rand.N(700 * time.Millisecond)) {
+		n := d.nodes[rand.N(len(d.nodes))]
+		switch rand.N(4) {
+		case 0:
+			d.crash(n)
+			d.start(n)
+		case 1:
+			d.tenure("lease", "move", "postgres", n.name, "--no-wait").exitCode()
+		default:
+			for _, pid := range n.column(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`) {
+				syscall.Kill(int(pid), syscall.SIGKILL)
+			}
+		}
+	}
+	d.whole()
+	lease := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{})
+	last := d.primaryAfter(max(lease.Token, 1) - 1)
+	stop()
+	d.allAgree(last.node)
+	d.noReignsOverlap(func(w write) bool { return w.replicated })
 }
 
 func TestAcceptancePostgres(t *testing.T) {

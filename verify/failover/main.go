@@ -7,8 +7,8 @@
 //	go run ./verify/failover
 //
 // Both systems get three coordinators, three databases with the same settings, synchronous replication and the
-// same application. The time is from just before the fault to the first commit that was sent after it. The
-// run fails if a committed row is missing at the end, or if the primary changes with no fault.
+// same application. The time is from just before the fault to the first commit of a new or restarted
+// primary. The run fails if a committed row is missing at the end, or if the primary changes with no fault.
 package main
 
 import (

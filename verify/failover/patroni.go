@@ -14,7 +14,8 @@ import (
 	"strings"
 )
 
-// patroniTimes are in seconds. The defaults are the least that Patroni 4 accepts. Debian 12's 3.0 does not check.
+// patroniTimes are in seconds. The defaults are the least that Patroni 4 accepts. Debian 12's 3.0 takes less, and
+// works down to a ttl of 5 and a retry_timeout of 2.
 type patroniTimes struct {
 	TTL          int `default:"20" help:"Patroni's ttl."`
 	LoopWait     int `default:"1" help:"Its loop_wait."`

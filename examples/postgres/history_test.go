@@ -1,0 +1,49 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestAReignIsReachedWithItsFirstRecord(t *testing.T) {
+	h := history{{}, {Token: 5, Start: 100}, {Token: 9, Start: 200}}
+	for end, reigns := range map[lsn]int{50: 1, 100: 1, 101: 2, 200: 2, 201: 3} {
+		if got := h.reached(end); !slices.Equal(got, h[:reigns]) {
+			t.Errorf("a WAL that ends at %d has reached %v", end, got)
+		}
+	}
+}
+
+func TestALaterReignCoversALongerWAL(t *testing.T) {
+	ascending := []position{{Reign: 5, End: 150}, {Reign: 5, End: 900}, {Reign: 9, End: 201}}
+	for i, p := range ascending {
+		for j, q := range ascending {
+			if p.covers(q) != (i >= j) {
+				t.Errorf("%+v covers %+v: %v", p, q, p.covers(q))
+			}
+		}
+	}
+}
+
+func TestRoutes(t *testing.T) {
+	primary := history{{}, {Token: 5, Start: 100}, {Token: 9, Start: 200}, {Token: 12, Start: 300}}
+	for name, test := range map[string]struct {
+		ours history
+		end  lsn
+		want route
+	}{
+		"in the primary's reign":             {primary, 900, byStreaming},
+		"just where the primary took over":   {primary[:3], 300, byStreaming},
+		"past that":                          {primary[:3], 301, byRewinding},
+		"two reigns behind":                  {primary[:2], 150, byStreaming},
+		"past the end of an earlier reign":   {primary[:2], 250, byRewinding},
+		"the same timeline, at the same LSN": {append(primary[:3:3], reign{Token: 11, Start: 300}), 310, byCloning},
+		"more timelines than the primary":    {append(primary[:3:3], reign{Token: 10, Start: 290}, reign{Token: 11, Start: 295}), 299, byCloning},
+	} {
+		if got := test.ours.routeTo(primary, test.end); got != test.want {
+			t.Errorf("%s: route %d, not %d", name, got, test.want)
+		}
+	}
+}

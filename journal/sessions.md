@@ -1,5 +1,8 @@
 # Sessions without gRPC
 
+The decision stands. [poller.md](poller.md) supersedes what is said here of goroutines for each connection: they have since been measured, and the poller's
+own share of the gain is smaller than this entry suggests. What was the *switchboard* and its *lines* is now `internal/server/sessions`, its poller and its connections.
+
 ## The problem
 
 The first full-size runs passed, but badly: a median renewal waited 13 to 16 ms, and the 99th percentile over 130 ms. Worse, leaders were
@@ -11,12 +14,12 @@ scheduler has no priorities, so in a burst Raft's heartbeats queued behind thous
 we did not trace one.
 
 The design had measured gRPC at 37 µs a message against 34 for raw TLS, and concluded that there was nothing to gain. The cost of a message was
-the wrong thing to compare. Both had goroutines for each connection, and the queue behind them is what makes the tail.
+the wrong thing to compare. Both had goroutines for each connection, and the queue behind them is what makes the tail. (Superseded: with plain frames, goroutines for each connection have a far shorter tail than gRPC had.)
 
 ## The options
 
 1. Tune gRPC. Its windows and buffers were already fixed and small.
-2. Plain frames with goroutines for each connection. That is what runs where there is no epoll. Not measured.
+2. Plain frames with goroutines for each connection. That is what runs where there is no epoll. Not measured then; [since, it was](poller.md).
 3. Plain frames, read by one goroutine that polls every connection every millisecond or two and written by a few. Chosen.
 
 A library for the third (gnet, nbio, netpoll) would own the listener, and we want gRPC on the same port. Ours is one file. `crypto/tls` works
@@ -45,7 +48,7 @@ puts renewals on heartbeats by default.
 
 ## What a second reader found
 
-Tests that hold a caller's bytes back and choose where to cut them (`switchboard_test.go`) found the first of these; reading suggested the rest.
+Tests that hold a caller's bytes back and choose where to cut them (`sessions_test.go`) found the first of these; reading suggested the rest.
 
 - **Calls that came with the preface waited for more bytes.** TLS had already read them from the kernel, so epoll had nothing to report.
   Plain text was not affected. A line now reads what TLS holds before it joins its poller.

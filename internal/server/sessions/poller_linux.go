@@ -20,7 +20,7 @@ import (
 
 const (
 	// A busy reader makes a pass over its connections this often, rather than being woken for each message.
-	// That is most of what the poller saves: the runtime's own would wake a thread for nearly every frame.
+	// The runtime's own poller cannot be paced so, and its scheduling is what this one saves.
 	passEvery = time.Millisecond
 	// A pass with a write in it costs every server a sync, so after one that found this many connections
 	// ready, which takes a fleet, the next comes twice as late.

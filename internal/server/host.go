@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/watch"
@@ -86,9 +87,8 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	if last := s.host.Load(); last != nil {
-		image.Trusted = last.store != nil && last.ending.snapshot != ""
-		image.CaughtUp = image.Trusted && last.replica.CaughtUp()
+	if last := s.host.Load(); last != nil && last.ending.snapshot != "" {
+		image.Trust = last.replica.Trust()
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
@@ -153,7 +153,7 @@ func corrupt(err error) bool {
 func (h *host) run(stop context.Context) *ending {
 	h.startWorkers()
 	h.inbox.open()
-	tick, intake := time.NewTicker(replica.TickEvery), time.NewTimer(time.Hour)
+	tick, intake := time.NewTicker(timing.Tick), time.NewTimer(time.Hour)
 	defer tick.Stop()
 	stopping, stoppingSince := stop.Done(), mono.Never
 	var intakeAt mono.Instant

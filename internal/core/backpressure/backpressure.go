@@ -17,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // Bounds are the lengths at which queues are full.
@@ -51,9 +52,6 @@ const (
 	shedShare = 4
 	// At most 16,000 calls a second from 4,000 sessions, which two cores can take beside the renewals.
 	exemptEvery = 250 * time.Millisecond
-	// Retry hints spread the callers that one event has refused over a fifth of a second.
-	minRetryHint = 50 * time.Millisecond
-	retrySpread  = 200 * time.Millisecond
 )
 
 const (
@@ -141,7 +139,7 @@ func (p *Policy) Unread(unsentBytes int) *pb.Refusal {
 
 // RetryHint draws how long a refused caller should wait.
 func (p *Policy) RetryHint() time.Duration {
-	return minRetryHint + time.Duration(p.Rand.Int64N(int64(retrySpread)+1))
+	return timing.MinRetryHint + time.Duration(p.Rand.Int64N(int64(timing.RetrySpread)+1))
 }
 
 func (p *Policy) refuse(message string) *pb.Refusal {

@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 func policy(b *Bounds) *Policy { return &Policy{Bounds: b, Rand: rand.New(rand.NewPCG(1, 2))} }
@@ -31,7 +32,7 @@ func TestEachQueueTakesCallsUntilItIsFull(t *testing.T) {
 			t.Errorf("%s: refused below the bound: %v", name, refusal)
 		}
 		refusal := rule.judge(rule.full)
-		if refusal.GetReason() != pb.Reason_OVERLOADED || refusal.RetryAfter.AsDuration() < minRetryHint {
+		if refusal.GetReason() != pb.Reason_OVERLOADED || refusal.RetryAfter.AsDuration() < timing.MinRetryHint {
 			t.Errorf("%s: at the bound the refusal is %v", name, refusal)
 		}
 	}

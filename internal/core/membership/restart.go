@@ -5,12 +5,9 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
-
-// GraceTime is how long a restarted server waits for the servers that could contradict it before it settles for a
-// bare majority. Those that are up answer within a few round trips.
-const GraceTime = 500 * time.Millisecond
 
 // Forgotten says what a disk has lost, given what it holds and what it was known to hold. It returns
 // "" if nothing.
@@ -43,5 +40,5 @@ func Merge(a, b *wire.Testimony) *wire.Testimony {
 // like one with a rolled-back disk, and an honest one must serve; strict would rather wait.
 func Vindicated(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
 	up := func(id uint64) bool { return id == self || confirmed(id) }
-	return MeetEveryMajority(c, confirmed) || !strict && waited >= GraceTime && Margin(up, Deciders(c)...) >= 0
+	return MeetEveryMajority(c, confirmed) || !strict && waited >= timing.RestartGrace && Margin(up, Deciders(c)...) >= 0
 }

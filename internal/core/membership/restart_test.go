@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -64,7 +65,7 @@ func TestVindicated(t *testing.T) {
 		verdict := func(waited time.Duration, strict bool) bool {
 			return Vindicated(c.config, 1, among(c.confirmed...), waited, strict)
 		}
-		got := [...]bool{verdict(0, true), verdict(GraceTime-1, false), verdict(time.Hour, true), verdict(GraceTime, false)}
+		got := [...]bool{verdict(0, true), verdict(timing.RestartGrace-1, false), verdict(time.Hour, true), verdict(timing.RestartGrace, false)}
 		if now := c.want == atOnce; got != [...]bool{now, now, now, c.want != never} {
 			t.Errorf("s1 of %v, confirmed by %v, should take part %s: %v", ids(c.config.Servers), c.confirmed, c.want, got)
 		}

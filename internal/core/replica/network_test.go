@@ -10,6 +10,7 @@ import (
 
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/verify/sim/world"
 )
@@ -66,7 +67,7 @@ func (s *script) disturb(c command) {
 	case "count": // FILTER. It shows how many parts pass it when all that was held is released, or within=DURATION.
 		spy := s.spy(c)
 		s.disturb(command{verb: "release"})
-		s.Run(max(replica.TickEvery, s.duration(cmp.Or(c.options["within"], "0"))))
+		s.Run(max(timing.Tick, s.duration(cmp.Or(c.options["within"], "0"))))
 		s.say("%d sent", spy.hits)
 	case "heal":
 		s.rules = nil

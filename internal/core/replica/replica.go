@@ -1,22 +1,18 @@
 // Package replica is one server's whole logic, with no clock, goroutine, socket or file: events go in,
 // and Flush says what must happen. A server runs one, and the simulator runs many in one thread.
 //
-// It joins the Raft library to the rules in lease, placement and membership. To follow a renewal, read
-// calls.go and then leader.go. The rest, one story to a file:
+// A Replica only routes each event to the parts that it concerns (events.go), and orders a flush. Each part is a
+// package that owns its state, and knows only those above it in this list:
 //
-//	consensus.go   feeding Raft, and what it wants stored, sent and applied
-//	log.go         the part of the log that is in memory
-//	election.go    when to campaign, and when to leave that to another
-//	timeout.go     how long a server may be silent
-//	delay.go       how slow each server's disk is
-//	transfer.go    handing leadership over
-//	recovery.go    what a restarted server may have forgotten
-//	relay.go       carrying a session's calls to the leader
-//	spread.go      when nodes should come through the followers
-//	gossip.go      what servers tell each other beside Raft
-//	stage.go       from spare to member, and on to retired or condemned
-//	reshape.go     the leader's part in a change of servers
-//	status.go      what operators and metrics see
+//	effects     what the host must do
+//	peers       the other servers: what each last said, who is alive, and the envelopes for them
+//	consensus   the Raft library, and the log in memory
+//	applier     the state in memory, and its way to the store
+//	latency     how slow each server's disk is
+//	lifecycle   may this disk take part, and whom may it vote for?
+//	election    when to campaign
+//	requests    open calls: admit, forward, and answer exactly once
+//	leader      one term as leader: ReadIndex batches, proposals, reshapes and transfers
 //
 // The replica never waits for a disk. It asks for writes and reads, and hears later that they are done.
 package replica
@@ -27,183 +23,244 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/state"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/election"
+	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/leader"
+	"tenure/internal/core/replica/lifecycle"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
 type Replica struct {
-	opts     Options
-	id       uint64
-	boot     uint64
-	now      mono.Instant
-	bootedAt mono.Instant
+	env      *effects.Env
+	self     *pb.Server
 	tickedAt mono.Instant
-	out      Effects
 
-	stage         pb.Description_Stage
-	known         *pb.Configuration // The newest heard of, which may be ahead of the one applied.
-	stopping      bool
-	stoppingSince mono.Instant
-	ended         bool
+	peers    *peers.Table
+	life     *lifecycle.Life
+	disks    *latency.Gauge
+	requests *requests.Table
+	spread   *leader.Spread
+	post     *leader.Post
 
-	// Nil until a state is installed.
-	raft  *raft.RawNode
-	log   *memoryLog
-	state *state.Memory
+	// Nil until a state is installed, and at a server that has started retired.
+	raft     *consensus.Node
+	state    *applier.Applier
+	election *election.Timer
 
-	clock  lease.Clock
-	counts Counts
-	disks
-	election
-	recovery
-	calls
-	relay
-	gossip
-	lead *leadership // Nil unless Raft calls this server leader.
+	lead    *leader.Term // Nil unless Raft calls this server leader.
+	leaders leaderCount
 }
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
-	opts.ElectionTimeout = cmp.Or(opts.ElectionTimeout, DefaultElectionTimeout)
-	r := &Replica{
-		opts: opts, id: disk.Identity.Id, boot: opts.Rand.Uint64() | 1, now: now, bootedAt: now, tickedAt: now,
-		known: disk.Identity.Configuration, state: disk.State, clock: lease.StartClock(now),
-		election: election{timeouts: adaptiveTimeout{base: opts.ElectionTimeout}, electableAt: now},
-		recovery: recovery{caughtUp: disk.CaughtUp},
-		calls:    calls{queries: map[uint64]*call{}},
-		relay:    relay{relayed: map[uint64]*call{}, served: map[ticketSource]uint64{}},
-		gossip:   gossip{peers: map[uint64]*peer{}},
+	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Rand: opts.Rand, Now: now}
+	r := &Replica{env: env, self: opts.Self, tickedAt: now, spread: leader.NewSpread(env, opts.Spread)}
+	timeout := cmp.Or(opts.ElectionTimeout, timing.ElectionTimeout)
+	var members *membership.State
+	if disk.State != nil {
+		members = &disk.State.Members
 	}
-	for _, t := range disk.Identity.Testimony {
-		r.peer(t.Server).testimony = t
+	r.peers = peers.New(env, disk.Identity.Configuration, members, timeout)
+	if disk.State != nil && !disk.Identity.Retired {
+		r.raft = consensus.Start(env, r.peers, disk.Log, disk.State.Applied, opts.LogCache)
+		r.state = applier.New(env, disk.State)
 	}
-	switch {
-	case disk.Identity.Retired:
-		r.stage = pb.Description_RETIRED
-	case disk.State != nil:
-		r.stage = pb.Description_PROVING
-		r.learn(r.state.Members.Config())
-		if r.startRaft(disk); disk.Trusted {
-			r.takePart()
-		}
-	case r.known != nil:
-		r.stage = pb.Description_JOINING
-	default:
-		r.stage = pb.Description_SPARE
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: opts.Strict, Trust: disk.Trust})
+	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
+	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
+	if r.raft != nil {
+		r.election = election.New(env, r.peers, r.raft, r.life, r.disks, timeout)
+	}
+	r.post = &leader.Post{
+		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Requests: r.requests, Spread: r.spread,
+		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger,
 	}
 	return r
 }
 
-// Tick lets time pass. The host calls it every TickEvery, and drops ticks rather than bunching them.
+// Tick lets time pass. The host calls it every timing.Tick, and drops ticks rather than bunching them.
 func (r *Replica) Tick(now mono.Instant) {
+	r.env.Now = now
 	gap := now.Sub(r.tickedAt)
-	r.now, r.tickedAt = now, now
-	if r.ended {
+	r.tickedAt = now
+	if r.life.Ended() {
 		return
 	}
-	r.watchDisk(gap)
-	if r.stage == pb.Description_PROVING {
-		r.tickProving()
-	} else if r.member() {
-		r.tickElection(gap)
+	if r.life.Applying() {
+		r.tickRaft(gap)
 	}
-	if r.lead != nil {
-		r.tickLeader()
+	r.requests.Tick()
+	if r.lead.InOffice() {
+		r.lead.WithdrawRefused()
 	}
-	r.tickCalls()
-	r.tickGossip()
+	gossipDue := r.peers.Tick(r.life.Stage() == pb.Description_RETIRED)
+	if gossipDue && r.life.Member() {
+		r.election.RepeatBallots()
+	}
+	r.life.Tick()
+}
+
+func (r *Replica) tickRaft(gap time.Duration) {
+	r.disks.Tick(gap)
+	steppedDown := r.election.Tick(gap)
+	if !r.life.Member() {
+		r.life.Verify()
+	}
+	if r.lead != nil && !steppedDown {
+		r.raft.Tick()
+	}
+	if r.stillLeads() {
+		r.lead.Tick()
+	}
 }
 
 // Flush does the work that the events since the last Flush call for, and returns its effects. Whatever
-// arrives between two flushes shares one quorum round and one log entry.
+// arrives between two flushes shares one ReadIndex batch and one log entry.
 func (r *Replica) Flush(now mono.Instant) Effects {
-	r.now, r.appliedBytes = now, 0
-	for again := r.applying(); again; again = r.applying() && r.raft.HasReady() {
-		if r.lead != nil {
-			r.flushLeader()
-		}
-		r.acknowledgeApplied()
-		if r.raft.HasReady() {
-			r.handleReady(r.raft.Ready())
-			r.flushAgain()
-		}
-		r.useCommitHint()
-		r.checkCaughtUp()
+	r.env.Now = now
+	if r.life.Applying() {
+		r.flushRaft()
 	}
-	if r.log != nil {
-		if r.out.Fetches = r.log.takeWanted(); len(r.out.Fetches) == len(r.log.fetching) {
-			r.fetchedAt = now
-		}
+	if r.raft != nil {
+		r.raft.TakeFetches()
 	}
-	r.flushGossip()
-	r.flushEnvelopes()
-	r.out.More = r.applying() && r.appliedBytes >= maxApplyBytes
-	out := r.out
-	r.out = Effects{}
+	if !r.life.Ended() && r.peers.Gossip(r.lead != nil, r.tell) {
+		r.life.Join()
+	}
+	r.peers.Seal()
+	out := r.env.Out
+	r.env.Out = Effects{}
 	return out
 }
 
-// flushAgain lets the leader act on what Raft has just reported, without waiting for another event.
-func (r *Replica) flushAgain() {
-	if r.lead != nil && !r.ended {
+func (r *Replica) flushRaft() {
+	r.state.BeginFlush()
+	for again := true; again; again = r.raft.HasReady() {
 		r.flushLeader()
+		r.resumeApplying()
+		if r.raft.HasReady() {
+			r.takeReady()
+			r.flushLeader() // To act on what Raft has just reported, without waiting for another event.
+		}
+		if r.life.Member() {
+			r.raft.UseCommitHint(r.peers.Hint())
+		}
+		r.life.CheckCaughtUp(r.lead.InOffice())
+	}
+	r.env.Out.More = r.state.Tired()
+}
+
+func (r *Replica) flushLeader() {
+	if r.stillLeads() {
+		r.lead.Flush()
 	}
 }
 
-// Stop begins a graceful stop: sessions are sent elsewhere, and a leader hands over.
-func (r *Replica) Stop() { r.stopping, r.stoppingSince, r.gossipNow = true, r.now, true }
-
-// Idle reports whether stopping now would cost nobody anything.
-func (r *Replica) Idle() bool { return r.lead == nil && r.open == [pb.Classes]int{} }
-
-// Close refuses every open call, and returns the last effects.
-func (r *Replica) Close(now mono.Instant) Effects {
-	r.now, r.ended = now, true
-	r.refuseAll()
-	return r.Flush(now)
-}
-
-func (r *Replica) member() bool { return r.stage == pb.Description_MEMBER && !r.ended }
-
-// applying includes a server that is proving. It hears no Raft message, but applies what its own log
-// shows to be committed: its state may name servers that have since been switched off for good.
-func (r *Replica) applying() bool { return r.member() || r.stage == pb.Description_PROVING && !r.ended }
-
-// leaseTime reads the clock by which leases run out.
-func (r *Replica) leaseTime() mono.Instant { return r.clock.Read(r.now) }
-
-// upTo draws a duration from zero to d.
-func (r *Replica) upTo(d time.Duration) time.Duration {
-	return time.Duration(r.opts.Rand.Int64N(int64(d) + 1))
-}
-
-func (r *Replica) note(level slog.Level, message string, args ...any) {
-	r.out.Notes = append(r.out.Notes, Note{level, message, args})
-}
-
-// Receive takes an envelope from another server.
-func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
-	r.now = now
-	if r.stage == pb.Description_SPARE && e.To == r.id {
-		r.acceptInvitation(e.Gossip.GetConfiguration())
+// stillLeads looks again, since Raft must not be asked for anything in a term that has ended.
+func (r *Replica) stillLeads() bool {
+	if r.lead != nil {
+		r.observeRole()
 	}
-	if r.ended || r.known == nil || e.ClusterId != r.known.ClusterId || e.To != r.id || e.From == r.id || e.From == raft.None {
+	return r.lead != nil
+}
+
+func (r *Replica) takeReady() {
+	r.observeRole()
+	committed, confirmed := r.raft.Ready()
+	if len(committed) > 0 {
+		r.apply(committed)
+		r.resumeApplying()
+	}
+	for i := 0; i < len(confirmed) && r.lead != nil; i++ {
+		r.lead.Confirmed(confirmed[i])
+	}
+}
+
+// observeRole tells every part of a change of leader or term.
+func (r *Replica) observeRole() {
+	was := r.raft.Observe()
+	role := r.raft.Role()
+	if role == was {
 		return
 	}
-	p := r.hear(e)
-	// A removed server may have any term, and must not be able to raise ours.
-	if !r.removed(p) {
-		for _, m := range e.Raft {
-			r.step(p, m)
+	r.election.RoleChanged(was)
+	var unserved []*requests.Call
+	if r.lead != nil {
+		unserved = r.lead.End()
+		r.lead = nil
+	}
+	r.requests.Follow(role, unserved)
+	if r.raft.Leads() {
+		r.lead = r.post.Begin(role.Term)
+		r.requests.Lead(r.lead)
+	}
+	if role.Leader != raft.None {
+		r.post.Led(role.Leader)
+		r.leaders.note(role.Term)
+		r.requests.Reroute()
+	}
+}
+
+func (r *Replica) apply(entries []*raftpb.Entry) {
+	var writes []*requests.Call
+	for _, e := range entries {
+		before := r.state.Members
+		calls := r.lead.Applying(e)
+		answers := r.state.ApplyEntry(e, calls != nil)
+		if r.state.Members != before {
+			r.reconfigure(before.Config())
+		}
+		if r.lead != nil {
+			writes = append(writes, r.lead.Applied(e, calls, answers)...)
 		}
 	}
-	for _, c := range e.Calls {
-		r.takeRelayed(p, c)
+	update := r.state.Store()
+	r.requests.Storing(writes)
+	if r.lead.InOffice() {
+		r.lead.Changed(update.Changes)
 	}
-	for _, reply := range e.Replies {
-		r.takeReply(reply)
+}
+
+func (r *Replica) resumeApplying() {
+	if r.state.HasRoom() {
+		r.raft.AcknowledgeApplied()
+	}
+}
+
+// reconfigure puts in force what an entry has done to the membership.
+func (r *Replica) reconfigure(before *pb.Configuration) {
+	r.peers.GossipNow()
+	config := r.state.Members.Config()
+	if config == before {
+		return
+	}
+	r.raft.Reconfigure(before, config)
+	r.life.Learn(config)
+	if leader := r.raft.Role().Leader; before.Server(leader) != nil && r.peers.Known().Server(leader) == nil {
+		r.election.Lose(leader) // It was elected just in time to commit its own removal.
+	}
+	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
+}
+
+// tell has each part add what it has to say to another server.
+func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
+	r.life.Tell(p, g)
+	r.disks.Tell(g)
+	if r.election != nil {
+		r.election.Tell(p, g)
+	}
+	if r.lead != nil {
+		r.lead.Tell(p, g)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/watch"
 )
@@ -58,7 +59,9 @@ func (s *Server) boot(disk replica.Disk) {
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
 	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, awayAt: map[*Server]Time{}, bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
-	disk.SyncTime = s.syncTime().Min
+	if disk.State != nil && !disk.Identity.Retired {
+		disk.SyncTime = s.syncTime().Min
+	}
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
@@ -69,11 +72,11 @@ func (s *Server) boot(disk replica.Disk) {
 		if h.host == h && h.paused {
 			h.awake(tick)
 		} else if h.host == h {
-			h.w.After(h.until(h.Clock().Add(replica.TickEvery)), tick)
+			h.w.After(h.until(h.Clock().Add(timing.Tick)), tick)
 			h.tick()
 		}
 	}
-	s.w.After(s.w.Draw(Range{0, replica.TickEvery}), tick)
+	s.w.After(s.w.Draw(Range{0, timing.Tick}), tick)
 }
 
 // after gives the replica an event, if it is still there by then.
@@ -112,7 +115,7 @@ func (h *host) flush() {
 
 func (h *host) tick() {
 	h.watchPresence()
-	if gap := h.w.now - h.tickedAt; gap > 2*replica.TickEvery || h.Timeless {
+	if gap := h.w.now - h.tickedAt; gap > 2*timing.Tick || h.Timeless {
 		h.lostTime += gap
 	}
 	h.tickedAt = h.w.now

@@ -67,7 +67,6 @@ func (h *host) install(s *store) {
 	h.disk.install(s)
 	h.w.stored(h.Server, s)
 	disk := h.disk.load()
-	disk.Trusted = h.store != nil
-	disk.CaughtUp = disk.Trusted && h.replica.CaughtUp()
+	disk.Trust = h.replica.Trust()
 	h.boot(disk)
 }

@@ -1,4 +1,5 @@
-package replica
+// Package effects is what a replica asks of its host.
+package effects
 
 import (
 	"log/slog"
@@ -9,70 +10,25 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/backpressure"
-	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
 
-// TickEvery is how often the host calls Tick.
-const TickEvery = 5 * time.Millisecond
+// An Env is all that the parts of a replica share.
+type Env struct {
+	ID   uint64 // This server's.
+	Boot uint64 // Drawn anew for each replica, so that nothing meant for an earlier one is taken for its own.
+	Rand *rand.Rand
 
-// DefaultElectionTimeout is argued in journal/elections.md.
-const DefaultElectionTimeout = 100 * time.Millisecond
-
-type Options struct {
-	// This server's name, zone and addresses. Its id comes from the Identity.
-	Self *pb.Server
-	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.
-	ElectionTimeout time.Duration
-	// Never settle for a bare majority's word after a restart.
-	Strict bool
-	// Keep the fleet spread over the voters, rather than only once the leader's link is full.
-	Spread bool
-	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
-	Linger time.Duration
-	// How many bytes of applied entries stay in memory for followers. Zero means the default.
-	LogCache int
-	// When calls are refused for load. Nil means the default.
-	Bounds *backpressure.Bounds
-	Rand   *rand.Rand
-	// The wall clock at New. It is used only to raise a restored cluster's revision.
-	Wall time.Time
+	Now mono.Instant // Of the event in hand.
+	Out Effects      // Since the last flush.
 }
 
-// Disk is what a replica starts from.
-type Disk struct {
-	Identity *wire.Identity
-	// Nil until a first state has been installed; the rest is then empty too.
-	State *state.Memory
+func (e *Env) Since(t mono.Instant) time.Duration { return e.Now.Sub(t) }
 
-	Hard *raftpb.HardState
-	// The last entry cut from the log, and after it the first entry of each term.
-	Base  *wire.EntryID
-	Terms []*wire.EntryID
-	// Every entry after State.Applied.
-	Entries []*raftpb.Entry
-
-	// A member has just exchanged its state for a snapshot. Its disk was never out of its process's
-	// hands, so it need not be confirmed again, which a leader that waits for it could not do.
-	Trusted bool
-	// And it had caught up; see Replica.CaughtUp.
-	CaughtUp bool
-
-	// How long the disk took over a sync just now.
-	SyncTime time.Duration
-}
-
-// A Request is a call and where it came from.
-type Request struct {
-	Session uint64 // Any number that the host likes; it comes back in the Reply.
-	Call    *pb.Call
-	// A plain call is redirected, where a session's would be relayed.
-	Plain bool
-	// For a reshape: who asks, and what answered at each address.
-	By        string
-	Sightings []membership.Sighting
+func (e *Env) Note(level slog.Level, message string, args ...any) {
+	e.Out.Notes = append(e.Out.Notes, Note{level, message, args})
 }
 
 // Effects is what the host must do. Each list is in order, and so are successive Effects. Nothing in it

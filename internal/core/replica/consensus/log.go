@@ -1,13 +1,15 @@
-package replica
+package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/wire"
 )
@@ -35,10 +37,9 @@ type memoryLog struct {
 	wanted    []uint64
 }
 
-func newMemoryLog(disk Disk) *memoryLog {
-	applied := disk.State.Applied
+func newMemoryLog(disk Log, applied *wire.EntryID, config *pb.Configuration) *memoryLog {
 	l := &memoryLog{
-		initial: membership.ConfState(disk.State.Members.Config()),
+		initial: membership.ConfState(config),
 		base:    disk.Base, terms: slices.Clone(disk.Terms), last: applied.Index,
 	}
 	l.append(disk.Entries)
@@ -46,18 +47,20 @@ func newMemoryLog(disk Disk) *memoryLog {
 	if term < applied.Term { // A snapshot came from a term that we had not seen.
 		term, vote = applied.Term, raft.None
 	}
-	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(committedAtStart(disk))}
+	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(committedAtStart(disk, applied.Index))}
 	return l
 }
 
 // committedAtStart is the highest index that a disk proves committed. A leader proposes a configuration
 // entry only after applying the one before, so all but the last in a log are committed. A server that
 // started from less could count votes by a configuration two changes old.
-func committedAtStart(disk Disk) uint64 {
-	commit, newest := max(disk.Hard.GetCommit(), disk.State.Applied.Index), uint64(0)
+func committedAtStart(disk Log, applied uint64) uint64 {
+	commit := max(disk.Hard.GetCommit(), applied)
+	var newest uint64
 	for _, e := range disk.Entries {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
-			commit, newest = max(commit, newest), e.GetIndex()
+			commit = max(commit, newest)
+			newest = e.GetIndex()
 		}
 	}
 	return commit
@@ -93,8 +96,6 @@ func (l *memoryLog) idAt(index uint64) *wire.EntryID {
 	return &wire.EntryID{Index: index, Term: term}
 }
 
-func (l *memoryLog) end() *wire.EntryID { return l.idAt(l.last) }
-
 func (l *memoryLog) holds(id *wire.EntryID) bool {
 	term, err := l.Term(id.GetIndex())
 	return err == nil && term == id.GetTerm()
@@ -113,7 +114,8 @@ func (l *memoryLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 	}
 	if !slices.Contains(l.fetching, lo) && len(l.fetching) < maxPages {
-		l.fetching, l.wanted = append(l.fetching, lo), append(l.wanted, lo)
+		l.fetching = append(l.fetching, lo)
+		l.wanted = append(l.wanted, lo)
 	}
 	return nil, raft.ErrCompacted
 }
@@ -125,15 +127,17 @@ func cut(entries []*raftpb.Entry, lo, hi, maxSize uint64) []*raftpb.Entry {
 		return nil
 	}
 	to := from + 1
-	for size := uint64(sizeOf(entries[from])); to < len(entries) && entries[to].GetIndex() < hi; to++ {
-		if size += uint64(sizeOf(entries[to])); size > maxSize {
+	for size := uint64(SizeOf(entries[from])); to < len(entries) && entries[to].GetIndex() < hi; to++ {
+		size += uint64(SizeOf(entries[to]))
+		if size > maxSize {
 			break
 		}
 	}
 	return entries[from:to:to]
 }
 
-func sizeOf(entries ...*raftpb.Entry) (size int) {
+// SizeOf is the memory that entries take.
+func SizeOf(entries ...*raftpb.Entry) (size int) {
 	for _, e := range entries {
 		size += len(e.Data) + entryOverhead
 	}
@@ -146,9 +150,12 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 		return
 	}
 	first := entries[0].GetIndex()
+	if first > l.last+1 {
+		panic(fmt.Sprintf("entry %d appended after %d", first, l.last))
+	}
 	if first <= l.last {
 		keep := len(l.tail) - int(l.last+1-first)
-		l.tailBytes -= sizeOf(l.tail[keep:]...)
+		l.tailBytes -= SizeOf(l.tail[keep:]...)
 		l.tail = slices.Clone(l.tail[:keep]) // Raft may still hold the old slice.
 	}
 	l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index >= first })
@@ -157,39 +164,55 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 			l.terms = append(l.terms, &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
 		}
 	}
-	l.tail, l.tailBytes = append(l.tail, entries...), l.tailBytes+sizeOf(entries...)
+	l.tail = append(l.tail, entries...)
+	l.tailBytes += SizeOf(entries...)
 	l.last = entries[len(entries)-1].GetIndex()
 }
 
 // evict drops applied entries from memory while the tail is over its size.
 func (l *memoryLog) evict(applied uint64, size int) {
 	for l.tailBytes > size && l.tail[0].GetIndex() <= applied {
-		l.tailBytes, l.tail = l.tailBytes-sizeOf(l.tail[0]), l.tail[1:]
+		l.tailBytes -= SizeOf(l.tail[0])
+		l.tail = l.tail[1:]
 	}
 }
 
-func (l *memoryLog) takeWanted() (wanted []uint64) {
-	wanted, l.wanted = l.wanted, nil
-	return wanted
+// TakeFetches asks the host for the entries that Raft has wanted and not found.
+func (n *Node) TakeFetches() {
+	if len(n.log.wanted) == len(n.log.fetching) {
+		n.fetchedAt = n.env.Now // None was under way before.
+	}
+	n.env.Out.Fetches = n.log.wanted
+	n.log.wanted = nil
 }
 
 // Fetched takes entries read from the log, or none if they have been trimmed.
-func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) {
-	l := r.log
-	r.fetchedAt = r.now
+func (n *Node) Fetched(from uint64, entries []*raftpb.Entry) {
+	l := n.log
+	n.fetchedAt = n.env.Now
 	l.fetching = slices.DeleteFunc(l.fetching, func(index uint64) bool { return index == from })
-	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() > r.state.Applied.Index })
+	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() > n.applied })
 	if len(entries) > 0 {
 		l.pages = append(l.pages[max(0, len(l.pages)+1-maxPages):], entries)
 	}
 }
 
-// Trimmed notes that the log on disk now starts after base. The host may trim, within its own limit in
-// bytes, whatever the state has synced and Status does not name as needed.
-func (r *Replica) Trimmed(base *wire.EntryID) {
-	l := r.log
-	if l != nil && base.Index > l.base.Index { // A server that started retired has no log in memory.
-		l.base, l.pages = base, nil
-		l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index <= base.Index })
+// Trimmed notes that the log on disk now starts after base.
+func (n *Node) Trimmed(base *wire.EntryID) {
+	l := n.log
+	if base.Index <= l.base.Index {
+		return
 	}
+	if base.Index > n.applied {
+		panic(fmt.Sprintf("the log is trimmed through entry %d, and only %d is applied", base.Index, n.applied))
+	}
+	l.base = base
+	l.pages = nil
+	l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index <= base.Index })
 }
+
+func (n *Node) Base() uint64                    { return n.log.base.Index }
+func (n *Node) Last() uint64                    { return n.log.last }
+func (n *Node) End() *wire.EntryID              { return n.log.idAt(n.log.last) }
+func (n *Node) Holds(id *wire.EntryID) bool     { return n.log.holds(id) }
+func (n *Node) IDAt(index uint64) *wire.EntryID { return n.log.idAt(index) }

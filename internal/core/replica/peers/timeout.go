@@ -1,14 +1,15 @@
-package replica
+package peers
 
 import (
 	"time"
 
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 const (
 	// A silence shorter than this was a hiccup. The timeout stretches over one at once, up to a point.
-	maxHiccup, maxStretchAtOnce = time.Second, 5
+	maxHiccup = time.Second
 	// A stretch is kept for at least this long, and then halves.
 	minStretchLife = 5 * time.Second
 )
@@ -32,7 +33,8 @@ func (t *adaptiveTimeout) at(now mono.Instant) time.Duration {
 
 // learn takes a silence that has just ended.
 func (t *adaptiveTimeout) learn(now mono.Instant, silence time.Duration) {
-	current, enough := t.at(now), silence*3/2
+	current := t.at(now)
+	enough := silence * 3 / 2
 	if enough <= max(t.base, current/2) {
 		return // It gives no reason to keep the present stretch.
 	}
@@ -41,7 +43,7 @@ func (t *adaptiveTimeout) learn(now mono.Instant, silence time.Duration) {
 		most = current // It has been counted, as the silence of some other server.
 	}
 	if silence < maxHiccup {
-		most = max(most, maxStretchAtOnce*t.base)
+		most = max(most, timing.MaxStretchAtOnce*t.base)
 	}
 	t.stretched = max(current, min(enough, most))
 	t.learntAt = now

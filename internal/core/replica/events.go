@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/lifecycle"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/wire"
+)
+
+// Submit takes a call from one of this server's callers. It is answered by exactly one Reply.
+func (r *Replica) Submit(now mono.Instant, req Request) {
+	r.env.Now = now
+	r.requests.Submit(req)
+}
+
+// Receive takes an envelope from another server.
+func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
+	r.env.Now = now
+	if e.To != r.env.ID {
+		return
+	}
+	r.life.Invite(e.Gossip.GetConfiguration())
+	if known := r.peers.Known(); r.life.Ended() || known == nil || e.ClusterId != known.ClusterId || e.From == r.env.ID || e.From == raft.None {
+		return
+	}
+	p, restarted := r.peers.Hear(e, r.raft.Role().Leader)
+	if restarted && r.election != nil {
+		r.election.PeerRestarted()
+	}
+	if e.Gossip != nil {
+		r.hearGossip(p, e)
+	}
+	// A removed server may have any term, and must not be able to raise ours.
+	if !r.peers.Removed(p) {
+		for _, m := range e.Raft {
+			r.step(p, m)
+		}
+	}
+	for _, c := range e.Calls {
+		r.requests.TakeRelayed(p, c)
+	}
+	for _, reply := range e.Replies {
+		r.requests.TakeReply(reply)
+	}
+}
+
+func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
+	r.spread.Hear(time.Duration(e.Gossip.SpreadNanos))
+	r.life.Hear(p, e)
+	if r.life.Ended() || r.life.Stage() == pb.Description_RETIRED {
+		r.standDown()
+	} else if r.life.Member() {
+		r.election.HearClaim(p)
+	}
+}
+
+// step hands Raft a message from another server, if every part allows it. To lose one is always safe.
+func (r *Replica) step(p *peers.Peer, encoded []byte) {
+	if !r.life.Member() {
+		return
+	}
+	m := r.raft.Decode(p.ID, encoded)
+	if m == nil {
+		return
+	}
+	r.life.Examine(m, r.lead.InOffice())
+	if r.life.Ended() {
+		r.standDown()
+		return
+	}
+	if !r.life.Screen(m) || !r.raft.Takes(m) || r.election.Ignores(m) {
+		return
+	}
+	r.life.NoteSynced(m)
+	r.raft.Step(m)
+	if fromLeader := r.election.Heard(m); fromLeader {
+		r.state.Served()
+	}
+}
+
+// standDown is for a server that will not serve again under this id.
+func (r *Replica) standDown() {
+	r.lead = nil
+	r.requests.Follow(r.raft.Role(), nil)
+	r.requests.RefuseAll()
+}
+
+// Disconnected notes that a server closed its connection. If it was the leader it is probably dead, and
+// there is no need to wait.
+func (r *Replica) Disconnected(now mono.Instant, id uint64) {
+	r.env.Now = now
+	r.peers.HungUp(id)
+	if r.life.Member() {
+		r.election.Lose(id)
+	}
+}
+
+// Unreachable notes that entries for a server were dropped.
+func (r *Replica) Unreachable(id uint64) {
+	if r.lead != nil {
+		r.raft.Unreachable(id)
+	}
+}
+
+// Stranger notes that another server than the one wanted answers at its address.
+func (r *Replica) Stranger(now mono.Instant, wanted uint64, found *pb.Description) {
+	r.peers.Stranger(now, wanted, found)
+}
+
+// Appended notes that the oldest n Appends are synced.
+func (r *Replica) Appended(now mono.Instant, n int) {
+	r.env.Now = now
+	if n > 0 {
+		r.disks.Synced()
+		r.raft.Appended(n, r.life.Member())
+	}
+}
+
+// Stored notes that the oldest Update is in the store, and takes the answers to its writes.
+func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
+	r.env.Now = now
+	r.state.Stored()
+	r.requests.Stored(answers)
+}
+
+// Queried takes the store's answer to a Query.
+func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
+	r.env.Now = now
+	r.state.Queried()
+	r.requests.Queried(ticket, a)
+}
+
+// Fetched takes entries read from the log, or none if they have been trimmed.
+func (r *Replica) Fetched(from uint64, entries []*raftpb.Entry) { r.raft.Fetched(from, entries) }
+
+// Trimmed notes that the log on disk now starts after base. The host may trim, within its own limit in
+// bytes, whatever the state has synced and Status does not name as needed.
+func (r *Replica) Trimmed(base *wire.EntryID) {
+	if r.raft != nil {
+		r.raft.Trimmed(base)
+	}
+}
+
+// Reserve binds a spare to a cluster that is about to be founded. The host answers once the Identity
+// that follows is saved.
+func (r *Replica) Reserve(first *pb.Configuration) *pb.Refusal { return r.life.Reserve(first) }
+
+// Found returns the configuration with which the host should install a first state, as it would a
+// snapshot. It returns nil if this server has a state, or will get one from those that have gone ahead.
+func (r *Replica) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
+	return r.life.Found(cluster)
+}
+
+// Downloading notes how far the host's download has got; nil if there is none.
+func (r *Replica) Downloading(d *pb.Download) { r.life.Downloading(d) }
+
+// Wants reports whether a snapshot may be installed.
+func (r *Replica) Wants(now mono.Instant, index uint64) bool {
+	r.env.Now = now
+	return r.life.Wants(index)
+}
+
+// Trust is for the replica that starts from that snapshot.
+func (r *Replica) Trust() lifecycle.Trust { return r.life.Trust() }
+
+// Stop begins a graceful stop: sessions are sent elsewhere, and a leader hands over.
+func (r *Replica) Stop() {
+	r.disks.Stop()
+	r.peers.GossipNow()
+}
+
+// Idle reports whether stopping now would cost nobody anything.
+func (r *Replica) Idle() bool { return r.lead == nil && r.requests.Empty() }
+
+// Close refuses every open call, and returns the last effects.
+func (r *Replica) Close(now mono.Instant) Effects {
+	r.env.Now = now
+	r.life.Close()
+	r.requests.RefuseAll()
+	return r.Flush(now)
+}

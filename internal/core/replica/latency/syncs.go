@@ -1,0 +1,43 @@
+package latency
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+)
+
+// syncTimes remembers how long the last few writes to the log took.
+type syncTimes struct {
+	recent  [9]time.Duration // The newest first.
+	endedAt mono.Instant
+	// The median, which a stall or two does not move.
+	usual time.Duration
+}
+
+func newSyncTimes(usual time.Duration) syncTimes {
+	s := syncTimes{usual: usual}
+	for i := range s.recent {
+		s.recent[i] = usual
+	}
+	return s
+}
+
+func (s *syncTimes) add(now mono.Instant, took time.Duration) {
+	copy(s.recent[1:], s.recent[:])
+	s.recent[0] = took
+	s.endedAt = now
+	sorted := s.recent
+	slices.Sort(sorted[:])
+	s.usual = sorted[len(sorted)/2]
+}
+
+// expected counts a write that has only just ended, or the first of several equally slow disks to finish
+// would look quick to those that have not.
+func (s *syncTimes) expected(now mono.Instant) time.Duration {
+	if now.Sub(s.endedAt) < timing.Stall {
+		return max(s.usual, s.recent[0])
+	}
+	return s.usual
+}

@@ -1,0 +1,128 @@
+package leader
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+)
+
+const (
+	commitSampleEvery = timing.Gossip
+	lagWindow         = 1200 // A minute of samples.
+	// What a server says of its progress is one round of gossip old, in which a busy leader commits about this
+	// many entries.
+	newLeaderSlack = 256
+)
+
+// followers follows how well the other servers keep up.
+type followers struct {
+	*Post
+	commits   []commitAt // The last lagWindow of them, to turn a position into a time.
+	keepingUp map[uint64]mono.Instant
+	// Since when we could have expected to hear from every server of the configuration.
+	expectedSince mono.Instant
+}
+
+type commitAt struct {
+	index uint64
+	at    mono.Instant
+}
+
+// track notes who is keeping up.
+func (f *followers) track() {
+	if n := len(f.commits); n == 0 || f.Env.Since(f.commits[n-1].at) >= commitSampleEvery {
+		f.commits = append(f.commits[max(0, n+1-lagWindow):], commitAt{f.Raft.Hard().GetCommit(), f.Env.Now})
+	}
+	for _, s := range f.State.Members.Config().Servers {
+		switch {
+		case !f.current(s.Id):
+			delete(f.keepingUp, s.Id)
+		case !f.keepsUp(s.Id):
+			f.keepingUp[s.Id] = f.Env.Now
+		}
+	}
+}
+
+func (f *followers) current(id uint64) bool {
+	g := f.Peers.Get(id).Gossip
+	lag, known := f.lag(g.GetStored())
+	return id == f.Env.ID || f.Peers.Live(id) && g.GetStage() == pb.Description_MEMBER && known && lag <= f.maxLag(id)
+}
+
+func (f *followers) keepsUp(id uint64) bool {
+	_, is := f.keepingUp[id]
+	return is
+}
+
+// maxLag asks of a server that it does not fall behind, and not that it is quick.
+func (f *followers) maxLag(id uint64) time.Duration {
+	sync := max(f.Disks.UsualCommit(), f.Disks.UsualSync(id))
+	return max(membership.MaxLag, 2*sync+f.Peers.Timeout())
+}
+
+// lag says how long ago the commit index passed a position, up to about a minute. If that was before
+// we began to look, it may have been any time longer.
+func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
+	commits := f.commits
+	switch passed := sort.Search(len(commits), func(i int) bool { return commits[i].index > position }); {
+	case passed == len(commits):
+		return 0, true
+	case passed == 0 && position+newLeaderSlack < commits[0].index:
+		return f.Env.Since(commits[0].at), false
+	default:
+		return f.Env.Since(commits[passed].at), true
+	}
+}
+
+func (f *followers) health(id uint64) membership.Health {
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
+	if f.keepsUp(id) {
+		h.KeepingUpSince = f.keepingUp[id]
+	}
+	if !f.Peers.Live(id) {
+		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
+	}
+	return h
+}
+
+func (f *followers) progress(s *pb.Server) *pb.Progress {
+	g, health := f.Peers.Get(s.Id).Gossip, f.health(s.Id)
+	stored := g.GetStored()
+	if s.Id == f.Env.ID {
+		stored = f.State.StoredIndex()
+	}
+	commit := f.Raft.Hard().GetCommit()
+	lag, _ := f.lag(stored)
+	p := &pb.Progress{
+		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id), Download: g.GetDownload(),
+		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
+		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
+	}
+	switch {
+	case p.Ready:
+	case health.Spare != nil:
+		p.Reason = "it has lost its data, and a spare answers at its address"
+	case !p.Live:
+		p.Reason = "it does not answer at " + s.RaftAddress
+	case p.Download.GetTrouble() != "":
+		p.Reason = "its download is in trouble: " + p.Download.Trouble
+	case p.Download != nil && p.Download.Index != 0 && p.Download.Index < f.Raft.Base():
+		p.Reason = "the log has outrun its download and passed the size limit; it needs a faster link, fewer writes, or a higher limit"
+	case p.Download != nil || g.GetStage() == pb.Description_JOINING:
+		p.Reason = "it is downloading a snapshot"
+	case f.Disks.Delay(s.Id) > timing.Stall:
+		p.Reason = "its disk is slow or has stalled, or it is stopping"
+	case !health.KeepingUp():
+		p.Reason = fmt.Sprintf("it is %d entries behind", p.LagEntries)
+	default:
+		p.Reason = "it has only just caught up"
+	}
+	return p
+}

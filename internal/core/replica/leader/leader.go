@@ -1,0 +1,196 @@
+// Package leader serves as leader, for one term.
+//
+// A call that changes the state goes in the log, and is answered when it is applied (proposals.go). Any other
+// waits for a ReadIndex batch that begins after it arrived, and is answered from the state (readindex.go). No
+// clock is trusted to say that we still lead. Which way each call goes, and its answer, is in desk.go.
+package leader
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
+)
+
+// The log is slow while entries wait this long to be applied.
+const slowCommit = 250 * time.Millisecond
+
+// A Post is what a leader works with, and the little that it leaves to this server's next term.
+type Post struct {
+	Env      *effects.Env
+	Peers    *peers.Table
+	Raft     *consensus.Node
+	State    *applier.Applier
+	Disks    *latency.Gauge
+	Requests *requests.Table
+	Spread   *Spread
+	// The wall clock, which is used only to raise a restored cluster's revision.
+	Wall func() time.Time
+	// How long to stay in each phase of a reshape.
+	Linger time.Duration
+
+	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
+	ahead     uint64
+}
+
+// Ahead is how many calls have been refused for having seen a revision that the cluster lacks.
+func (p *Post) Ahead() uint64 { return p.ahead }
+
+// Led notes that a server has come to lead, and so is worth handing over to again.
+func (p *Post) Led(id uint64) { delete(p.transfers, id) }
+
+// A Term is one term as leader. Nothing in it survives the term, which is why an expiry or a suspicion can
+// reach the log only in the term that decided it.
+type Term struct {
+	*Post
+	number uint64
+	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
+	desk *desk
+
+	readIndex readIndex
+	proposals proposals
+	followers followers
+	reshape   reshaper
+	transfer  transferrer
+}
+
+func (p *Post) Begin(term uint64) *Term {
+	if p.transfers == nil {
+		p.transfers = map[uint64]uint64{}
+	}
+	t := &Term{Post: p, number: term}
+	t.readIndex = readIndex{Post: p, strain: strain{quickest: time.Hour}}
+	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
+	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
+	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
+	t.reshape = reshaper{Post: p, followers: &t.followers, proposals: &t.proposals, transfer: &t.transfer}
+	return t
+}
+
+func (t *Term) Number() uint64 { return t.number }
+
+// InOffice is false for a nil Term.
+func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
+
+func (t *Term) takeOffice() {
+	t.State.Served()
+	t.desk = newDesk(t)
+	t.readIndex.confirmedAt = t.Env.Now
+	t.followers.expectedSince = t.Env.Now
+	t.reshape.steppedAt = t.Env.Now
+	t.Peers.GossipNow()
+	t.Env.Note(slog.LevelInfo, "took office", "term", t.number)
+	if err := t.desk.office.RaiseRevision(t.Wall()); err != nil {
+		t.Env.Note(slog.LevelError, "this restored cluster will register no node until a server with a right clock leads", "error", err)
+	}
+	t.followers.track()
+	t.Requests.Reroute()
+}
+
+// End returns every call that is still open, for whoever leads next. Some may be nil.
+func (t *Term) End() []*requests.Call {
+	t.Env.Note(slog.LevelInfo, "left office", "term", t.number)
+	if !t.InOffice() {
+		return t.Requests.TakeParked()
+	}
+	open := slices.Concat(t.readIndex.next, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
+		t.readIndex.begun(), t.proposals.calls(t.desk.office))
+	t.desk.office.Leave()
+	return open
+}
+
+// Serve starts on a call. The leader must be in office.
+func (t *Term) Serve(c *requests.Call) { t.desk.serve(c) }
+
+func (t *Term) Tick() {
+	t.followers.track()
+	t.transfer.tick()
+	if !t.InOffice() {
+		return
+	}
+	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
+	t.reshape.reconsider = true
+}
+
+// WithdrawRefused drops what a step or a transfer has kept out of the log until its call was refused. The
+// refusal said that the call had no effect.
+func (t *Term) WithdrawRefused() {
+	t.reshape.withdrawRefused()
+	t.proposals.withdrawRefused(t.desk.office)
+}
+
+// Flush decides what can be decided, and gives Raft all that has gathered since the last flush.
+func (t *Term) Flush() {
+	if !t.InOffice() {
+		return
+	}
+	t.readIndex.takeCaughtUp(t.desk.decide)
+	t.desk.retryBlocked()
+	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
+	// configuration in force at its place in the log.
+	if !t.transfer.underWay() && !t.reshape.proposed {
+		t.proposals.flush(t.desk.office)
+		t.reshape.advance()
+	}
+	t.transfer.advance()
+	t.readIndex.begin()
+	t.desk.sendNotices()
+}
+
+// Confirmed takes the index of the oldest ReadIndex batch, which a majority has just confirmed.
+func (t *Term) Confirmed(index uint64) {
+	t.State.Served()
+	t.readIndex.confirm(index, t.desk.needNotCatchUp, t.desk.decide)
+}
+
+// Applying returns the calls behind an entry that is about to be applied, if we proposed it. The Term may be nil.
+func (t *Term) Applying(e *raftpb.Entry) []*requests.Call {
+	if !t.InOffice() {
+		return nil
+	}
+	return t.proposals.take(e)
+}
+
+// Applied answers those calls, and returns the writes among them, which the store will answer.
+func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.Answer) (writes []*requests.Call) {
+	if !t.InOffice() {
+		if e.GetTerm() == t.number {
+			t.takeOffice()
+		}
+		return nil
+	}
+	if t.reshape.proposed && t.proposals.none() {
+		t.desk.block(t.reshape.stepped())
+	}
+	return t.desk.applied(calls, answers)
+}
+
+// Changed takes what the entries of one update have done to the leases.
+func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.LeaseTime(), changes) }
+
+// Tell adds to gossip what only a leader knows.
+func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
+	g.SpreadNanos = int64(t.Spread.left())
+	progress := t.Raft.Progress(p.ID)
+	if t.InOffice() {
+		g.LeaderTerm = t.number
+		g.Vouches = t.readIndex.confirmedAsOf > p.MetAt
+		g.Matched = t.Raft.IDAt(progress.Match)
+	}
+	// Even before taking office, which may itself be waiting for this server.
+	if progress.Next != 0 && progress.Next <= t.Raft.Base() {
+		g.Trimmed = t.Raft.Base()
+	}
+}

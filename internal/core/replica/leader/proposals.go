@@ -1,0 +1,126 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
+)
+
+// An entry ends after this much, by pb.Kind.Weight. It is applied in one go, and this is a few milliseconds' work.
+const maxEntryKiB = 256
+
+// proposals packs commands into entries, and remembers the call behind each until it is applied.
+type proposals struct {
+	*Post
+	term         uint64
+	waiting      map[*wire.Command]*requests.Call // Until the command is in an entry.
+	entries      []entry                          // Until they are applied.
+	backlogBytes int                              // Of all those.
+}
+
+type entry struct {
+	index      uint64
+	proposedAt mono.Instant
+	calls      []*requests.Call // One for each command; nil where nobody waits.
+	bytes      int
+}
+
+func (p *proposals) none() bool { return len(p.entries) == 0 }
+
+// wait is how long the oldest entry has waited to be applied.
+func (p *proposals) wait() time.Duration {
+	if p.none() {
+		return 0
+	}
+	return p.Env.Since(p.entries[0].proposedAt)
+}
+
+// add queues a call for the log, in the form given.
+func (p *proposals) add(office *lease.Office, c *requests.Call, logged *pb.Call) {
+	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}
+	p.waiting[cmd] = c
+	office.Propose(cmd)
+}
+
+func (p *proposals) withdrawRefused(office *lease.Office) {
+	office.Withdraw(func(cmd *wire.Command) bool {
+		refused := p.waiting[cmd] != nil && p.waiting[cmd].Answered()
+		if refused {
+			delete(p.waiting, cmd)
+		}
+		return refused
+	})
+}
+
+// flush proposes all that the office has queued.
+func (p *proposals) flush(office *lease.Office) {
+	for commands := office.TakeProposals(); len(commands) > 0; {
+		calls := p.fill(commands)
+		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Proposer: p.Env.Boot})
+		p.Raft.Propose(batch)
+		p.record(calls, len(batch))
+		commands = commands[len(calls):]
+	}
+}
+
+// fill takes as many commands as make an entry, and returns the call behind each.
+func (p *proposals) fill(commands []*wire.Command) (calls []*requests.Call) {
+	for kib := 0; len(calls) < len(commands) && kib < maxEntryKiB; {
+		cmd := commands[len(calls)]
+		c := p.waiting[cmd]
+		calls = append(calls, c)
+		if c == nil {
+			kib++
+			continue
+		}
+		delete(p.waiting, cmd)
+		c.InDoubt = true // From here on it may take effect without our hearing of it.
+		kib += c.Kind.Weight
+	}
+	return calls
+}
+
+// step proposes a step of a reshape, in an entry of its own.
+func (p *proposals) step(step *wire.Step) {
+	if step.Kind == wire.Step_BARRIER {
+		p.Raft.Propose(wire.Encode(&wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Step{Step: step}}}}))
+	} else {
+		p.Raft.ProposeStep(step)
+	}
+	p.record(nil, 0)
+}
+
+func (p *proposals) record(calls []*requests.Call, bytes int) {
+	index := p.State.Applied.Index + uint64(len(p.entries)) + 1
+	p.entries = append(p.entries, entry{index, p.Env.Now, calls, bytes})
+	p.backlogBytes += bytes
+}
+
+// take returns the calls behind an entry that is about to be applied. In office, every entry is ours.
+func (p *proposals) take(e *raftpb.Entry) []*requests.Call {
+	if p.none() || p.entries[0].index != e.GetIndex() || e.GetTerm() != p.term {
+		panic(fmt.Sprintf("the leader of term %d did not propose entry %d of term %d", p.term, e.GetIndex(), e.GetTerm()))
+	}
+	taken := queue.Shift(&p.entries)
+	p.backlogBytes -= taken.bytes
+	return taken.calls
+}
+
+// calls returns every call that is in an entry or waiting for one, and empties the office's queue.
+func (p *proposals) calls(office *lease.Office) (calls []*requests.Call) {
+	for _, e := range p.entries {
+		calls = append(calls, e.calls...)
+	}
+	for _, cmd := range office.TakeProposals() {
+		calls = append(calls, p.waiting[cmd])
+	}
+	return calls
+}

@@ -1,0 +1,141 @@
+package leader
+
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
+)
+
+// A reshaper is the leader's part in a change of servers. The change itself is in the state, so a new leader
+// needs none of this to carry on.
+type reshaper struct {
+	*Post
+	followers *followers
+	proposals *proposals
+	transfer  *transferrer
+
+	proposed   bool // The last entry proposed is a step, and is not yet applied.
+	steppedAt  mono.Instant
+	reconsider bool
+
+	// An operator's step and its call, from being decided until being applied.
+	step   *wire.Step
+	call   *requests.Call
+	answer *pb.ReshapeResponse
+}
+
+// advance proposes the next step, if there is one.
+func (r *reshaper) advance() {
+	switch {
+	case !r.Raft.MayProposeStep():
+	case r.step != nil:
+		r.call.InDoubt = true
+		r.propose(r.step)
+	case r.reconsider && r.Env.Since(r.steppedAt) >= r.Linger:
+		r.reconsider = false
+		step, handOver := r.State.Members.Next(r.Env.Now, r.Env.ID, r.followers.health)
+		if handOver {
+			r.transfer.start(r.transfer.successor(raft.None), "it is being removed")
+		} else if step != nil {
+			r.propose(step)
+		}
+	}
+}
+
+func (r *reshaper) propose(step *wire.Step) {
+	r.proposals.step(step)
+	r.proposed = true
+	change := step.Change
+	if step.Kind == wire.Step_BEGIN {
+		change = step.Config + 1
+	}
+	r.Env.Note(slog.LevelInfo, "proposed a step", "step", step.Kind.String(), "change", change, "repair", step.Repair)
+}
+
+// stepped answers the operator whose step has been applied, judging by the state alone. If the step did
+// nothing, it returns their call to be decided again.
+func (r *reshaper) stepped() (again *requests.Call) {
+	defer r.forgetCall()
+	r.proposed = false
+	r.steppedAt = r.Env.Now
+	r.reconsider = true
+	r.followers.expectedSince = r.Env.Now
+	switch change := r.State.Members.LastChange(); {
+	case r.call == nil:
+	case r.step.Kind == wire.Step_BEGIN && change.GetId() == r.step.Config+1:
+		r.answer.Change = change
+		r.Requests.Answer(r.call, reshaped(r.answer))
+	case r.step.Kind == wire.Step_CANCEL && change.GetPhase() == pb.Change_CANCELLED:
+		r.Requests.Answer(r.call, cancelled(change))
+	default:
+		r.call.InDoubt = false
+		return r.call
+	}
+	return nil
+}
+
+func (r *reshaper) withdrawRefused() {
+	if r.call != nil && r.call.Answered() && !r.proposed {
+		r.forgetCall()
+	}
+}
+
+func (r *reshaper) forgetCall() {
+	r.step = nil
+	r.call = nil
+	r.answer = nil
+}
+
+// decide answers a reshape or a cancel. It returns nil if it has kept the call for a step, or if the call must
+// wait to be judged against a state that is not moving.
+func (r *reshaper) decide(c *requests.Call) *pb.Answer {
+	switch {
+	case r.proposed || r.step != nil || r.transfer.underWay():
+		return nil
+	case c.GetCancel() != nil:
+		return r.cancel(c)
+	}
+	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, r.Peers.Live)
+	switch {
+	case refusal != nil:
+		return refusal.Answer()
+	case step == nil:
+		return reshaped(answer)
+	}
+	step.By = c.Reshape.By
+	r.step = step
+	r.call = c
+	r.answer = answer
+	return nil
+}
+
+func (r *reshaper) cancel(c *requests.Call) *pb.Answer {
+	members, wanted := r.State.Members, c.GetCancel().Change
+	for _, change := range members.Changes {
+		if change.Id == wanted && change.Phase == pb.Change_CANCELLED {
+			return cancelled(change)
+		}
+	}
+	switch change := members.Change(); {
+	case change == nil || wanted != 0 && wanted != change.Id:
+		return pb.Refuse(pb.Reason_NOT_FOUND, "no such change is in flight").Answer()
+	case change.Phase != pb.Change_CATCHING_UP:
+		return pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d is past the point of no return; let it finish, and then reshape back", change.Id).Answer()
+	}
+	r.step = members.Step(wire.Step_CANCEL)
+	r.call = c
+	return nil
+}
+
+func reshaped(response *pb.ReshapeResponse) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Reshape{Reshape: response}}
+}
+
+func cancelled(change *pb.Change) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Cancel{Cancel: &pb.CancelResponse{Change: change}}}
+}

@@ -1,0 +1,62 @@
+package leader
+
+import (
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/state"
+)
+
+// aboutCluster answers an operator's call, or returns nil if that must wait.
+func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
+	switch c.Request.(type) {
+	case *pb.Call_Reshape, *pb.Call_Cancel:
+		return d.reshape.decide(c)
+	case *pb.Call_Transfer:
+		return d.transfer.decide(c)
+	case *pb.Call_History:
+		history := &pb.HistoryResponse{Changes: d.State.Members.Changes, Configurations: d.State.Members.Configurations}
+		return &pb.Answer{Response: &pb.Answer_History{History: history}}
+	}
+	return &pb.Answer{Response: &pb.Answer_Status{Status: d.status()}}
+}
+
+// Status is the cluster as the leader in office sees it.
+func (t *Term) Status() *pb.StatusResponse { return t.desk.status() }
+
+func (d *desk) status() *pb.StatusResponse {
+	config := d.State.Members.Config()
+	status := &pb.StatusResponse{
+		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
+		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
+		Tolerates: uint32(max(0, membership.Margin(d.followers.keepsUp, membership.Deciders(config)...))),
+		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(d.chooser.Unled()),
+	}
+	for _, s := range config.Servers {
+		status.Progress = append(status.Progress, d.followers.progress(s))
+	}
+	return status
+}
+
+func (d *desk) listNodes(req *pb.ListNodesRequest) *pb.Answer {
+	nodes := slices.DeleteFunc(slices.Clone(d.office.Nodes()), func(n *lease.Node) bool {
+		return n.Name <= req.After || !strings.HasPrefix(n.Name, req.Prefix)
+	})
+	slices.SortFunc(nodes, func(a, b *lease.Node) int { return strings.Compare(a.Name, b.Name) })
+	page := &pb.ListNodesResponse{}
+	if size := state.PageSize(req.Limit); len(nodes) > size {
+		nodes = nodes[:size]
+		page.Next = nodes[size-1].Name
+	}
+	for _, n := range nodes {
+		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{
+			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.office.Live(d.now(), n),
+			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(len(n.Stands)),
+		})
+	}
+	return &pb.Answer{Response: &pb.Answer_ListNodes{ListNodes: page}}
+}

@@ -1,0 +1,137 @@
+package leader
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/timing"
+)
+
+// A transferrer moves leadership to a chosen voter (Raft thesis, section 3.10). Proposals are held meanwhile,
+// but renewals go on.
+type transferrer struct {
+	*Post
+	followers *followers
+	proposals *proposals
+
+	to       uint64 // raft.None unless a transfer is under way.
+	since    mono.Instant
+	asked    bool
+	notUntil mono.Instant
+	failures int // Each gives the next more time, in case the links are slow.
+}
+
+func (t *transferrer) underWay() bool { return t.to != raft.None }
+
+// unfit reports whether this server should give way to another.
+func (t *transferrer) unfit() bool {
+	return t.Disks.Stopping() || t.Disks.Outclassed(t.Env.ID, t.Disks.Proven(), timing.Stall)
+}
+
+func (t *transferrer) tick() {
+	if t.unfit() {
+		t.start(t.successor(raft.None), "it is stopping, or its disk is much slower than the others'")
+	}
+	t.advance()
+}
+
+// successor chooses who should lead instead, or returns raft.None. An operator may allow only one.
+func (t *transferrer) successor(only uint64) (best uint64) {
+	voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
+	slices.SortFunc(voters, func(a, b *pb.Server) int { return cmp.Compare(a.Id, b.Id) })
+	var bestRank []uint64
+	for _, s := range voters {
+		wanted := s.Id == only || only == raft.None && (!s.Leaving || t.unfit())
+		if !wanted || !t.maySucceed(s.Id) {
+			continue
+		}
+		// One that we hear well may be cut off from the rest, and would lose the election every time.
+		rank := []uint64{1, ^t.transfers[s.Id], t.Raft.Progress(s.Id).Match}
+		if s.Leaving {
+			rank[0] = 0
+		}
+		if slices.Compare(rank, bestRank) > 0 {
+			best = s.Id
+			bestRank = rank
+		}
+	}
+	return best
+}
+
+// maySucceed requires that the voter has applied the configuration in force, or it would ignore the request
+// and hold us up for nothing. If we go for being slow, it must do better.
+func (t *transferrer) maySucceed(id uint64) bool {
+	if id == t.Env.ID || !t.Peers.InTouch(id) || !t.followers.keepsUp(id) {
+		return false
+	}
+	if t.Peers.Get(id).Gossip.AppliedConfig < t.State.Members.Config().Number {
+		return false
+	}
+	delay := t.Disks.Delay(id)
+	quickEnough := t.Disks.Stopping() || !t.unfit() || delay < t.Disks.Proven()/latency.SlowerBy
+	return quickEnough && !t.Disks.Outclassed(id, delay, timing.Stall)
+}
+
+func (t *transferrer) start(to uint64, why string) {
+	if t.underWay() || to == raft.None || t.Env.Now < t.notUntil {
+		return
+	}
+	t.to = to
+	t.since = t.Env.Now
+	t.asked = false
+	t.transfers[to]++
+	t.Env.Note(slog.LevelInfo, "handing over", "to", t.Peers.Name(to), "because", why)
+}
+
+func (t *transferrer) advance() {
+	if !t.underWay() {
+		return
+	}
+	waited := t.Env.Since(t.since)
+	drained := t.proposals.none() || waited > timing.TransferDrain || t.Disks.Wait() > timing.Stall
+	// The successor stores what it lacks, is told to campaign, and stores its vote.
+	takes := t.Peers.Timeout()<<min(t.failures, 2) + 3*t.Disks.UsualSync(t.to)
+	switch {
+	case !t.asked && drained:
+		t.asked = true
+		t.since = t.Env.Now
+		t.Raft.Transfer(t.to)
+	case t.asked && waited > takes:
+		t.Raft.CancelTransfer()
+		t.Env.Note(slog.LevelWarn, "the handover was not taken up", "to", t.Peers.Name(t.to))
+		t.to = raft.None
+		t.notUntil = t.Env.Now.Add(timing.TransferBackoff)
+		t.failures++
+	}
+}
+
+// decide serves an operator's request, or returns nil. The call then stays open until another leader is known.
+func (t *transferrer) decide(c *requests.Call) *pb.Answer {
+	name, only := c.GetTransfer().Name, uint64(raft.None)
+	if name != "" {
+		voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
+		i := slices.IndexFunc(voters, func(s *pb.Server) bool { return s.Name == name })
+		if i < 0 {
+			return pb.Refuse(pb.Reason_INVALID, "no voter is named %q", name).Answer()
+		}
+		only = voters[i].Id
+	}
+	to := t.successor(only)
+	switch {
+	case only == t.Env.ID:
+		return t.Requests.WhoLeads()
+	case to == raft.None && t.Env.Since(c.Arrived) > timing.CallTimeout/2:
+		return pb.Refuse(pb.Reason_NO_QUORUM, "the voter to hand over to is down or behind").After(t.Requests.Policy.RetryHint()).Answer()
+	}
+	t.start(to, "an operator asked")
+	c.InDoubt = c.InDoubt || t.underWay()
+	return nil
+}

@@ -1,0 +1,65 @@
+package lifecycle
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/wire"
+)
+
+func (l *Life) raiseMark(id uint64, held *wire.Testimony) {
+	l.marks[id] = membership.Merge(l.marks[id], held)
+}
+
+// NoteSynced takes what a Raft message proves about its sender's disk. These are sent only after a sync.
+func (l *Life) NoteSynced(m *raftpb.Message) {
+	switch t := m.GetType(); {
+	case t == raftpb.MsgVote, t == raftpb.MsgVoteResp && !m.GetReject():
+		l.raiseMark(m.GetFrom(), &wire.Testimony{Term: m.GetTerm(), Voted: true})
+	case t == raftpb.MsgAppResp && m.GetTerm() > l.marks[m.GetFrom()].GetTerm():
+		l.raiseMark(m.GetFrom(), &wire.Testimony{Term: m.GetTerm()})
+	}
+}
+
+// forgotten says what another server's gossip shows our disk to have lost, or returns "".
+func (l *Life) forgotten(g *wire.Gossip) string {
+	holds := &wire.Testimony{}
+	if l.raft != nil {
+		hard := l.raft.Status().HardState
+		holds = &wire.Testimony{Term: hard.GetTerm(), Voted: hard.GetVote() != raft.None, Index: l.raft.Last()}
+	}
+	// Only a later leader could have cut what this one has seen acknowledged.
+	if m := g.Matched; g.LeaderTerm >= holds.Term && l.lacks(m) {
+		return fmt.Sprintf("it had acknowledged entry %d of term %d, which its log now lacks", m.Index, m.Term)
+	}
+	return membership.Forgotten(holds, g.Yours)
+}
+
+// lacks takes an entry whose term is zero if the sender no longer knows it.
+func (l *Life) lacks(id *wire.EntryID) bool {
+	if l.raft == nil {
+		return id.GetIndex() > 0
+	}
+	return id.GetIndex() > l.raft.Last() || id.GetTerm() != 0 && id.Index > l.raft.Base() && !l.raft.Holds(id)
+}
+
+// Examine looks for the same in a Raft message, because a machine resumed from a memory image never restarts,
+// and the message may come before any gossip.
+func (l *Life) Examine(m *raftpb.Message, inOffice bool) {
+	switch last := l.raft.Last(); {
+	case m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > last && m.GetTerm() >= l.raft.Status().GetTerm():
+		l.quarantine(m.GetFrom(), fmt.Sprintf("it had acknowledged entry %d, and its log now ends at %d", m.GetCommit(), last))
+	// Before it is in office a leader may lack entries that a later one has committed, and a follower that
+	// has heard of them in a hint answers with its commit index.
+	case l.raft.AcknowledgesUnsent(m) && inOffice:
+		l.quarantine(m.GetFrom(), fmt.Sprintf("it had sent entry %d, and its log now ends at %d", m.GetIndex(), last))
+	}
+}
+
+func (l *Life) quarantine(accuser uint64, reason string) {
+	l.end(&effects.End{Condemned: true, Reason: fmt.Sprintf("server %s testifies that %s", l.peers.Name(accuser), reason)})
+}

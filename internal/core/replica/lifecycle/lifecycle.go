@@ -1,0 +1,294 @@
+// Package lifecycle decides whether this server's disk may take part. Only a MEMBER votes, acknowledges or answers:
+//
+//	SPARE ──named──▶ JOINING ──state installed──▶ PROVING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
+//	  ▲                                              ▲                      │
+//	  │                                              └───────restart────────┤
+//	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
+//
+// A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
+// is still not relied on until it has caught up (recovery.go).
+package lifecycle
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/wire"
+)
+
+// High-water marks on disk are at most about this old.
+const saveIdentityEvery = 500 * time.Millisecond
+
+// A Life is one replica's standing in its cluster.
+type Life struct {
+	env    *effects.Env
+	peers  *peers.Table
+	raft   *consensus.Node // Nil, like state, until a state is installed.
+	state  *applier.Applier
+	self   *pb.Server
+	strict bool
+
+	stage    pb.Description_Stage
+	ended    bool
+	bootedAt mono.Instant
+
+	// The most that each other server's disk has been known to hold.
+	marks map[uint64]*wire.Testimony
+	// The servers that have looked at our disk since we started, and found nothing forgotten.
+	confirmers map[uint64]bool
+	recovery   recovery
+	snapshots  snapshots
+
+	savedConfig *pb.Configuration
+	savedAt     mono.Instant
+}
+
+// Trust is what a replica passes on to the next, when it gives way to a snapshot. Its disk is never out of
+// its process's hands, so it need not be confirmed again, which a leader that waits for it could not do.
+type Trust struct{ verified, caughtUp bool }
+
+// Trust is nothing at a server that had no state, whose first must be verified like any other.
+func (l *Life) Trust() Trust { return Trust{verified: l.raft != nil, caughtUp: l.recovery.caughtUp} }
+
+type Options struct {
+	Self   *pb.Server
+	Strict bool
+	Trust  Trust
+}
+
+func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, identity *wire.Identity, opts Options) *Life {
+	l := &Life{
+		env: env, peers: others, raft: raft, state: state, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
+		marks: map[uint64]*wire.Testimony{}, confirmers: map[uint64]bool{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
+		savedConfig: identity.Configuration,
+	}
+	for _, mark := range identity.Testimony {
+		l.marks[mark.Server] = mark
+		others.Get(mark.Server) // So that it is forgotten in its turn.
+	}
+	switch {
+	case identity.Retired:
+		l.stage = pb.Description_RETIRED
+	case raft != nil:
+		l.stage = pb.Description_PROVING
+		l.Learn(others.Applied())
+		if opts.Trust.verified {
+			l.takePart()
+		}
+	case others.Known() != nil:
+		l.stage = pb.Description_JOINING
+	default:
+		l.stage = pb.Description_SPARE
+	}
+	return l
+}
+
+func (l *Life) Stage() pb.Description_Stage { return l.stage }
+func (l *Life) Ended() bool                 { return l.ended }
+func (l *Life) Member() bool                { return l.stage == pb.Description_MEMBER && !l.ended }
+
+// Applying includes a server that is being verified. It hears no Raft message, but applies what its own log
+// shows to be committed: its state may name servers that have since been switched off for good.
+func (l *Life) Applying() bool { return l.Member() || l.stage == pb.Description_PROVING && !l.ended }
+
+// Close ends the replica, and not the server's use of its id.
+func (l *Life) Close() { l.ended = true }
+
+// Leader is who to send callers to. A server outside Raft has only gossip to go by.
+func (l *Life) Leader() uint64 {
+	leader := l.raft.Role().Leader
+	if l.Member() && (leader != raft.None || l.peers.Known().Server(l.env.ID) != nil) {
+		return leader
+	}
+	leader = raft.None
+	var term uint64
+	for _, s := range l.peers.Known().GetServers() {
+		if g := l.peers.Get(s.Id).Gossip; l.peers.Live(s.Id) && g.GetLeaderTerm() > term {
+			leader = s.Id
+			term = g.LeaderTerm
+		}
+	}
+	return leader
+}
+
+// Invite binds a spare to the first cluster that names it. Its id is random, so that cluster has asked it
+// for its id.
+func (l *Life) Invite(config *pb.Configuration) {
+	if l.stage == pb.Description_SPARE && config.Server(l.env.ID) != nil && !l.ended {
+		l.stage = pb.Description_JOINING
+		l.Learn(config)
+		l.env.Note(slog.LevelInfo, "joining a cluster", "cluster", config.ClusterId)
+	}
+}
+
+// Reserve binds a spare to a cluster that is about to be founded.
+func (l *Life) Reserve(first *pb.Configuration) *pb.Refusal {
+	known := l.peers.Known()
+	switch refusal := membership.ValidFounding(first); {
+	case refusal != nil:
+		return refusal
+	case first.Server(l.env.ID) == nil:
+		return pb.Refuse(pb.Reason_INVALID, "the configuration does not list this server's id; its directory may have been emptied")
+	case l.stage == pb.Description_SPARE:
+		l.Invite(first)
+	case known.ClusterId != first.ClusterId || known.Number == 1 && !proto.Equal(known, first):
+		return pb.Refuse(pb.Reason_INVALID, "server %s already belongs to cluster %s", l.self.Name, known.ClusterId)
+	}
+	l.save()
+	return nil
+}
+
+// Found returns the configuration to found a first state with, if this server is to make one.
+func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
+	switch known := l.peers.Known(); {
+	case known.GetClusterId() != cluster || cluster == "":
+		return nil, pb.Refuse(pb.Reason_INVALID, "server %s is not reserved for cluster %s", l.self.Name, cluster)
+	case l.stage != pb.Description_JOINING || known.Number != 1:
+		return nil, nil
+	default:
+		return known, nil
+	}
+}
+
+// Hear takes what another server's gossip says about its own disk, and about this server.
+func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
+	g := e.Gossip
+	l.raiseMark(p.ID, g.Own)
+	l.saveNews()
+	known := l.peers.Known()
+	switch reason := l.forgotten(g); {
+	case l.stage == pb.Description_RETIRED:
+	// Stale news must not undo a later invitation.
+	case g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil:
+		l.leave()
+	case reason != "":
+		l.quarantine(p.ID, reason)
+	case l.Applying():
+		l.hearVerdict(p)
+	}
+}
+
+// hearVerdict takes gossip that has found nothing against our disk.
+func (l *Life) hearVerdict(p *peers.Peer) {
+	g := p.Gossip
+	// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
+	if g.HeardBoot == l.env.Boot && g.Own != nil {
+		l.recoverFrom(p)
+		l.confirmers[p.ID] = true
+	}
+	switch {
+	case l.stage == pb.Description_PROVING && l.recovery.goal != nil:
+		l.takePart()
+	case l.Member() && g.Trimmed != 0 && p.ID == l.raft.Role().Leader:
+		l.catchUp(g.Trimmed)
+	}
+}
+
+// Verify lets a restarted server take part, once enough others have confirmed its disk.
+func (l *Life) Verify() {
+	confirmed := func(id uint64) bool { return l.confirmers[id] }
+	enough := func(c *pb.Configuration) bool {
+		return membership.Vindicated(c, l.env.ID, confirmed, l.env.Since(l.bootedAt), l.strict)
+	}
+	if enough(l.peers.Applied()) || enough(l.peers.Known()) {
+		l.takePart()
+	}
+}
+
+func (l *Life) takePart() {
+	if l.stage != pb.Description_PROVING {
+		panic(fmt.Sprintf("a server takes part from the stage %v", l.stage))
+	}
+	l.stage = pb.Description_MEMBER
+	l.peers.GossipNow()
+	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
+}
+
+func (l *Life) leave() {
+	if l.state == nil || !l.state.Members.EverVoted(l.env.ID) {
+		l.end(&effects.End{Reason: "the change that it joined for has ended without it"})
+		return
+	}
+	l.stage = pb.Description_RETIRED
+	l.raft.Retire()
+	l.save()
+	l.env.Note(slog.LevelInfo, "retired: this server has been removed, and may be switched off", "config", l.peers.Known().Number)
+}
+
+func (l *Life) end(end *effects.End) {
+	if !l.ended {
+		l.ended = true
+		l.env.Out.End = end
+	}
+}
+
+// Learn takes a configuration that has been applied, here or elsewhere.
+func (l *Life) Learn(config *pb.Configuration) {
+	l.peers.Learn(config)
+	l.saveNews()
+}
+
+func (l *Life) saveNews() {
+	if l.peers.Known() != l.savedConfig {
+		l.save()
+	}
+}
+
+// Tick saves the identity when that is due, without the servers that have gone.
+func (l *Life) Tick() {
+	if l.env.Since(l.savedAt) < saveIdentityEvery {
+		return
+	}
+	for _, id := range l.peers.Forget() {
+		delete(l.marks, id)
+		delete(l.confirmers, id)
+		if l.raft != nil {
+			l.raft.Forget(id)
+		}
+	}
+	l.save()
+}
+
+func (l *Life) save() {
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
+	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
+		mark := l.marks[id]
+		identity.Testimony = append(identity.Testimony, &wire.Testimony{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index})
+	}
+	l.env.Out.Identity = identity
+	l.savedConfig = identity.Configuration
+	l.savedAt = l.env.Now
+}
+
+// Tell adds to gossip what this server's disk holds, and what it makes of the receiver's.
+func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
+	g.RaftAddress = cmp.Or(g.RaftAddress, l.self.RaftAddress)
+	g.Stage = l.stage
+	g.Download = l.snapshots.download
+	g.Yours = l.marks[p.ID]
+	if l.raft == nil {
+		return
+	}
+	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
+	synced := l.raft.Synced()
+	g.Own = &wire.Testimony{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	g.Stored = l.state.StoredIndex()
+	g.AppliedConfig = l.state.Members.Config().Number
+	if own := cmp.Or(l.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > g.CommitHint.GetIndex() {
+		g.CommitHint = own
+	}
+}

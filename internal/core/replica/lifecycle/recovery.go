@@ -1,0 +1,112 @@
+package lifecycle
+
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/wire"
+)
+
+// A disk can forget its last writes, and the evidence against it is always a little older than they are. So
+// a restarted server is never sure of its own disk, even when nobody contradicts it. Until it has caught up
+// with a leader it behaves as if it had acknowledged whatever the others hold:
+//
+//   - it enters the latest term that any of them has reached, and casts no new vote in that one;
+//   - it votes for no candidate whose log ends before one of theirs.
+//
+// Whatever it did help to decide, a majority decided with it. So if any of those is present, nothing is lost.
+type recovery struct {
+	caughtUp  bool
+	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
+	spentTerm uint64        // The last in which we may have voted before the restart.
+}
+
+// recoverFrom takes gossip that was sent after its sender heard of this start.
+func (l *Life) recoverFrom(p *peers.Peer) {
+	r, g := &l.recovery, p.Gossip
+	if r.caughtUp || l.peers.Removed(p) {
+		return
+	}
+	if !l.confirmers[p.ID] {
+		r.spentTerm = max(r.spentTerm, g.Term)
+	}
+	l.raft.EnterTerm(r.spentTerm)
+	if g.Vouches && g.LeaderTerm >= l.raft.Status().GetTerm() && r.goal == nil {
+		r.goal = g.LogEnd
+	}
+}
+
+// CheckCaughtUp ends the recovery, once our log has all that we could have acknowledged before we started.
+func (l *Life) CheckCaughtUp(inOffice bool) {
+	r := &l.recovery
+	if !r.caughtUp && (inOffice || r.goal != nil && !l.raft.End().Before(r.goal)) {
+		r.caughtUp = true
+		l.env.Note(slog.LevelInfo, "caught up", "last", l.raft.Last())
+	}
+}
+
+// MayVoteFor reports whether a candidate, perhaps ourselves, has all that we may have acknowledged.
+//
+// An honest majority must serve, so a server with a longer log is waited for only while it is there and
+// could be elected. A strict server also needs the word of enough others to meet every majority.
+func (l *Life) MayVoteFor(end *wire.EntryID) bool {
+	if l.recovery.caughtUp {
+		return true
+	}
+	for _, committed := range l.marks {
+		if end.Index < committed.Index {
+			return false
+		}
+	}
+	for id := range l.confirmers {
+		g := l.peers.Get(id).Gossip
+		if l.peers.Live(id) && g != nil && !g.Unelectable && end.Before(g.LogEnd) {
+			return false
+		}
+	}
+	noLonger := func(id uint64) bool {
+		g := l.peers.Get(id).Gossip
+		return l.confirmers[id] && g != nil && !end.Before(g.LogEnd)
+	}
+	return !l.strict || membership.MeetEveryMajority(l.peers.Applied(), noLonger) || membership.MeetEveryMajority(l.peers.Known(), noLonger)
+}
+
+// MayStand reports whether we may vote for ourselves.
+func (l *Life) MayStand() bool { return l.MayVoteFor(l.raft.End()) }
+
+// Vote is the server that has our vote in this term. If that may have been cast and forgotten, nobody
+// else can have it.
+func (l *Life) Vote() uint64 {
+	hard := l.raft.Status().HardState
+	if hard.GetVote() == raft.None && hard.GetTerm() <= l.recovery.spentTerm {
+		return l.env.ID
+	}
+	return hard.GetVote()
+}
+
+// Screen reports whether Raft may act on a message without going against something that we have forgotten.
+// It may take out the part that would.
+func (l *Life) Screen(m *raftpb.Message) (safe bool) {
+	switch m.GetType() {
+	case raftpb.MsgVote:
+		if m.GetTerm() <= l.recovery.spentTerm && l.Vote() != m.GetFrom() {
+			return false
+		}
+		fallthrough
+	case raftpb.MsgPreVote:
+		return l.MayVoteFor(&wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		return m.GetReject() || l.MayStand()
+	case raftpb.MsgTimeoutNow:
+		return l.MayStand()
+	case raftpb.MsgHeartbeat:
+		if !l.recovery.caughtUp {
+			m.Commit = nil // It goes by what we have acknowledged, and we may now hold other entries there.
+		}
+	}
+	return true
+}

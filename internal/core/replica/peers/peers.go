@@ -1,0 +1,227 @@
+// Package peers knows who the other servers are, what each last said, and which of them are alive. It packs
+// what the replica has to say to each into envelopes.
+package peers
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+const (
+	retiredGossipEvery = 250 * time.Millisecond // Enough to keep pointing callers to the right servers.
+	// The transport reports a stranger several times in this long.
+	strangerMemory = 2 * time.Second
+	// Memory is how long the log is kept for a silent server. Then it is forgotten, unless it is a member.
+	Memory = time.Minute
+)
+
+// A Table is what this server knows of the others.
+type Table struct {
+	env     *effects.Env
+	applied *membership.State // Nil until a state is installed.
+	known   *pb.Configuration // The newest heard of, which may be ahead of the one applied.
+	hint    *wire.EntryID     // The newest configuration entry that another server knows to be committed.
+
+	peers   map[uint64]*Peer
+	timeout adaptiveTimeout
+
+	outgoing  []*Peer // Those with an envelope begun.
+	gossipDue bool
+	gossipAt  mono.Instant
+}
+
+// A Peer is another server. Other packages only read it.
+type Peer struct {
+	ID uint64
+	// Its present replica, when that was first heard, and the last that it said; nil if nothing yet.
+	Boot   uint64
+	MetAt  mono.Instant
+	Gossip *wire.Gossip
+	Knows  uint64 // Its newest configuration's number.
+
+	Heard   bool
+	HeardAt mono.Instant
+	// When it was last heard as a member that hears us too; zero if not since its boot.
+	TouchedAt mono.Instant
+
+	address string // From its own gossip, for when no configuration of ours has it.
+	led     bool   // It was our leader when last heard.
+	hungUp  bool   // It has closed its connection since.
+	owed    bool   // It is owed gossip, whether or not it is a member.
+
+	stranger   *pb.Server
+	strangerAt mono.Instant
+
+	envelopes [wire.Lanes]*wire.Envelope
+	filled    [wire.Lanes]int
+}
+
+func New(env *effects.Env, known *pb.Configuration, applied *membership.State, timeout time.Duration) *Table {
+	return &Table{env: env, known: known, applied: applied, peers: map[uint64]*Peer{}, timeout: adaptiveTimeout{base: timeout}}
+}
+
+// Get never returns nil.
+func (t *Table) Get(id uint64) *Peer {
+	if t.peers[id] == nil {
+		t.peers[id] = &Peer{ID: id}
+	}
+	return t.peers[id]
+}
+
+// Known is the newest configuration heard of, or nil at a spare.
+func (t *Table) Known() *pb.Configuration { return t.known }
+
+// Applied is the configuration by which Raft counts, or nil if there is no state.
+func (t *Table) Applied() *pb.Configuration {
+	if t.applied == nil {
+		return nil
+	}
+	return t.applied.Config()
+}
+
+func (t *Table) Hint() *wire.EntryID { return t.hint }
+
+// Learn adopts a configuration as the newest known, if it is. Only applied ones are ever passed on.
+func (t *Table) Learn(config *pb.Configuration) {
+	if config.GetNumber() > t.known.GetNumber() {
+		t.known = config
+	}
+}
+
+// Hear takes what an envelope says about its sender, and reports whether that has restarted.
+func (t *Table) Hear(e *wire.Envelope, leader uint64) (p *Peer, restarted bool) {
+	p = t.Get(e.From)
+	restarted = e.Boot != p.Boot
+	if restarted {
+		t.meet(p, e.Boot)
+	} else if p.led {
+		t.LearnSilence(t.env.Since(p.HeardAt))
+	}
+	p.Heard = true
+	p.HeardAt = t.env.Now
+	p.Knows = max(p.Knows, e.Config)
+	p.led = p.ID == leader
+	p.hungUp = false
+	if e.Gossip != nil {
+		t.hearGossip(p, e.Gossip)
+	}
+	if p.Gossip.GetHears() && p.Gossip.Stage == pb.Description_MEMBER {
+		p.TouchedAt = t.env.Now
+	}
+	return p, restarted
+}
+
+func (t *Table) meet(p *Peer, boot uint64) {
+	p.Boot = boot
+	p.MetAt = t.env.Now
+	p.Gossip = nil
+	p.Knows = 0
+	p.TouchedAt = 0
+	p.owed = true
+	t.GossipNow() // It is waiting to be confirmed.
+}
+
+func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
+	p.Gossip = g
+	p.address = g.RaftAddress
+	if g.Configuration.GetClusterId() == t.known.ClusterId {
+		t.Learn(g.Configuration)
+	}
+	if g.CommitHint.GetIndex() > t.hint.GetIndex() {
+		t.hint = g.CommitHint
+	}
+	// A server that we would not write to otherwise may have been removed without hearing, or be retired
+	// and want the news. Only members answer, or two strangers would keep each other talking for ever.
+	if t.known.Server(t.env.ID) != nil || p.Knows < t.known.Number {
+		p.owed = true
+	}
+}
+
+// HungUp notes that a server has closed its connection.
+func (t *Table) HungUp(id uint64) { t.Get(id).hungUp = true }
+
+// Timeout is how long a server may be silent before it is passed over.
+func (t *Table) Timeout() time.Duration { return t.timeout.at(t.env.Now) }
+
+// LearnSilence takes a silence of the leader's, or of a majority's, that has just ended.
+func (t *Table) LearnSilence(silence time.Duration) { t.timeout.learn(t.env.Now, silence) }
+
+// Live reports whether a server is probably running. It errs towards yes.
+func (t *Table) Live(id uint64) bool {
+	p := t.Get(id)
+	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < max(timing.Live, 2*t.Timeout())
+}
+
+// InTouch reports whether a server is a member that we could count on at this moment.
+func (t *Table) InTouch(id uint64) bool {
+	p := t.Get(id)
+	return id == t.env.ID || p.TouchedAt != 0 && !p.hungUp && t.env.Since(p.TouchedAt) <= t.Timeout()
+}
+
+// Removed reports whether a server is out of the cluster for good.
+func (t *Table) Removed(p *Peer) bool {
+	return t.applied != nil && t.known.Server(p.ID) == nil && t.applied.Removed(p.ID, p.Knows)
+}
+
+// Stranger notes that another server than the one wanted answers at its address.
+func (t *Table) Stranger(now mono.Instant, wanted uint64, found *pb.Description) {
+	if found.GetStage() != pb.Description_SPARE || pb.ValidName("server", found.Server.GetName()) != nil || found.Backup != "" {
+		return
+	}
+	p := t.Get(wanted)
+	p.stranger = found.Server
+	p.strangerAt = now
+}
+
+// SpareInPlaceOf returns the spare that answers at a silent server's address, or nil.
+func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
+	p := t.Get(id)
+	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory {
+		return nil
+	}
+	return p.stranger
+}
+
+// Needed returns the last entry that no server is waiting for, given our own. Every server keeps the log after
+// it, since any may be the leader when a download ends.
+func (t *Table) Needed(own uint64) uint64 {
+	for _, s := range t.known.GetServers() {
+		if p := t.Get(s.Id); p.Gossip != nil && t.env.Since(p.HeardAt) < Memory {
+			own = min(own, max(p.Gossip.Own.GetIndex(), p.Gossip.Download.GetIndex()))
+		}
+	}
+	return own
+}
+
+// Forget drops the servers that are neither members nor heard from, and says which.
+func (t *Table) Forget() (forgotten []uint64) {
+	for id, p := range t.peers {
+		if t.known.Server(id) == nil && t.env.Since(p.HeardAt) > Memory && p.envelopes == [wire.Lanes]*wire.Envelope{} {
+			delete(t.peers, id)
+			forgotten = append(forgotten, id)
+		}
+	}
+	return forgotten
+}
+
+func (t *Table) Name(id uint64) string { return t.Server(id).GetName() }
+
+// Server finds a server in the newest configuration that has it, or returns nil.
+func (t *Table) Server(id uint64) *pb.Server {
+	if s := t.known.Server(id); s != nil || t.applied == nil {
+		return s
+	}
+	for _, config := range slices.Backward(t.applied.Configurations) {
+		if s := config.Server(id); s != nil {
+			return s
+		}
+	}
+	return nil
+}

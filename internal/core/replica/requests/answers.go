@@ -1,0 +1,79 @@
+package requests
+
+import (
+	"fmt"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/wire"
+)
+
+// Answer ends a call, unless that has ended.
+func (t *Table) Answer(c *Call, a *pb.Answer) {
+	if c.Answered() {
+		return
+	}
+	refusal := a.GetRefusal()
+	cameFromState := refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID
+	switch {
+	case refusal != nil && c.resent:
+		a = t.outcomeUnknown().Answer()
+	case a.Revision == 0 && t.state != nil && cameFromState:
+		a.Revision = t.state.Leases.Revision()
+	}
+	t.close(c)
+	if c.from.via != 0 {
+		t.relayBack(c, a)
+		return
+	}
+	a.Id = c.id
+	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{Session: c.from.session, Answer: a, Kind: c.Kind, Waited: t.env.Since(c.Arrived)})
+}
+
+func (t *Table) close(c *Call) {
+	t.open[c.Kind.Class] -= c.Kind.Weight
+	if t.open[c.Kind.Class] < 0 {
+		panic(fmt.Sprintf("a call of class %v was answered twice", c.Kind.Class))
+	}
+	delete(t.relay.calls, c.ticket)
+	c.Call = nil
+	c.Reshape = nil
+}
+
+func (t *Table) Refuse(c *Call, refusal *pb.Refusal) { t.Answer(c, refusal.Answer()) }
+
+// WhoLeads is the answer to a transfer.
+func (t *Table) WhoLeads() *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Transfer{Transfer: &pb.TransferResponse{Leader: t.peers.Name(t.role.Leader)}}}
+}
+
+func (t *Table) giveUp(c *Call) {
+	if c.InDoubt {
+		t.Refuse(c, t.outcomeUnknown())
+	} else if !c.Answered() {
+		t.Refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has answered in time").After(t.Policy.RetryHint()))
+	}
+}
+
+func (t *Table) outcomeUnknown() *pb.Refusal {
+	return pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the call was passed on, and not seen to commit").After(t.Policy.RetryHint())
+}
+
+func (t *Table) notLeader() *pb.Refusal {
+	refusal := pb.Refuse(pb.Reason_NOT_LEADER, "server %s is not the leader; its stage is %v", t.name, t.life.Stage()).After(t.Policy.RetryHint())
+	if leader := t.life.Leader(); leader != t.env.ID {
+		refusal.Leader = t.peers.Known().Server(leader).GetAddress()
+	}
+	return refusal
+}
+
+// Notify sends a notice to a session, wherever that is.
+func (t *Table) Notify(to Origin, n *pb.Notice) {
+	reply := effects.Reply{Session: to.session, Notice: n}
+	if to.via == 0 {
+		t.env.Out.Replies = append(t.env.Out.Replies, reply)
+		return
+	}
+	e := t.peers.Envelope(to.via, wire.Relay, reply.Size())
+	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Session: to.session, Notice: n})
+}

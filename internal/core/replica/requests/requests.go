@@ -1,0 +1,265 @@
+// Package requests has the calls that are open at this server. It admits each, gets it to the leader, here or
+// elsewhere, and answers it exactly once. It decides nothing about leases or data.
+package requests
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/lifecycle"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/timing"
+)
+
+// A Request is a call and where it came from.
+type Request struct {
+	Session uint64 // Any number that the host likes; it comes back in the Reply.
+	Call    *pb.Call
+	// A plain call is redirected, where a session's would be relayed.
+	Plain bool
+	// For a reshape: who asks, and what answered at each address.
+	By        string
+	Sightings []membership.Sighting
+}
+
+// A Call is open from its arrival until it is answered, which happens exactly once. It may linger in a
+// queue after that, and is skipped there.
+type Call struct {
+	*pb.Call // Nil once answered.
+	Kind     pb.Kind
+	Arrived  mono.Instant
+	Plain    bool
+	Reshape  *Request // Only for a reshape.
+	// A copy has been proposed or relayed, and might take effect without our hearing of it.
+	InDoubt bool
+
+	from Origin
+	id   uint64 // The relay's ticket, or the caller's own id.
+	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
+	resent bool
+	ticket uint64 // While it is relayed.
+}
+
+// An Origin is a session on this server or, with via, on one that relays.
+type Origin struct {
+	session uint64
+	via     uint64
+	boot    uint64
+}
+
+func (c *Call) Answered() bool { return c.Call == nil }
+func (c *Call) Origin() Origin { return c.from }
+
+// mayResend reports whether a relay may send another copy of a call that is in doubt. The caller sent only
+// one, so it is not enough for the call to be idempotent.
+func (c *Call) mayResend() bool { return c.Kind.Repeat == pb.AtMostOnce }
+
+// anotherCopy notes that the call is about to be served or relayed afresh.
+func (c *Call) anotherCopy() {
+	c.resent = c.resent || c.InDoubt
+	c.InDoubt = false
+}
+
+// A Leader is this server's own term as leader.
+type Leader interface {
+	InOffice() bool
+	Serve(*Call)
+}
+
+// A Table has every open call.
+type Table struct {
+	env    *effects.Env
+	peers  *peers.Table
+	life   *lifecycle.Life
+	disks  *latency.Gauge
+	state  *applier.Applier // Nil until a state is installed.
+	name   string
+	Policy backpressure.Policy
+
+	role  consensus.Role
+	local Leader // Nil unless this server leads.
+
+	open   [pb.Classes]int
+	byAge  []*Call // Every open call, among some that have ended.
+	parked []*Call // Waiting for a leader to be known, or to take office.
+
+	tickets uint64
+	queries map[uint64]*Call // With the store, by ticket.
+	writes  [][]*Call        // Likewise, for each update on its way.
+	relay   relay
+}
+
+func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *latency.Gauge, state *applier.Applier, name string, bounds *backpressure.Bounds) *Table {
+	return &Table{
+		env: env, peers: others, life: life, disks: disks, state: state, name: name,
+		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
+		queries: map[uint64]*Call{},
+		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]uint64{}},
+	}
+}
+
+func (t *Table) Empty() bool { return t.open == [pb.Classes]int{} }
+
+// Submit takes a call from one of this server's callers.
+func (t *Table) Submit(req Request) {
+	c := &Call{Call: req.Call, from: Origin{session: req.Session}, id: req.Call.Id, Plain: req.Plain}
+	if c.GetReshape() != nil {
+		c.Reshape = new(req)
+	}
+	t.admit(c)
+}
+
+func (t *Table) admit(c *Call) {
+	c.Arrived = t.env.Now
+	c.Kind = c.Call.Kind()
+	refusal := t.refuseEntry(c)
+	t.open[c.Kind.Class] += c.Kind.Weight // Until it is answered, even with a refusal.
+	if refusal != nil {
+		t.Refuse(c, refusal)
+		return
+	}
+	t.byAge = append(t.byAge, c)
+	t.route(c)
+}
+
+// refuseEntry gives the reasons for which a call is turned away whoever leads.
+func (t *Table) refuseEntry(c *Call) *pb.Refusal {
+	switch refusal := c.Validate(); {
+	case refusal != nil:
+		return refusal
+	case !c.Plain && c.Kind.Is(pb.AboutCluster):
+		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
+	}
+	return t.Policy.AtReplica(c.Kind.Class, c.Shed, t.open[c.Kind.Class])
+}
+
+// route sends a call on its way, at first and again whenever the leader changes under it.
+func (t *Table) route(c *Call) {
+	mayRelay := !c.Plain && c.from.via == 0
+	switch {
+	case c.Answered():
+	case c.InDoubt && c.GetTransfer() != nil && t.local == nil:
+		if t.role.Leader == raft.None {
+			t.parked = append(t.parked, c)
+		} else {
+			t.Answer(c, t.WhoLeads())
+		}
+	case c.InDoubt && !(mayRelay && c.mayResend()):
+		t.giveUp(c)
+	case t.local != nil && t.local.InOffice():
+		c.anotherCopy()
+		t.local.Serve(c)
+	case t.local != nil:
+		t.parked = append(t.parked, c)
+	case !mayRelay || !t.life.Applying():
+		t.Refuse(c, t.notLeader())
+	case t.role.Leader == raft.None:
+		t.parked = append(t.parked, c)
+	default:
+		c.anotherCopy()
+		t.forward(c)
+	}
+}
+
+// Follow takes a change of leader or term, and the calls that this server had as leader.
+func (t *Table) Follow(role consensus.Role, unserved []*Call) {
+	t.role = role
+	t.local = nil
+	for _, c := range unserved {
+		if c != nil {
+			t.route(c)
+		}
+	}
+}
+
+// Lead notes that this server has won a term.
+func (t *Table) Lead(local Leader) {
+	t.local = local
+	t.relay.ledTerm = t.role.Term
+	clear(t.relay.served)
+}
+
+// TakeParked returns the calls that are waiting for a leader.
+func (t *Table) TakeParked() []*Call {
+	parked := t.parked
+	t.parked = nil
+	return parked
+}
+
+// Reroute tries again all that was waiting for a leader, or was with the last one.
+func (t *Table) Reroute() {
+	for _, c := range append(t.recall(), t.TakeParked()...) {
+		t.route(c)
+	}
+}
+
+// timeout stretches only when disks or servers are usually too slow for the promise. Refusing each write just
+// before it commits would then let none ever be confirmed.
+func (t *Table) timeout() time.Duration {
+	return max(timing.CallTimeout, 3*(t.disks.UsualCommit()+t.peers.Timeout()-timing.QuorumGrace))
+}
+
+func (t *Table) overdue(c *Call) bool {
+	waited := t.env.Since(c.Arrived)
+	return waited >= timing.CallTimeout && waited >= t.timeout()
+}
+
+// Tick refuses the calls that have waited for too long.
+func (t *Table) Tick() {
+	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.overdue(t.byAge[0])) {
+		t.giveUp(queue.Shift(&t.byAge))
+	}
+	for len(t.parked) > 0 && t.parked[0].Answered() {
+		queue.Shift(&t.parked)
+	}
+	t.tickRelay()
+}
+
+// RefuseAll is for a server that will not serve again.
+func (t *Table) RefuseAll() {
+	for _, c := range t.byAge {
+		if !c.Answered() && !c.InDoubt {
+			t.Refuse(c, t.notLeader())
+		}
+		t.giveUp(c)
+	}
+	t.byAge = nil
+	t.parked = nil
+	t.local = nil
+	if !t.Empty() {
+		panic(fmt.Sprintf("calls weighing %v are open, and none is known", t.open))
+	}
+}
+
+// Query passes a read to the store.
+func (t *Table) Query(c *Call) {
+	t.tickets++
+	t.queries[t.tickets] = c
+	t.state.Query(t.tickets, c.Call)
+}
+
+func (t *Table) Queried(ticket uint64, a *pb.Answer) {
+	t.Answer(t.queries[ticket], a)
+	delete(t.queries, ticket)
+}
+
+// Storing takes the writes of an update, which the store will answer.
+func (t *Table) Storing(writes []*Call) { t.writes = append(t.writes, writes) }
+
+// Stored takes the answers to the writes of the oldest update.
+func (t *Table) Stored(answers []*pb.Answer) {
+	for i, c := range queue.Shift(&t.writes) {
+		t.Answer(c, answers[i])
+	}
+}

@@ -1,0 +1,53 @@
+// Package timing has the durations that depend on each other across packages. Its test holds their
+// relations, the 2 s budget first. A duration that concerns only one package stays there.
+package timing
+
+import "time"
+
+// Promise is how soon a request completes while the needed majorities are up and connected.
+const Promise = 2 * time.Second
+
+// A server's pulse.
+const (
+	// Tick is how often the host lets a replica's time pass.
+	Tick = 5 * time.Millisecond
+	// RaftHeartbeat is how often a leader tells its followers that it is there.
+	RaftHeartbeat = 3 * Tick
+	// Gossip is how often every server tells every other how it stands.
+	Gossip = 50 * time.Millisecond
+	// IdleReadIndex is how often a leader with nothing to confirm confirms its majority all the same.
+	IdleReadIndex = 50 * time.Millisecond
+)
+
+// Replacing a leader.
+const (
+	// ElectionTimeout is the default for how long a leader may be silent; see journal/elections.md.
+	ElectionTimeout = 100 * time.Millisecond
+	// MaxStretchAtOnce is how many times as long one hiccup can make that.
+	MaxStretchAtOnce = 5
+	// QuorumGrace is how much longer a leader waits for a majority than its followers do for it. They are the
+	// better judges, and it need step down only if they hear it and it does not hear them.
+	QuorumGrace = 250 * time.Millisecond
+	// Stall is how long a leader's disk may keep it waiting, if others' would not.
+	Stall = 500 * time.Millisecond
+	// Live is the least time for which a silent server counts as there.
+	Live = 500 * time.Millisecond
+	// RestartGrace is how long a restarted server waits for those that could contradict it, before it settles
+	// for a bare majority. Those that are up answer within a few round trips.
+	RestartGrace = 500 * time.Millisecond
+
+	// TransferDrain is how long a leadership transfer waits for the proposals in flight, so that none has an
+	// unknown outcome. After one fails, the leader serves for TransferBackoff before it tries again.
+	TransferDrain   = 50 * time.Millisecond
+	TransferBackoff = 500 * time.Millisecond
+)
+
+// Answering a call.
+const (
+	// CallTimeout is how long a server keeps a call open before it refuses it.
+	CallTimeout = 1500 * time.Millisecond
+	// A refusal's retry hint is at least the first, and at most the second longer. That spreads the callers
+	// whom one event has refused.
+	MinRetryHint = 50 * time.Millisecond
+	RetrySpread  = 200 * time.Millisecond
+)

@@ -1,0 +1,36 @@
+package timing
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheDurationsFitTogether(t *testing.T) {
+	const (
+		stretched = MaxStretchAtOnce * ElectionTimeout
+		// The last of seven voters' turns, and then a pre-vote, a vote and an entry between nearby zones.
+		election = 7*ElectionTimeout/10 + 100*time.Millisecond
+		// For the network and the queues on a call's way in and out.
+		travel = 250 * time.Millisecond
+	)
+	for _, c := range []struct {
+		claim       string
+		part, whole time.Duration
+	}{
+		{"a refused call can be sent again within the promise", CallTimeout + MinRetryHint + RetrySpread + travel, Promise},
+		{"a call outlasts the loss of a leader, just after a hiccup", stretched + election, CallTimeout},
+		{"a call outlasts a leader that has gone deaf", stretched + QuorumGrace + election, CallTimeout},
+		{"a call outlasts a stalled leader that cannot hand over", Stall*3/2 + stretched + election, CallTimeout},
+		{"a call outlasts a transfer that fails, and the next", Stall + ElectionTimeout + TransferBackoff + TransferDrain + election, CallTimeout},
+		{"a call outlasts a power cut, and a server that is waited for in vain", RestartGrace + Live + election, CallTimeout},
+
+		{"a leader is not deposed for a few lost heartbeats", 6 * RaftHeartbeat, ElectionTimeout},
+		{"a server stays in touch from one round of gossip to the next", Gossip * 3 / 2, ElectionTimeout},
+		{"a restarted server is answered in spite of some lost gossip", 8 * Gossip, RestartGrace},
+		{"what a server says of its disk is fresh enough to compare", 8 * Gossip, Stall},
+	} {
+		if c.part > c.whole {
+			t.Errorf("it no longer holds that %s: %v does not fit in %v", c.claim, c.part, c.whole)
+		}
+	}
+}

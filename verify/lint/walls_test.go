@@ -1,0 +1,41 @@
+package lint
+
+import (
+	"go/token"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// Whether a node may act is to be decided from package leases alone. So that imports no other part, and
+// the parts that choose servers and send copies cannot reach it.
+func TestTheHoldersPartsKnowOnlyThoseBelowThem(t *testing.T) {
+	knows := map[string][]string{
+		"heartbeats": {"calls", "leases"},
+		"grants":     {"calls", "leases"},
+		"candidacy":  {"calls"},
+		"routing":    {"calls"},
+	}
+	checkWalls(t, core+"/holder", func(part, other string) bool { return slices.Contains(knows[part], other) })
+}
+
+func TestTheReplicasPartsKnowOnlyThoseBeforeThem(t *testing.T) {
+	order := []string{"effects", "peers", "consensus", "applier", "latency", "lifecycle", "election", "requests", "leader"}
+	checkWalls(t, core+"/replica", func(part, other string) bool { return slices.Index(order, other) < slices.Index(order, part) })
+}
+
+func checkWalls(t *testing.T, whole string, mayKnow func(part, other string) bool) {
+	for _, pkg := range packagesUnder(t, whole) {
+		part, isPart := strings.CutPrefix(pkg, whole+"/")
+		if !isPart {
+			continue
+		}
+		for _, file := range parse(t, token.NewFileSet(), pkg) {
+			for _, spec := range file.Imports {
+				if other, ok := strings.CutPrefix(pathOf(spec), whole+"/"); ok && !mayKnow(part, other) {
+					t.Errorf("%s imports %s", pkg, other)
+				}
+			}
+		}
+	}
+}

@@ -17,7 +17,7 @@ type Config struct {
 	Address, Zone string
 
 	// TTL is how long the node's shards go unled if its machine dies, and about how long an outage of the
-	// cluster its leases survive. It is from 2 s to 60 s; the default is 10 s.
+	// cluster its leases survive. It is from 500 ms to 60 s; the default is 10 s.
 	TTL time.Duration
 	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
 	// time ends this long before its deadline, and one that Close ends is kept this long before it
@@ -41,16 +41,17 @@ type Config struct {
 
 // Tuning is for load generators and experiments. The zero value suits a database.
 type Tuning struct {
-	// HeartbeatInterval is 500 ms by default.
+	// HeartbeatInterval is by default a fifth of what the margin leaves of the ttl, and at most 500 ms.
+	// A heartbeat falls due every interval, whether or not the last has been answered, and keeps all
+	// of the node's leases.
 	HeartbeatInterval time.Duration
-	// RenewInterval is a third of the ttl, less the margin, by default. A renewal falls due every
-	// interval, whether or not the last has been answered.
-	RenewInterval time.Duration
-	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else.
-	RenewBatch int
-	// RenewPhase, if set, takes renewals off the heartbeats: a shard's are sent whenever [Now] is a
-	// whole number of intervals past its phase.
+	// RenewPhase, if set, has each lease renewed by name instead, which costs the cluster far more: a
+	// shard's renewals are sent whenever [Now] is a whole number of RenewIntervals past its phase.
 	RenewPhase func(shard string) time.Duration
+	// RenewInterval is by default a third of what the margin leaves of the ttl.
+	RenewInterval time.Duration
+	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else.
+	RenewBatch int
 	// Observer is told of all that the node does.
 	Observer Observer
 }
@@ -69,7 +70,7 @@ type Observer interface {
 
 // An Op is one request and, once it has finished, what came of it: when it was due, started, first
 // sent and ended; when the copy that was answered was sent; the answer or the error; and whether
-// another copy is unaccounted for. A renewal is a heartbeat that carries tokens.
+// another copy is unaccounted for. A renewal is a heartbeat that keeps all leases, or carries tokens.
 type Op = holder.Op
 
 // A LeaseEvent is a change to the lease with a given shard and token, and the deadline after it.
@@ -85,6 +86,7 @@ const (
 	Released = holder.Released // A release is about to be sent.
 	Lost     = holder.Lost     // The cluster says that the token is dead.
 	Dropped  = holder.Dropped  // The Node has ended.
+	Kept     = holder.Kept     // The deadline of every Shared lease has moved on. The event names none.
 )
 
 func (c *Config) deciding() holder.Config {

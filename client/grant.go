@@ -18,6 +18,7 @@ import (
 type grant struct {
 	current  *Lease   // Nil if it has ended.
 	stopping []*Lease // Those that have ended, and whose holders may still be acting.
+	shared   bool     // The core renews current by Kept.
 	// retired is nil until the token is to be released, after which no more Leases are made of it.
 	// It is closed when the core lets the token go.
 	retired chan struct{}
@@ -64,6 +65,13 @@ func (n *Node) awaitStopped(ctx context.Context, leases []*Lease) error {
 }
 
 func (n *Node) changeLease(e LeaseEvent) {
+	if e.Shared {
+		n.kept.Store(int64(e.Deadline))
+	}
+	if e.Change == Kept {
+		n.resumeStrays(e)
+		return
+	}
 	token := holder.Token(e.Token)
 	if e.Change == Granted {
 		n.grants[token] = &grant{}
@@ -94,8 +102,9 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 	if n.closing || g.retired != nil {
 		return
 	}
+	g.shared = e.Shared
 	g.current = &Lease{node: n, shard: e.Shard, token: holder.Token(e.Token)}
-	g.current.until.Store(int64(e.Deadline))
+	g.current.until.Store(untilAfter(e))
 	if !e.Awaited && n.cfg.OnLease != nil {
 		n.handle(g.current)
 	}
@@ -103,7 +112,8 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 
 func (n *Node) extendLease(g *grant, e LeaseEvent) {
 	l := g.current
-	if l == nil || l.extend(e.Deadline) {
+	g.shared = e.Shared
+	if l == nil || l.extend(e) {
 		return
 	}
 	// Held has seen the old deadline pass since the core read the clock.
@@ -111,6 +121,21 @@ func (n *Node) extendLease(g *grant, e LeaseEvent) {
 	n.beginLease(g, e)
 	if l.yielding {
 		g.current.askToYield()
+	}
+}
+
+// resumeStrays makes new Leases of those that Held has ended although the core went on keeping them, which happens if
+// a heartbeat's answer comes at the very deadline.
+func (n *Node) resumeStrays(kept LeaseEvent) {
+	if !n.strayed.Swap(false) {
+		return
+	}
+	for token, g := range n.grants {
+		if g.current != nil && g.shared {
+			kept.Shard = g.current.shard
+			kept.Token = uint64(token)
+			n.extendLease(g, kept)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ type Lease struct {
 	shard string
 	token holder.Token
 
-	// until is the deadline, negated once the Lease has ended, and zero once it is void.
+	// until is the deadline, or shared. It is negated once the Lease has ended, and zero once it is void.
 	until atomic.Int64
 
 	// The context and the channels are made when first asked for. Most leases never need them.
@@ -36,6 +37,9 @@ type Lease struct {
 	yield    chan struct{}
 	voiding  chan struct{}
 }
+
+// shared stands for the Node's deadline, which one heartbeat moves on for all the Leases that have it.
+const shared = math.MaxInt64
 
 // Acquire takes a vacant shard, or returns the Lease that the node already has on it. It does not
 // wait for another holder: it returns [ErrHeld], or [ErrReserved] if the shard has candidates. If
@@ -69,18 +73,36 @@ func (l *Lease) Token() uint64 { return uint64(l.token) }
 // nothing, so it is right even just after the process was frozen or the machine suspended.
 func (l *Lease) Held() bool {
 	for {
-		until := l.until.Load()
+		until, deadline := l.read()
 		if until <= 0 {
 			return false
 		}
-		if Now() < Instant(until).Add(-l.node.cfg.Margin) {
+		if Now() < deadline.Add(-l.node.cfg.Margin) {
 			return true
 		}
 		// Without this, a renewal that is being applied could turn a false into a true.
-		if l.until.CompareAndSwap(until, -until) {
+		if l.until.CompareAndSwap(until, -int64(deadline)) {
+			if until == shared {
+				l.node.strayed.Store(true)
+			}
 			return false
 		}
 	}
+}
+
+// read returns until, and the deadline that it stands for.
+func (l *Lease) read() (until int64, deadline Instant) {
+	// In this order. A Lease that has ended must not be given time that the others have got since.
+	kept := l.node.kept.Load()
+	until = l.until.Load()
+	if until != shared {
+		return until, Instant(max(until, -until))
+	}
+	// Nor must one that has just come to share the deadline be given an older one.
+	if l.node.kept.Load() != kept {
+		return l.read()
+	}
+	return until, Instant(kept)
 }
 
 // Remaining is the time for which no other node can be granted the shard, unless this Lease is
@@ -208,9 +230,16 @@ func (l *Lease) write(ctx context.Context, call *pb.Call, ifRevision **uint64, o
 }
 
 // extend moves the deadline on, unless Held has ended the Lease.
-func (l *Lease) extend(deadline Instant) bool {
+func (l *Lease) extend(e LeaseEvent) bool {
 	until := l.until.Load()
-	return until > 0 && l.until.CompareAndSwap(until, int64(deadline))
+	return until > 0 && l.until.CompareAndSwap(until, untilAfter(e))
+}
+
+func untilAfter(e LeaseEvent) int64 {
+	if e.Shared {
+		return shared
+	}
+	return int64(e.Deadline)
 }
 
 // end ends the Lease and leaves its deadline as it is.
@@ -255,8 +284,8 @@ func (l *Lease) voided() <-chan struct{} {
 }
 
 func (l *Lease) deadline() Instant {
-	until := l.until.Load()
-	return Instant(max(until, -until))
+	_, deadline := l.read()
+	return deadline
 }
 
 func (l *Lease) stopBy(deadline Instant) { l.until.Store(-int64(deadline)) }

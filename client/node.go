@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -28,6 +29,9 @@ type Node struct {
 	end         context.CancelCauseFunc
 	file        *stateFile
 	reshaped    mailbox.Bell // Rung when servers has changed.
+
+	kept    atomic.Int64 // The deadline of the Leases that share one.
+	strayed atomic.Bool  // Held has ended one of them.
 
 	mu       sync.Mutex
 	core     *holder.Node

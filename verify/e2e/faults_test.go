@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
 
@@ -70,10 +69,11 @@ func TestAThawedLeaderAnswersNothingFromItsOldState(t *testing.T) {
 }
 
 func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
+	const ttl = 2 * time.Second
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	resumed := make(chan *client.Lease, 1)
-	node := c.join(client.Config{Name: "n", TTL: pb.MinTTL, OnLease: func(l *client.Lease) { resumed <- l }})
+	node := c.join(client.Config{Name: "n", TTL: ttl, OnLease: func(l *client.Lease) { resumed <- l }})
 	lease, err := node.Acquire(t.Context(), "x")
 	check(t, err)
 	leader, others := c.roles()
@@ -110,7 +110,7 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 
 	// The holder stops on its own clock. The outage is not held against it, so it resumes.
 	await(t, "the lease to lapse", lease.Context().Done())
-	time.Sleep(pb.MinTTL)
+	time.Sleep(ttl)
 	for _, m := range others {
 		m.thaw()
 	}

@@ -232,7 +232,7 @@ func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {
 	for call, requests := range map[string][]any{
 		"node/register": {object{}, object{"node": "a b"}, object{"node": "a\x00"}, object{"node": strings.Repeat("n", 256)}},
 		"node/stand":    {object{"node": "n", "incarnation": n, "candidacies": []object{{"shard": "no good"}}}},
-		"lease/acquire": {acquire("", "10s"), acquire("y", nil), acquire("y", "1.999s"), acquire("y", "61s"), acquire("y", "-5s"), acquire("y", "soon")},
+		"lease/acquire": {acquire("", "10s"), acquire("y", nil), acquire("y", "0.499s"), acquire("y", "61s"), acquire("y", "-5s"), acquire("y", "soon")},
 		"lease/get":     {"{", "[]", `{"shard": 7}`, "{\"shard\": \"\xff\"}", strings.Repeat("[", 100_000)},
 		"meta/put":      {put("", 1), put(strings.Repeat("k", pb.MaxKeyBytes+1), 1), put("k", pb.MaxValueBytes+1)},
 	} {

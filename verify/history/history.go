@@ -32,7 +32,7 @@ type Kind uint8
 // Each kind lists the fields of [Op] that it sends, then those that an OK answer fills in.
 const (
 	_         Kind = iota
-	Heartbeat      // Nothing.
+	Heartbeat      // Nothing; but see KeepsAll.
 	Acquire        // Shard; Token. Asking again while holding returns the same token, and renews.
 	Renew          // Shard, Token. One op for each lease, however many share a message.
 	Release        // Shard, Token.
@@ -91,9 +91,12 @@ const (
 	// Doubt marks a refusal that came after another copy of the request went unanswered. That copy
 	// may have taken effect, or may yet.
 	Doubt
+	// KeepsAll marks a Heartbeat that renews every lease which its node holds when the answer arrives. Its Key is
+	// how many renewals it counts as, in the figures.
+	KeepsAll
 )
 
-// An Op is one request. Record every Acquire, Renew and Release from the first, since who holds a
+// An Op is one request. Record every grant, renewal and release from the first, since who holds a
 // lease is worked out from them, and all else from the start of the timed period, the deliberately
 // stale requests included. The writes that preload the state are not recorded: see [Setup.Keys].
 type Op struct {
@@ -111,7 +114,7 @@ type Op struct {
 	Due Time
 	// Sent is read before the first copy leaves. Sent - Due is the tool's own delay.
 	Sent Time
-	// Attempt is when the copy that was answered was sent, which is where an Acquire or Renew starts
+	// Attempt is when the copy that was answered was sent, which is where a grant or a renewal starts
 	// its ttl. Zero means Sent.
 	Attempt Time
 	// Ended is read after the answer arrives or the request is given up, and before the node acts on
@@ -134,6 +137,9 @@ func (op *Op) Describe(origin Time) string {
 	switch op.Kind {
 	case Heartbeat:
 		asked = ""
+		if op.Flags&KeepsAll != 0 {
+			asked = " keeping all"
+		}
 	case Renew, Release:
 		asked += fmt.Sprintf(" token %d", op.Token)
 	case Write:

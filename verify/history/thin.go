@@ -16,7 +16,7 @@ import (
 //     so that who held what when is exact;
 //   - the last write under each token, which is the one that could have got past the fence;
 //   - every write, read and lookup of the sampled shards, and the final lookup of the others;
-//   - the heartbeats that may be a node's first after it came up.
+//   - the heartbeats that may be a node's first after it came up, and all that keep leases.
 //
 // Every machine of a run must use the same Seed and OneIn.
 type Thinning struct {
@@ -160,7 +160,7 @@ func markHeartbeats(ops []Op, needed []bool, changes []NodeChange) {
 			continue
 		}
 		afterChange := slices.ContainsFunc(changed, func(at Time) bool { return previous < at && at <= op.Ended })
-		if afterChange || op.Ended-previous > heartbeatSilence || op.Ended-kept >= heartbeatEvery {
+		if op.Flags&KeepsAll != 0 || afterChange || op.Ended-previous > heartbeatSilence || op.Ended-kept >= heartbeatEvery {
 			needed[i], kept = true, op.Ended
 		}
 		previous = op.Ended

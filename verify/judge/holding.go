@@ -3,6 +3,8 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"time"
 
 	"tenure/verify/history"
 )
@@ -29,6 +31,7 @@ type claim struct {
 // holdings works out who held a shard when, in order of beginning. A node holds from receiving a
 // grant or renewal until it sends a release, is killed, or a ttl has passed since it sent the attempt
 // that was answered. Being told that its token is stale does not end that: it may have acted already.
+// A heartbeat that keeps all leases renews those that are held when its answer arrives.
 func (r *run) holdings(ops []*history.Op) []holding {
 	var acks, refusals []*history.Op
 	released := map[claim]history.Time{}
@@ -48,15 +51,15 @@ func (r *run) holdings(ops []*history.Op) []holding {
 	latest := map[claim]int{}
 	for _, op := range acks {
 		c := claim{op.Node, op.Token}
-		lapse := op.Attempted() + r.setup.TTL
+		lapse, last := r.keptUntil(op)
 		end := min(lapse, cmp.Or(released[c], history.Never), r.node(op.Node).killedAfter(op.Sent))
 		switch i, ok := latest[c]; {
 		case end <= op.Ended:
 		case !ok || all[i].to < op.Ended:
 			latest[c] = len(all)
-			all = append(all, holding{span: span{op.Ended, end}, claim: c, first: op, last: op, lapsed: end == lapse})
+			all = append(all, holding{span: span{op.Ended, end}, claim: c, first: op, last: last, lapsed: end == lapse})
 		case end > all[i].to:
-			all[i].to, all[i].last, all[i].lapsed = end, op, end == lapse
+			all[i].to, all[i].last, all[i].lapsed = end, last, end == lapse
 		}
 	}
 	for _, op := range refusals {
@@ -65,6 +68,48 @@ func (r *run) holdings(ops []*history.Op) []holding {
 		}
 	}
 	return all
+}
+
+// A keeping is a run of one node's heartbeats that keep all its leases, each answered before the ttl of those
+// before it ran out. A lease that is held at any time from the first answer to the end of the run is held to the end.
+type keeping struct {
+	span
+	last *history.Op
+}
+
+func keepingsOf(ops []history.Op, ttl time.Duration) map[int32][]keeping {
+	beats := map[int32][]*history.Op{}
+	for i := range ops {
+		if op := &ops[i]; op.Flags&history.KeepsAll != 0 && op.Outcome == history.OK && op.Ended < op.Attempted()+ttl {
+			beats[op.Node] = append(beats[op.Node], op)
+		}
+	}
+	keepings := map[int32][]keeping{}
+	for node, ops := range beats {
+		var runs []keeping
+		for _, op := range sortedBy(ops, func(op *history.Op) history.Time { return op.Ended }) {
+			switch i, until := len(runs)-1, op.Attempted()+ttl; {
+			case i < 0 || runs[i].to <= op.Ended:
+				runs = append(runs, keeping{span{op.Ended, until}, op})
+			case until > runs[i].to:
+				runs[i].to = until
+				runs[i].last = op
+			}
+		}
+		keepings[node] = runs
+	}
+	return keepings
+}
+
+// keptUntil returns when a lease would lapse if nothing named it after ack, and the request that sets that time.
+func (r *run) keptUntil(ack *history.Op) (history.Time, *history.Op) {
+	lapse := ack.Attempted() + r.setup.TTL
+	runs := r.keepings[ack.Node]
+	i := sort.Search(len(runs), func(i int) bool { return runs[i].to > lapse })
+	if ack.Ended < lapse && i < len(runs) && runs[i].from < lapse {
+		return runs[i].to, runs[i].last
+	}
+	return lapse, ack
 }
 
 // checkHolders looks for two nodes that hold a shard at once.

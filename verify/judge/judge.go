@@ -145,6 +145,8 @@ type run struct {
 	excused spans
 	// shards lists each shard's requests.
 	shards [][]*history.Op
+	// keepings lists each node's, in order.
+	keepings map[int32][]keeping
 }
 
 func newRun(record *history.Record) *run {
@@ -155,6 +157,7 @@ func newRun(record *history.Record) *run {
 	r.period = r.timedPeriod()
 	r.nodes = nodesOf(r.NodeChanges, r.setup.TTL)
 	r.excused = r.excuses(0)
+	r.keepings = keepingsOf(r.Ops, r.setup.TTL)
 	r.shards = make([][]*history.Op, r.setup.Shards)
 	for i := range r.Ops {
 		op := &r.Ops[i]

@@ -36,10 +36,10 @@ func newHistogram(digits int) *histogram {
 	return &histogram{finite: hdrhistogram.New(1, longestFinite.Microseconds(), digits)}
 }
 
-func (h *histogram) add(wait time.Duration) {
+func (h *histogram) add(wait time.Duration, n int64) {
 	h.max = max(h.max, wait)
 	// The value is in range, which is all that could go wrong.
-	_ = h.finite.RecordValue(min(max(wait, 0), longestFinite).Microseconds())
+	_ = h.finite.RecordValues(min(max(wait, 0), longestFinite).Microseconds(), n)
 }
 
 func (h *histogram) summary() Waits {
@@ -120,30 +120,38 @@ func (r *run) measureWaits(f *Figures) (found []Violation) {
 }
 
 func (t *tally) addOp(op *history.Op) {
-	wait, end := t.wait(op)
-	load := &t.f.Load[op.Kind]
-	load.Offered++
-	if op.Outcome == history.OK {
-		t.serve(op.Kind, op.Ended)
-	} else if op.Outcome == history.Stale {
-		load.Stale++
-	}
 	// A node that was paused is late through no fault of the tool's.
 	if t.node(op.Node).up.covers(op.Due, op.Sent) {
 		t.f.Tool.Issued++
-		t.delays.add(op.Sent - op.Due)
+		t.delays.add(op.Sent-op.Due, 1)
 		if op.Sent-op.Due > history.Late {
 			t.f.Tool.Late++
 		}
 	}
+	t.addAs(op, op.Kind, 1)
+	if op.Flags&history.KeepsAll != 0 && op.Key > 0 {
+		t.addAs(op, history.Renew, int64(op.Key))
+	}
+}
+
+// addAs counts a request as n of a kind.
+func (t *tally) addAs(op *history.Op, kind history.Kind, n int64) {
+	wait, end := t.wait(op)
+	load := &t.f.Load[kind]
+	load.Offered += n
+	if op.Outcome == history.OK {
+		t.serve(kind, op.Ended, n)
+	} else if op.Outcome == history.Stale {
+		load.Stale += n
+	}
 	if !t.timed(op, end) {
 		return
 	}
-	t.addWait(op.Kind, op.Due, wait)
+	t.addWait(kind, op.Due, wait, n)
 	if wait > t.slowest {
 		t.slowest, t.f.Slowest = wait, op
 	}
-	if op.Kind != history.Renew || wait <= steadyLimit {
+	if kind != history.Renew || wait <= steadyLimit {
 		return
 	}
 	for i, e := range t.f.Events {
@@ -166,9 +174,9 @@ func (t *tally) addFold(fold history.Fold) {
 			}
 			t.f.Load[fold.Kind].Offered++
 			t.f.Tool.Issued++
-			t.serve(fold.Kind, due)
+			t.serve(fold.Kind, due, 1)
 			if !t.excused.has(due) {
-				t.addWait(fold.Kind, due, fold.Wait(i))
+				t.addWait(fold.Kind, due, fold.Wait(i), 1)
 			}
 		}
 	}
@@ -179,20 +187,20 @@ func (t *tally) second(at history.Time) (int, bool) {
 	return i, i < len(t.seconds)
 }
 
-func (t *tally) serve(kind history.Kind, at history.Time) {
-	t.f.Load[kind].Served++
+func (t *tally) serve(kind history.Kind, at history.Time, n int64) {
+	t.f.Load[kind].Served += n
 	if i, ok := t.second(at); ok {
-		t.f.Seconds[i].Served[kind]++
+		t.f.Seconds[i].Served[kind] += n
 	}
 }
 
-func (t *tally) addWait(kind history.Kind, due history.Time, wait time.Duration) {
-	t.waits[kind].add(wait)
+func (t *tally) addWait(kind history.Kind, due history.Time, wait time.Duration, n int64) {
+	t.waits[kind].add(wait, n)
 	switch i, ok := t.second(due); {
 	case ok && kind == history.Renew:
-		t.seconds[i].renew.add(wait)
+		t.seconds[i].renew.add(wait, n)
 	case ok && kind == history.Write:
-		t.seconds[i].write.add(wait)
+		t.seconds[i].write.add(wait, n)
 	}
 	for i := range t.f.Events {
 		if e := &t.f.Events[i]; e.aftermath.has(due) {

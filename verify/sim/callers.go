@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (c *caller) work() {
 	case c.Process == nil, dice < 1:
 		c.register()
 	case dice < 3:
-		c.silentUntil = c.Now() + c.between(500*ms, 2*pb.MinTTL+time.Second)
+		c.silentUntil = c.Now() + c.between(500*ms, 2*c.shortestTTL+time.Second)
 	case dice < 25 || len(c.leases) == 0 && dice < 60:
 		c.send(c.acquire)
 	case dice < 45:
@@ -168,7 +169,11 @@ func (c *caller) renew(incarnation uint64) *pb.Call {
 			byToken.Tokens = append(byToken.Tokens, l.token)
 		}
 	}
-	if c.Chance(0.25) {
+	byToken.KeepAll = c.Chance(0.5)
+	if c.Chance(0.3) {
+		byToken.Complete = &pb.TokenRange{First: pick(c.run, 0, c.lease().token), Last: pick(c.run, math.MaxUint64, c.lease().token)}
+	}
+	if c.Chance(0.4) {
 		return pb.CallOf(byToken)
 	}
 	return pb.CallOf(byName)

@@ -100,7 +100,7 @@ func (r *run) aim(phase world.Phase, at *world.Server) {
 
 // outage draws how long a fault lasts: a blip, an election or two, or longer than a lease.
 func (r *run) outage() time.Duration {
-	return r.between(ms, pick(r, 30*ms, 300*ms, time.Second, 2*pb.MinTTL, 2*pb.MinTTL))
+	return r.between(ms, pick(r, 30*ms, 300*ms, time.Second, 2*r.shortestTTL, 2*r.shortestTTL))
 }
 
 // lift ends a fault after a while, unless the turmoil is over by then: what is broken then stays so.

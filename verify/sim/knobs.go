@@ -17,6 +17,7 @@ type knobs struct {
 
 	nodes, shards int
 	workEvery     time.Duration
+	shortestTTL   time.Duration
 
 	faults     []*fault
 	faultEvery time.Duration
@@ -31,6 +32,7 @@ func (r *run) drawKnobs() {
 	r.knobs = knobs{
 		turmoil: r.between(3*time.Second, 10*time.Second),
 		nodes:   2 + r.Rand.IntN(3), shards: 1 + r.Rand.IntN(4), workEvery: pick(r, 20*ms, 50*ms, 200*ms, time.Second),
+		shortestTTL:  2 * time.Second,
 		faultEvery:   pick(r, 150*ms, 500*ms, time.Second, 2*time.Second, 5*time.Second),
 		freezing:     pick(r, 0, 0.1, 0.5),
 		switchingOff: pick(r, 0, 0.8, 1),

@@ -63,7 +63,7 @@ func (r *run) startLoad(founders []string) {
 	r.seeds, r.fleet, r.written = founders, make([]*world.Node, r.nodes), map[string]*holder.Op{}
 	r.stands = make([][]*pb.Candidacy, r.nodes)
 	r.longTTLs = pick(r, 0, 0.2, 0.6)
-	r.longestAwaited = 2 * pb.MinTTL
+	r.longestAwaited = 2 * r.shortestTTL
 	if r.Chance(0.05) {
 		r.longestAwaited = pb.MaxTTL
 	}
@@ -85,6 +85,10 @@ func (r *run) startNode(i int) {
 	cfg := holder.Config{
 		Name: fmt.Sprint("n", i+1), Servers: r.seeds, TTL: r.drawTTL(),
 		Positions: r.Chance(0.5), Margin: pick(r, 0, 0, 0, 200*ms),
+	}
+	if r.Chance(0.25) {
+		phase := r.between(0, cfg.TTL)
+		cfg.RenewPhase = func(string) time.Duration { return phase }
 	}
 	if last := r.fleet[i]; last != nil && r.Chance(0.5) {
 		cfg.Known = last.Known()

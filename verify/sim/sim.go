@@ -39,6 +39,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%5 == 1 {
 		_, err = play(seed, slow, trace, verbose)
 	}
+	if err == nil && seed%5 == 2 {
+		_, err = play(seed, brief, trace, verbose)
+	}
 	return tally, err
 }
 
@@ -49,6 +52,7 @@ const (
 	usual  variant = iota
 	spread         // So few nodes would never strain a leader.
 	slow           // See slow.go.
+	brief          // Leases are as short as they can be, and so are faults.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -56,6 +60,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
 	r.Replica.Spread = v == spread
+	if v == brief {
+		r.shortestTTL = pb.MinTTL
+	}
 	if v == slow {
 		r.drawSlowness()
 	}
@@ -79,7 +86,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.over = true
 	r.requireProgress()
 	if r.Err() == nil {
-		r.tally.Answers = r.Judge(pb.MinTTL)
+		r.tally.Answers = r.Judge(r.shortestTTL)
 	}
 	r.count()
 	if r.Err() != nil && r.Excused() {

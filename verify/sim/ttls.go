@@ -14,10 +14,10 @@ const expires = "a lease that nobody renews ends"
 // drawTTL leans to the shortest, so that many leases run out in one run.
 func (r *run) drawTTL() time.Duration {
 	if !r.Chance(r.longTTLs) {
-		return pb.MinTTL
+		return r.shortestTTL
 	}
-	evenInScale := float64(pb.MinTTL) * math.Pow(float64(pb.MaxTTL)/float64(pb.MinTTL), r.Rand.Float64())
-	return pick(r, r.between(pb.MinTTL, 2*pb.MinTTL), time.Duration(evenInScale).Truncate(ms), pb.MaxTTL)
+	evenInScale := float64(r.shortestTTL) * math.Pow(float64(pb.MaxTTL)/float64(r.shortestTTL), r.Rand.Float64())
+	return pick(r, r.between(r.shortestTTL, 2*r.shortestTTL), time.Duration(evenInScale).Truncate(ms), pb.MaxTTL)
 }
 
 // awaited reports whether the run lasts for long enough to see the shard's lease run out, and if so its ttl.
@@ -28,7 +28,7 @@ func (r *run) awaited(shard string) (ttl time.Duration, ok bool) {
 
 // longestTTL returns the longest ttl that the run waits for, of the leases that there are.
 func (r *run) longestTTL() time.Duration {
-	longest := pb.MinTTL
+	longest := r.shortestTTL
 	for _, shard := range r.allShards() {
 		if ttl, ok := r.awaited(shard); ok {
 			longest = max(longest, ttl)

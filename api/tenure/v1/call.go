@@ -11,7 +11,7 @@ import (
 
 // The limits on a call.
 const (
-	MinTTL = 2 * time.Second
+	MinTTL = 500 * time.Millisecond
 	MaxTTL = 60 * time.Second
 
 	MinVoters = 3
@@ -30,6 +30,9 @@ const (
 	// its open writes within this span is never told TOO_OLD.
 	WriteWindow = 1024
 )
+
+// Has reports whether the token is in the range.
+func (r *TokenRange) Has(token uint64) bool { return r.GetFirst() <= token && token <= r.GetLast() }
 
 // Actor returns the node and incarnation on whose behalf the call is made, if it is on any's.
 func (c *Call) Actor() (node string, incarnation uint64) {

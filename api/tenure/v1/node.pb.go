@@ -30,7 +30,7 @@ type RegisterRequest struct {
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Optional; random, and the same in every copy of a request. The node's last 16 are remembered.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Optional. A node counts as silent after two of these, and never in less than a second.
+	// Optional. A node counts as silent after two of these, and never in less than 250 ms. The default is 500 ms.
 	HeartbeatInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -287,7 +287,15 @@ type HeartbeatRequest struct {
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// No two grants share a token, so a token alone names a lease. At most 65,536.
-	Tokens        []uint64 `protobuf:"varint,3,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []uint64 `protobuf:"varint,3,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// Renew every lease of the incarnation, named or not, at a cost that does not depend on how many there are.
+	// It cannot bring back one that has expired. So the caller may count it only for leases whose time has not run out
+	// when the answer arrives, and must name any other before it uses that again.
+	KeepAll bool `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
+	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans.
+	Complete *TokenRange `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Optional, for the metrics: how much of its time the node had used up when it was last renewed. At 100 it lapses.
+	UsedPercent   uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,17 +351,96 @@ func (x *HeartbeatRequest) GetTokens() []uint64 {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetKeepAll() bool {
+	if x != nil {
+		return x.KeepAll
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetComplete() *TokenRange {
+	if x != nil {
+		return x.Complete
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetUsedPercent() uint32 {
+	if x != nil {
+		return x.UsedPercent
+	}
+	return 0
+}
+
+// A TokenRange includes both its ends.
+type TokenRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRange) Reset() {
+	*x = TokenRange{}
+	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRange) ProtoMessage() {}
+
+func (x *TokenRange) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
+func (*TokenRange) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokenRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TokenRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tokens that were not renewed. They are dead for good.
-	Stale         []uint64 `protobuf:"varint,1,rep,packed,name=stale,proto3" json:"stale,omitempty"`
+	// The tokens that were named and not renewed. They are dead for good.
+	Stale []uint64 `protobuf:"varint,1,rep,packed,name=stale,proto3" json:"stale,omitempty"`
+	// With keep_all: the sum of the incarnation's live tokens, modulo 2^64. If it goes on differing from the caller's,
+	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever: send a complete list.
+	TokenSum uint64 `protobuf:"varint,2,opt,name=token_sum,json=tokenSum,proto3" json:"token_sum,omitempty"`
+	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Release them.
+	Orphans       []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	mi := &file_tenure_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +452,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[5]
+	mi := &file_tenure_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,12 +465,26 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatResponse) GetStale() []uint64 {
 	if x != nil {
 		return x.Stale
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetTokenSum() uint64 {
+	if x != nil {
+		return x.TokenSum
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetOrphans() []*HeartbeatResponse_Orphan {
+	if x != nil {
+		return x.Orphans
 	}
 	return nil
 }
@@ -401,7 +502,7 @@ type Candidacy struct {
 
 func (x *Candidacy) Reset() {
 	*x = Candidacy{}
-	mi := &file_tenure_v1_node_proto_msgTypes[6]
+	mi := &file_tenure_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +514,7 @@ func (x *Candidacy) String() string {
 func (*Candidacy) ProtoMessage() {}
 
 func (x *Candidacy) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[6]
+	mi := &file_tenure_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +527,7 @@ func (x *Candidacy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidacy.ProtoReflect.Descriptor instead.
 func (*Candidacy) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Candidacy) GetShard() string {
@@ -466,7 +567,7 @@ type StandRequest struct {
 
 func (x *StandRequest) Reset() {
 	*x = StandRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[7]
+	mi := &file_tenure_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +579,7 @@ func (x *StandRequest) String() string {
 func (*StandRequest) ProtoMessage() {}
 
 func (x *StandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[7]
+	mi := &file_tenure_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +592,7 @@ func (x *StandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandRequest.ProtoReflect.Descriptor instead.
 func (*StandRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StandRequest) GetNode() string {
@@ -537,7 +638,7 @@ type StandResponse struct {
 
 func (x *StandResponse) Reset() {
 	*x = StandResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[8]
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +650,7 @@ func (x *StandResponse) String() string {
 func (*StandResponse) ProtoMessage() {}
 
 func (x *StandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[8]
+	mi := &file_tenure_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +663,7 @@ func (x *StandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandResponse.ProtoReflect.Descriptor instead.
 func (*StandResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 // Pages work as in ListLeasesRequest.
@@ -577,7 +678,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +690,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[9]
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +703,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNodesRequest) GetPrefix() string {
@@ -636,7 +737,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +749,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +762,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -689,7 +790,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +802,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +815,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -742,7 +843,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +855,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +868,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainResponse) GetLeases() uint32 {
@@ -780,6 +881,58 @@ func (x *DrainResponse) GetLeases() uint32 {
 func (x *DrainResponse) GetStranded() uint32 {
 	if x != nil {
 		return x.Stranded
+	}
+	return 0
+}
+
+type HeartbeatResponse_Orphan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatResponse_Orphan) Reset() {
+	*x = HeartbeatResponse_Orphan{}
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatResponse_Orphan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatResponse_Orphan) ProtoMessage() {}
+
+func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatResponse_Orphan.ProtoReflect.Descriptor instead.
+func (*HeartbeatResponse_Orphan) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *HeartbeatResponse_Orphan) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *HeartbeatResponse_Orphan) GetToken() uint64 {
+	if x != nil {
+		return x.Token
 	}
 	return 0
 }
@@ -801,7 +954,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +966,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +979,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ListNodesResponse_Node) GetName() string {
@@ -906,13 +1059,25 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"releaseAll\x12%\n" +
 	"\rrelease_token\x18\x04 \x01(\x04H\x00R\freleaseTokenB\t\n" +
 	"\arelease\"\x14\n" +
-	"\x12DeregisterResponse\"`\n" +
+	"\x12DeregisterResponse\"\xd1\x01\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06tokens\x18\x03 \x03(\x04R\x06tokens\")\n" +
+	"\x06tokens\x18\x03 \x03(\x04R\x06tokens\x12\x19\n" +
+	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x121\n" +
+	"\bcomplete\x18\x05 \x01(\v2\x15.tenure.v1.TokenRangeR\bcomplete\x12!\n" +
+	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\"6\n" +
+	"\n" +
+	"TokenRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbb\x01\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\x04R\x05stale\"S\n" +
+	"\x05stale\x18\x01 \x03(\x04R\x05stale\x12\x1b\n" +
+	"\ttoken_sum\x18\x02 \x01(\x04R\btokenSum\x12=\n" +
+	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x1a4\n" +
+	"\x06Orphan\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"S\n" +
 	"\tCandidacy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
@@ -968,45 +1133,49 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tenure_v1_node_proto_goTypes = []any{
-	(*RegisterRequest)(nil),        // 0: tenure.v1.RegisterRequest
-	(*RegisterResponse)(nil),       // 1: tenure.v1.RegisterResponse
-	(*DeregisterRequest)(nil),      // 2: tenure.v1.DeregisterRequest
-	(*DeregisterResponse)(nil),     // 3: tenure.v1.DeregisterResponse
-	(*HeartbeatRequest)(nil),       // 4: tenure.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 5: tenure.v1.HeartbeatResponse
-	(*Candidacy)(nil),              // 6: tenure.v1.Candidacy
-	(*StandRequest)(nil),           // 7: tenure.v1.StandRequest
-	(*StandResponse)(nil),          // 8: tenure.v1.StandResponse
-	(*ListNodesRequest)(nil),       // 9: tenure.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 10: tenure.v1.ListNodesResponse
-	(*DrainRequest)(nil),           // 11: tenure.v1.DrainRequest
-	(*DrainResponse)(nil),          // 12: tenure.v1.DrainResponse
-	(*ListNodesResponse_Node)(nil), // 13: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
+	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
+	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
+	(*DeregisterRequest)(nil),        // 2: tenure.v1.DeregisterRequest
+	(*DeregisterResponse)(nil),       // 3: tenure.v1.DeregisterResponse
+	(*HeartbeatRequest)(nil),         // 4: tenure.v1.HeartbeatRequest
+	(*TokenRange)(nil),               // 5: tenure.v1.TokenRange
+	(*HeartbeatResponse)(nil),        // 6: tenure.v1.HeartbeatResponse
+	(*Candidacy)(nil),                // 7: tenure.v1.Candidacy
+	(*StandRequest)(nil),             // 8: tenure.v1.StandRequest
+	(*StandResponse)(nil),            // 9: tenure.v1.StandResponse
+	(*ListNodesRequest)(nil),         // 10: tenure.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 11: tenure.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 12: tenure.v1.DrainRequest
+	(*DrainResponse)(nil),            // 13: tenure.v1.DrainResponse
+	(*HeartbeatResponse_Orphan)(nil), // 14: tenure.v1.HeartbeatResponse.Orphan
+	(*ListNodesResponse_Node)(nil),   // 15: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 16: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	14, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
-	6,  // 1: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	13, // 2: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 3: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 4: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 5: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	7,  // 6: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	9,  // 7: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	11, // 8: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 9: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 10: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	5,  // 11: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	8,  // 12: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	10, // 13: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	12, // 14: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	16, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
+	14, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	7,  // 3: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
+	15, // 4: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 5: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 6: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 7: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 8: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	10, // 9: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	12, // 10: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	1,  // 11: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 12: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 13: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	9,  // 14: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	11, // 15: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	13, // 16: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }
@@ -1024,7 +1193,7 @@ func file_tenure_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

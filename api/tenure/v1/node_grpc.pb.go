@@ -43,8 +43,8 @@ type NodeServiceClient interface {
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
 	// superseded, and never touches another.
 	Deregister(ctx context.Context, in *DeregisterRequest, opts ...grpc.CallOption) (*DeregisterResponse, error)
-	// Heartbeat shows that the node is alive, and renews the leases whose tokens it carries. Missed
-	// heartbeats never shorten a lease.
+	// Heartbeat shows that the node is alive, and renews all of its leases or those whose tokens it carries.
+	// Missed heartbeats never shorten a lease.
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	// Stand changes the node's candidacies. A candidate must keep a session, where it is canvassed
 	// and invited when one of its shards falls vacant.
@@ -139,8 +139,8 @@ type NodeServiceServer interface {
 	// whoever has proof that a process is dead. It may name an incarnation that has already ended or been
 	// superseded, and never touches another.
 	Deregister(context.Context, *DeregisterRequest) (*DeregisterResponse, error)
-	// Heartbeat shows that the node is alive, and renews the leases whose tokens it carries. Missed
-	// heartbeats never shorten a lease.
+	// Heartbeat shows that the node is alive, and renews all of its leases or those whose tokens it carries.
+	// Missed heartbeats never shorten a lease.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	// Stand changes the node's candidacies. A candidate must keep a session, where it is canvassed
 	// and invited when one of its shards falls vacant.

@@ -15,8 +15,10 @@ import (
 
 const (
 	defaultTTL = 10 * time.Second
-	// The leader takes a node for silent after two heartbeats, and never in less than a second.
+	// The leader suspects a node after two heartbeats, and a change of leader before that starts its ttl again. So
+	// heartbeats come several times in a ttl, and at least this often.
 	defaultHeartbeat = 500 * time.Millisecond
+	heartbeatsPerTTL = 5
 )
 
 // Config is the deciding part of client.Config, which documents the fields that they share.
@@ -39,14 +41,17 @@ type Config struct {
 func (c *Config) complete() error {
 	c.TTL = cmp.Or(c.TTL, defaultTTL)
 	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
-	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, c.RenewInterval))
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
+	if c.RenewPhase == nil {
+		c.RenewInterval = c.HeartbeatInterval
+	}
 	switch {
 	case c.TTL < pb.MinTTL || c.TTL > pb.MaxTTL:
 		return fmt.Errorf("the ttl is %v; it must be from %v to %v", c.TTL, pb.MinTTL, pb.MaxTTL)
 	case c.Margin < 0 || c.RenewInterval <= 0 || c.Margin+c.RenewInterval >= mono.AtMost(c.TTL):
 		return fmt.Errorf("a margin of %v and a renewal every %v do not fit in a ttl of %v", c.Margin, c.RenewInterval, c.TTL)
-	case c.HeartbeatInterval <= 0 || c.RenewPhase == nil && c.HeartbeatInterval > c.RenewInterval:
-		return fmt.Errorf("a heartbeat every %v cannot carry a renewal every %v", c.HeartbeatInterval, c.RenewInterval)
+	case c.HeartbeatInterval <= 0:
+		return fmt.Errorf("the heartbeat interval is %v", c.HeartbeatInterval)
 	case c.RenewBatch < 0:
 		return fmt.Errorf("the renewal batch is %d", c.RenewBatch)
 	}
@@ -64,7 +69,7 @@ func (c *Config) calls() calls.Config {
 func (c *Config) heartbeats() heartbeats.Config {
 	return heartbeats.Config{
 		Interval: c.HeartbeatInterval, RenewInterval: c.RenewInterval, TTL: c.TTL,
-		RenewBatch: c.RenewBatch, Piggybacked: c.RenewPhase == nil,
+		RenewBatch: c.RenewBatch, KeepAll: c.RenewPhase == nil,
 	}
 }
 

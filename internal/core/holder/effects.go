@@ -56,6 +56,7 @@ const (
 	Released = leases.Released
 	Lost     = leases.Lost
 	Dropped  = leases.Dropped
+	Kept     = leases.Kept
 )
 
 var (

@@ -284,8 +284,12 @@ func (n *Node) renewed(now mono.Instant, op *Op) {
 		if op.Answer != nil && op.Err != nil {
 			n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
 		}
-		for _, resumed := range n.heartbeats.Finished(now, op) {
-			n.grants.GiveToWaiters(now, resumed)
+		resumed, orphans := n.heartbeats.Finished(now, op)
+		for _, l := range resumed {
+			n.grants.GiveToWaiters(now, l)
+		}
+		for _, l := range orphans {
+			n.grants.Release(now, l)
 		}
 	}
 }

@@ -252,10 +252,10 @@ func TestAConfigThatCannotWorkIsRefused(t *testing.T) {
 	for _, cfg := range []Config{
 		{},
 		{Name: "a b"},
-		{Name: "n", TTL: time.Second},
+		{Name: "n", TTL: pb.MinTTL - 1},
 		{Name: "n", Margin: 10 * time.Second},
-		{Name: "n", Margin: 5 * time.Second, RenewInterval: 5 * time.Second},
-		{Name: "n", HeartbeatInterval: 5 * time.Second},
+		{Name: "n", Margin: 5 * time.Second, RenewInterval: 5 * time.Second, RenewPhase: func(string) time.Duration { return 0 }},
+		{Name: "n", Margin: 5 * time.Second, HeartbeatInterval: 5 * time.Second},
 		{Name: "n", RenewBatch: -1},
 	} {
 		if _, err := New(0, cfg, rand.New(rand.NewPCG(1, 1))); err == nil {
@@ -264,16 +264,17 @@ func TestAConfigThatCannotWorkIsRefused(t *testing.T) {
 	}
 }
 
-// BenchmarkRenewal is the deciding cost of one lease's renewal, from falling due to its answer.
+// BenchmarkRenewal is the deciding cost of a heartbeat that keeps 300 leases, or of one that names one lease,
+// from falling due to its answer.
 func BenchmarkRenewal(b *testing.B) {
 	phase := func(string) time.Duration { return rand.N(time.Hour) }
-	for name, cfg := range map[string]Config{"piggybacked": {}, "alone": {RenewBatch: 1, RenewPhase: phase}} {
+	for name, cfg := range map[string]Config{"all": {}, "named": {RenewBatch: 1, RenewPhase: phase}} {
 		b.Run(name, func(b *testing.B) {
 			w := warmedUp(b, 1, cfg)
 			for i := range 300 {
 				w.hold(fmt.Sprint(i), uint64(i+1))
 			}
-			answer := &pb.Answer{}
+			answer := w.heartbeat(&pb.HeartbeatRequest{})
 			delivery := &pb.Delivery{Answers: []*pb.Answer{answer}}
 			b.ReportAllocs()
 			b.ResetTimer()

@@ -58,6 +58,8 @@ func (s *story) play() {
 		s.node.Delivered(s.now, s.node.routing.Active().Session, &pb.Delivery{Notices: []*pb.Notice{
 			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield")},
 		}})
+	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
+		s.showsBeats = s.word(0) == "shown"
 	case "sessions":
 		s.say("active and others: %v", s.sessions())
 	default:
@@ -161,13 +163,20 @@ func (s *story) changeCluster() {
 	for _, server := range s.list("missed") {
 		s.missed = append(s.missed, serverID(server))
 	}
-	s.stale = append(s.stale, s.numbers("stale")...)
+	for _, token := range s.numbers("stale") {
+		delete(s.live, token)
+	}
+	for i, token := range s.numbers("tokens") {
+		s.live[token] = s.list("unheard")[i] // Granted, and the answer lost.
+	}
 }
 
 func (s *story) answerCall() {
 	answer := &pb.Answer{}
 	if s.d.HasArg("token") {
 		answer = grant(s.number("token"))
+	} else if s.word(0) == "heartbeat" {
+		answer = nil
 	} else if s.d.HasArg("tokens") {
 		answer.Response = &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: s.numbers("tokens")}}
 	} else if s.d.HasArg("refuse") {

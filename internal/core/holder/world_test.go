@@ -30,9 +30,11 @@ type world struct {
 	term   uint64
 	states map[string]string // By server. Any other than those below means up.
 	source []string
-	stale  []uint64
+	live   map[uint64]string // The shard of each token that has been granted, and not released or made stale.
 	spread bool
 	missed []uint64 // The servers that the others have not heard from.
+
+	showsBeats bool
 
 	links []*link
 	dials []dialed
@@ -65,7 +67,7 @@ type dialed struct {
 }
 
 func newWorld(seed uint64, cfg Config) (*world, error) {
-	w := &world{now: mono.Instant(time.Hour), leader: "s1", term: 1, states: map[string]string{}}
+	w := &world{now: mono.Instant(time.Hour), leader: "s1", term: 1, states: map[string]string{}, live: map[uint64]string{}}
 	w.began, w.wake = w.now, w.now
 	w.configure(1, "s1", "s2", "s3")
 	cfg.Name = "n1"
@@ -136,11 +138,7 @@ func (w *world) apply(out *Effects) (busy bool) {
 		w.sayFinished(op)
 	}
 	for _, e := range out.Leases {
-		if e.Change == Granted || e.Change == Renewed || e.Change == Resumed {
-			w.say("%s#%d %v until %s", e.Shard, e.Token, e.Change, w.show(e.Deadline))
-		} else {
-			w.say("%s#%d %v", e.Shard, e.Token, e.Change)
-		}
+		w.sayEvent(e)
 	}
 	for _, err := range out.Troubles {
 		w.say("trouble: %v", err)
@@ -174,6 +172,20 @@ func (w *world) apply(out *Effects) (busy bool) {
 	return out.Discover
 }
 
+func (w *world) sayEvent(e LeaseEvent) {
+	switch permits := e.Change == Granted || e.Change == Renewed || e.Change == Resumed; {
+	case e.Shared && (e.Change == Kept || e.Change == Renewed) && !w.showsBeats:
+	case e.Change == Kept:
+		w.say("kept until %s", w.show(e.Deadline))
+	case permits && e.Shared && w.showsBeats:
+		w.say("%s#%d %v until %s, shared", e.Shard, e.Token, e.Change, w.show(e.Deadline))
+	case permits:
+		w.say("%s#%d %v until %s", e.Shard, e.Token, e.Change, w.show(e.Deadline))
+	default:
+		w.say("%s#%d %v", e.Shard, e.Token, e.Change)
+	}
+}
+
 func (w *world) sayFinished(op *Op) {
 	what := fmt.Sprintf("caller: token %d", op.Token)
 	outcome := "ok"
@@ -201,7 +213,7 @@ func (w *world) receive(send Send) {
 	l.pending = append(l.pending, send.Calls.Calls...)
 	var calls []string
 	for _, call := range send.Calls.Calls {
-		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; d != "heartbeat" && d != "probe" {
+		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; (d != "heartbeat" || w.showsBeats) && d != "probe" {
 			calls = append(calls, d)
 		}
 	}
@@ -217,6 +229,9 @@ func describe(call *pb.Call) string {
 	case *pb.Call_GetLease:
 		return "probe"
 	case *pb.Call_Heartbeat:
+		if all := r.Heartbeat.Complete; all != nil {
+			return fmt.Sprintf("list %v as all from %d to %d", r.Heartbeat.Tokens, all.First, int64(all.Last))
+		}
 		if len(r.Heartbeat.Tokens) == 0 {
 			return "heartbeat"
 		}
@@ -314,19 +329,38 @@ func (w *world) reflex(state string, view *pb.View, call *pb.Call) *pb.Answer {
 	case call.GetRegister() != nil:
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: 1}}}
 	case call.GetHeartbeat() != nil:
-		stale := slices.DeleteFunc(slices.Clone(call.GetHeartbeat().Tokens), func(t uint64) bool { return !slices.Contains(w.stale, t) })
-		return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: &pb.HeartbeatResponse{Stale: stale}}}
+		return w.heartbeat(call.GetHeartbeat())
 	case call.GetGetLease() != nil:
 		return &pb.Answer{}
 	}
 	return nil
 }
 
-// answer answers the oldest waiting call whose description begins with what, at any server if "".
+func (w *world) heartbeat(r *pb.HeartbeatRequest) *pb.Answer {
+	response := &pb.HeartbeatResponse{Stale: slices.DeleteFunc(slices.Clone(r.Tokens), func(t uint64) bool { return w.live[t] != "" })}
+	for _, token := range slices.Sorted(maps.Keys(w.live)) {
+		response.TokenSum += token
+		if r.Complete != nil && r.Complete.Has(token) && !slices.Contains(r.Tokens, token) {
+			response.Orphans = append(response.Orphans, &pb.HeartbeatResponse_Orphan{Shard: w.live[token], Token: token})
+		}
+	}
+	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
+}
+
+// answer answers the oldest waiting call whose description begins with what, at any server if "". A heartbeat's
+// answer may be left nil.
 func (w *world) answer(server, what string, answer *pb.Answer) bool {
 	for _, l := range w.links {
 		i := slices.IndexFunc(l.pending, func(call *pb.Call) bool { return strings.HasPrefix(describe(call), what) })
 		if i >= 0 && (server == "" || server == l.Address) {
+			if answer == nil {
+				answer = w.heartbeat(l.pending[i].GetHeartbeat())
+			}
+			for shard, token := range Won(l.pending[i], answer) {
+				w.live[token] = shard
+			}
+			delete(w.live, l.pending[i].GetRelease().GetToken())
+			delete(w.live, 0)
 			answer.Id = l.pending[i].Id
 			l.pending = slices.Delete(l.pending, i, i+1)
 			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{answer}})

@@ -15,8 +15,9 @@ import (
 const rememberedRegistrations = 16
 
 // Apply carries out one command, and gives it the next revision whether or not it takes effect; an
-// accept takes one more for each grant, and a deregistration for each release. The outcome depends on the
-// table and the command alone: now only sets deadlines, which are not replicated.
+// accept takes one more for each grant, a deregistration for each release, and an expiry for each token after
+// its first. The outcome depends on the table and the command alone: now only sets deadlines, which are not
+// replicated.
 //
 // It returns nil where the table does not have the answer: for a command that is no call, for a write
 // that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
@@ -30,14 +31,13 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Call:
 		return t.applyCall(now, k.Call)
 	case *wire.Command_Expire:
-		if id := t.tokens[Token(k.Expire.Token)]; id != 0 {
-			t.vacate(id, 0)
-		}
+		t.expire(k.Expire)
 	case *wire.Command_Suspect:
 		t.suspect(now, k.Suspect)
 	case *wire.Command_Clear:
 		if n := t.NodeNamed(k.Clear.Node); n != nil {
 			t.editNode(n).SuspectRemainingNs = 0
+			t.survey(n)
 		}
 	case *wire.Command_RaiseRevision:
 		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
@@ -116,7 +116,9 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
 		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
 	}
+	n.tokenSum = 0
 	n.heard = now
+	t.survey(n)
 	return n.newest()
 }
 
@@ -124,8 +126,12 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 // The leader keeps the deadlines that it has: they are exact.
 func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duration) {
 	for _, id := range n.Held {
-		if s := t.Shard(id); t.office == nil && !t.unrenewable(s) {
-			s.deadline = now.Add(s.timeLeft(remaining))
+		switch s := t.Shard(id); {
+		case t.unrenewable(s):
+		case t.office != nil:
+			s.ownDeadline = t.deadline(s)
+		default:
+			s.ownDeadline = now.Add(s.timeLeft(remaining))
 		}
 	}
 }
@@ -144,6 +150,18 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	}
 	t.startCountdown(now, n, time.Duration(m.RemainingNs))
 	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
+	t.survey(n)
+}
+
+func (t *Table) expire(m *wire.Expire) {
+	for i, token := range m.Tokens {
+		if i > 0 {
+			t.revision++ // A watcher may resume between any two changes.
+		}
+		if id := t.tokens[Token(token)]; id != 0 {
+			t.vacate(id, 0)
+		}
+	}
 }
 
 // refuseAcquire gives the reasons for which a node can neither be granted a shard nor renew it.
@@ -211,6 +229,8 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	s.request = r.RequestId
 	s.Successor = 0
 	s.extend(now)
+	t.enrol(n, s)
+	t.reschedule(n)
 	t.announce(s)
 	return s.Token
 }

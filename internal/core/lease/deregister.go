@@ -22,6 +22,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 		t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 		t.withdrawAll(n)
 		t.editNode(n).Deregistered = true
+		t.survey(n)
 	}
 	released := slices.DeleteFunc(slices.Clone(n.Held), func(id ShardID) bool { return !t.Shard(id).releasedBy(r) })
 	// Every server must number the changes alike, and Held is in another order on one that has restarted.

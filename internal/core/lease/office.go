@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	minSilence  = time.Second            // Two missed heartbeats of the usual half a second.
-	sweepPeriod = 100 * time.Millisecond // Every deadline is looked at once in this long.
+	usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
+	minSilence     = pb.MinTTL / 2          // Anything less is a hiccup of ours as likely as the node's.
 )
 
 // An Office is one leader's term of deciding about leases. Its decisions are sound only if the caller
@@ -31,29 +32,28 @@ type Office struct {
 	// A renewal waits for those, and for no others, so it does not wait for a disk.
 	ending   map[Token]int
 	changing map[string]int
+	expiring map[string]int // By node. The sweep waits for these.
 	lifting  bool
 	backlog  backlog
 
-	sweptAt   mono.Instant
-	nextShard ShardID
-	nextNode  int
+	agenda agenda
 }
 
+// TakeOffice costs a step for each node, and none for a shard.
 func (t *Table) TakeOffice(now mono.Instant) *Office {
 	if t.office != nil {
 		panic("a leader takes office before the last has left")
 	}
-	for id := range t.ShardIDs {
-		if s := t.Shard(id); s.Token != 0 && !t.unrenewable(s) {
-			// Our predecessor may have renewed this lease just before it lost office.
-			s.extend(now)
-		}
-	}
-	for _, n := range t.Nodes() {
-		n.heard = now
-	}
-	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, sweptAt: now}
+	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, expiring: map[string]int{}}
 	t.office.backlog.asking = map[string]int{}
+	for _, n := range t.Nodes() {
+		if !n.suspected() {
+			n.kept = now // Our predecessor may have renewed its leases just before it lost office.
+		}
+		n.heard = now
+		n.visit = visit{}
+		t.reschedule(n)
+	}
 	return t.office
 }
 
@@ -89,7 +89,10 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case call.GetRelease() != nil:
 		add(o.ending, Token(call.GetRelease().Token), by)
 	case cmd.GetExpire() != nil:
-		add(o.ending, Token(cmd.GetExpire().Token), by)
+		add(o.expiring, cmd.GetExpire().Node, by)
+		for _, token := range cmd.GetExpire().Tokens {
+			add(o.ending, Token(token), by)
+		}
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
 	case call.GetDeregister() != nil:
@@ -119,8 +122,12 @@ func (o *Office) Live(now mono.Instant, n *Node) bool { return n.expected() && !
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }
 
-func (n *Node) silent(now mono.Instant) bool {
-	return now.Sub(n.heard) > max(minSilence, 2*time.Duration(n.HeartbeatIntervalNs))
+func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
+
+// silentAfter is when the node will have missed two heartbeats.
+func (n *Node) silentAfter() mono.Instant {
+	interval := cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
+	return n.heard.Add(max(minSilence, 2*interval))
 }
 
 // hear notes a sign of life, and returns the node if its leases may be renewed now. With neither a node
@@ -152,12 +159,12 @@ func (o *Office) Renew(now mono.Instant, c *pb.Call) *pb.Answer {
 	if r := c.GetRenew(); r != nil {
 		return o.renewByName(now, n, r.Leases)
 	}
-	return o.renewByToken(now, n, c.GetHeartbeat().Tokens)
+	return o.heartbeat(now, n, c.GetHeartbeat())
 }
 
-func (o *Office) renewByToken(now mono.Instant, n *Node, tokens []uint64) *pb.Answer {
+func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 	var stale []uint64
-	for _, token := range tokens {
+	for _, token := range r.Tokens {
 		if o.ending[Token(token)] > 0 {
 			return nil
 		}
@@ -165,10 +172,33 @@ func (o *Office) renewByToken(now mono.Instant, n *Node, tokens []uint64) *pb.An
 			stale = append(stale, token)
 		}
 	}
-	if stale == nil {
+	if stale == nil && !r.KeepAll && r.Complete == nil {
 		return &pb.Answer{}
 	}
-	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: &pb.HeartbeatResponse{Stale: stale}}}
+	response := &pb.HeartbeatResponse{Stale: stale}
+	if r.KeepAll {
+		// This need not wait for a release or an expiry: by the time that one is proposed, the holder has stopped.
+		n.kept = now
+		response.TokenSum = n.tokenSum
+	}
+	if r.Complete != nil {
+		response.Orphans = o.orphans(n, r)
+	}
+	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
+}
+
+// orphans returns the leases that a complete list leaves out, the oldest first.
+func (o *Office) orphans(n *Node, r *pb.HeartbeatRequest) (orphans []*pb.HeartbeatResponse_Orphan) {
+	named := slices.Sorted(slices.Values(r.Tokens))
+	for _, id := range n.Held {
+		s := o.Shard(id)
+		token := uint64(s.Token)
+		if _, known := slices.BinarySearch(named, token); !known && s.heldBy(n) && r.Complete.Has(token) {
+			orphans = append(orphans, &pb.HeartbeatResponse_Orphan{Shard: s.Name, Token: token})
+		}
+	}
+	slices.SortFunc(orphans, func(a, b *pb.HeartbeatResponse_Orphan) int { return cmp.Compare(a.Token, b.Token) })
+	return orphans[:min(len(orphans), pb.MaxShards)]
 }
 
 func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
@@ -192,9 +222,6 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 	s.extend(now)
 	return true
 }
-
-// expired reports whether a lease may be ended without its holder's word.
-func (s *Shard) expired(now mono.Instant) bool { return s.Token != 0 && now > s.deadline }
 
 // Grantable reports whether the acquire would be granted as things stand. If so it may be proposed
 // without a ReadIndex, since the log will judge it again.
@@ -235,42 +262,4 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(Sh
 		}
 	}
 	return narrowed
-}
-
-// Sweep proposes the expiries and suspicions that are due, in a part of the table that grows with the
-// time since the last sweep. There is no cap on their number.
-//
-// While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
-// suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
-func (o *Office) Sweep(now mono.Instant, slowLog bool) {
-	elapsed := min(now.Sub(o.sweptAt), sweepPeriod)
-	share := func(n int) int { return int((time.Duration(n)*elapsed + sweepPeriod - 1) / sweepPeriod) }
-	o.sweptAt = now
-	for range share(int(o.lastID)) {
-		o.nextShard = o.nextShard%o.lastID + 1
-		if s := o.Shard(o.nextShard); s.expired(now) && o.ending[s.Token] == 0 {
-			o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: uint64(s.Token)}}})
-		}
-	}
-	if slowLog {
-		return
-	}
-	for range share(len(o.Nodes())) {
-		o.nextNode = (o.nextNode + 1) % len(o.Nodes())
-		if n := o.Nodes()[o.nextNode]; n.silent(now) && n.expected() && o.changing[n.Name] == 0 {
-			o.proposeSuspect(now, n)
-		}
-	}
-}
-
-func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
-	var remaining time.Duration
-	for _, id := range n.Held {
-		if s := o.Shard(id); s.heldBy(n) {
-			remaining = max(remaining, s.deadline.Sub(now))
-		}
-	}
-	o.Propose(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{
-		Node: n.Name, Incarnation: n.Incarnation, RemainingNs: int64(remaining), AsOf: o.Revision(),
-	}}})
 }

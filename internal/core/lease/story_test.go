@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,6 +89,13 @@ func (s *story) play() {
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
+	case "keep": // NODE [token=N] [first=N [last=N]], where first makes the list complete.
+		call := s.renewal()
+		call.GetHeartbeat().KeepAll = true
+		if s.option("first") != "" {
+			call.GetHeartbeat().Complete = &pb.TokenRange{First: s.number("first"), Last: cmp.Or(s.number("last"), math.MaxUint64)}
+		}
+		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, call)))
 	case "reacquire": // As acquire, but brought to the office after a round.
 		s.say("%s: %s", s.line(), describe(s.office.Acquire(now, s.acquire())))
 	case "grantable":
@@ -192,12 +200,16 @@ func (s *story) commit() {
 	s.disk.store(s.follower.TakeChanges())
 }
 
-// report rounds times down to a tenth of a second, which is the period of the sweep.
+// report rounds times down to a tenth of a second.
 func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
-	at := s.now.Truncate(sweepPeriod).Seconds()
+	at := s.now.Truncate(100 * time.Millisecond).Seconds()
 	switch k := cmd.Kind.(type) {
 	case *wire.Command_Expire:
-		s.say("%.1f: token %d expires", at, k.Expire.Token)
+		if tokens := k.Expire.Tokens; len(tokens) == 1 {
+			s.say("%.1f: token %d expires", at, tokens[0])
+		} else {
+			s.say("%.1f: tokens %v expire", at, tokens)
+		}
 	case *wire.Command_Suspect:
 		s.say("%.1f: %s is silent; suspected: %t", at, k.Suspect.Node, s.leader.NodeNamed(k.Suspect.Node).suspected())
 	case *wire.Command_Clear:
@@ -241,6 +253,17 @@ func describe(a *pb.Answer) string {
 		return "stale"
 	}
 	return "ok"
+}
+
+func describeKept(a *pb.Answer) string {
+	text := describe(a)
+	if r := a.GetHeartbeat(); r != nil {
+		text += fmt.Sprint(", sum ", r.TokenSum)
+		for _, orphan := range r.Orphans {
+			text += fmt.Sprintf(", orphan %s#%d", orphan.Shard, orphan.Token)
+		}
+	}
+	return text
 }
 
 func (s *story) line() string                   { return strings.Join(s.words, " ") }

@@ -10,9 +10,12 @@
 // it is dead (deregister.go). An expiry comes from a leader whose deadline has passed, and that deadline is
 // later than the holder's own:
 //
-//   - the holder counts mono.AtMost(ttl) from sending a request, and the leader counts
-//     mono.AtLeast(ttl) from granting or renewing on it (Shard.extend). Any copy of an accept may be
-//     the one that was granted, so there the holder counts from the first;
+//   - a lease lasts for its ttl after the last request that covered it: its grant, a renewal that names it,
+//     or a heartbeat that keeps all of its incarnation's leases (Table.deadline). The holder counts
+//     mono.AtMost(ttl) from sending the request, and the leader mono.AtLeast(ttl) from acting on it. Any
+//     copy of an accept may be the one that was granted, so there the holder counts from the first;
+//   - a heartbeat that names no lease cannot say which it has kept. So the holder counts it only for a lease whose
+//     time has not run out when the answer comes, which for that very reason no leader has begun to expire;
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
 //     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable).
 //
@@ -57,8 +60,14 @@ type Node struct {
 	Held   []ShardID // By any of its incarnations.
 	Stands []ShardID
 
-	heard mono.Instant // Kept by the Office.
-	dirty bool
+	tokenSum uint64 // Of the current incarnation's leases.
+	dirty    bool
+
+	// The rest is not replicated.
+	heard   mono.Instant // When it last gave a sign of life...
+	kept    mono.Instant // ...and when all of its renewable leases were last covered.
+	horizon horizon
+	visit   visit
 }
 
 // A Shard is in the Table while it has a holder or a candidate. Other packages only read it.
@@ -77,8 +86,8 @@ type Shard struct {
 	dirty       bool  // Its record has changed...
 	touched     bool  // ...or at least its candidates have.
 
-	// Not replicated. It is right on the leader, and for an unrenewable lease on every server.
-	deadline mono.Instant
+	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
+	ownDeadline mono.Instant
 }
 
 type Candidate struct {
@@ -149,7 +158,7 @@ func NewTable(head *wire.Head) *Table {
 }
 
 func (t *Table) LoadNode(record *wire.Node) *Node {
-	n := &Node{Node: record, ID: NodeID(len(t.nodes))}
+	n := &Node{Node: record, ID: NodeID(len(t.nodes)), horizon: noHorizon}
 	t.nodes = append(t.nodes, n)
 	t.nodeIDs[n.Name] = n.ID
 	return n
@@ -175,8 +184,9 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	// How long we were down is unknown, so an unrenewable lease's count starts again.
 	s.extend(0)
 	if n.suspected() && s.heldBy(n) {
-		s.deadline = mono.Instant(s.timeLeft(time.Duration(n.SuspectRemainingNs)))
+		s.ownDeadline = mono.Instant(s.timeLeft(time.Duration(n.SuspectRemainingNs)))
 	}
+	t.enrol(n, s)
 	return true
 }
 
@@ -275,9 +285,26 @@ func (s *Shard) heldBy(n *Node) bool {
 	return s.Holder == n.ID && s.incarnation == n.newest() && !n.Deregistered
 }
 
+// enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.
+func (t *Table) enrol(n *Node, s *Shard) {
+	if s.heldBy(n) {
+		n.tokenSum += uint64(s.Token)
+	}
+	t.include(n, s)
+}
+
 // extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
 func (s *Shard) extend(now mono.Instant) {
-	s.deadline = max(s.deadline, now.Add(mono.AtLeast(s.ttl)))
+	s.ownDeadline = max(s.ownDeadline, now.Add(mono.AtLeast(s.ttl)))
+}
+
+// deadline is when a lease may be ended without its holder's word. It is right on the leader, and for an
+// unrenewable lease on every server.
+func (t *Table) deadline(s *Shard) mono.Instant {
+	if t.unrenewable(s) {
+		return s.ownDeadline
+	}
+	return max(s.ownDeadline, t.nodes[s.Holder].kept.Add(mono.AtLeast(s.ttl)))
 }
 
 func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
@@ -377,6 +404,9 @@ func (t *Table) drop(id ShardID) {
 	n := t.nodes[s.Holder]
 	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
 		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
+	}
+	if s.heldBy(n) {
+		n.tokenSum -= uint64(s.Token)
 	}
 	last := n.Held[len(n.Held)-1]
 	t.Shard(last).slot = s.slot

@@ -277,7 +277,7 @@ func eventful(t testing.TB) *server {
 	s.do(s.put("k", "v", &pb.PutRequest{RequestId: 1}))
 	expiring := s.acquire("b")
 	command(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: "n1", Incarnation: s.incarnation, RemainingNs: 5, AsOf: expiring}}})
-	command(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Token: expiring}}})
+	command(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Tokens: []uint64{expiring}}}})
 	s.do(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: "n1"}}})
 	command(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: "n1"}}})
 	begin := s.Members.Step(wire.Step_BEGIN)

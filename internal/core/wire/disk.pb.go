@@ -366,10 +366,12 @@ func (*Command_Step) isCommand_Kind() {}
 
 func (*Command_RaiseRevision) isCommand_Kind() {}
 
-// Expire ends a lease, if its token is still live.
+// Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
+// command's own.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Tokens        []uint64               `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,11 +406,18 @@ func (*Expire) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Expire) GetToken() uint64 {
+func (x *Expire) GetTokens() []uint64 {
 	if x != nil {
-		return x.Token
+		return x.Tokens
 	}
-	return 0
+	return nil
+}
+
+func (x *Expire) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
 }
 
 // Suspect says that an incarnation has fallen silent, and that none of its leases has more than
@@ -1400,9 +1409,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevisionB\x06\n" +
-	"\x04kind\"\x1e\n" +
-	"\x06Expire\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"w\n" +
+	"\x04kind\"4\n" +
+	"\x06Expire\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\"w\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +

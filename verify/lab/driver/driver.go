@@ -34,7 +34,7 @@ const foundPatience = 10 * time.Second
 
 type tenure struct {
 	system.Settings
-	// riding puts renewals on the heartbeats, as the client does by default, whatever renew_align says.
+	// riding has each heartbeat keep all of a node's leases, as the client does by default, whatever renew_align says.
 	riding      bool
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.

@@ -26,10 +26,11 @@ import (
 
 // A node is a client.Node, and the observer that records what it does.
 type node struct {
-	host   system.Host
-	riding bool
+	host system.Host
 	// epoch is the run's time at which the client's clock read zero.
 	epoch history.Time
+
+	leases int32 // How many it has. Only the observer's methods touch this.
 
 	giveUp context.CancelFunc
 	joined chan struct{} // Closed once client or err is set.
@@ -49,7 +50,7 @@ type grant struct {
 }
 
 func (t *tenure) Connect(host system.Host) (system.Node, error) {
-	n := &node{host: host, riding: t.riding, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
+	n := &node{host: host, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
 	cfg, err := t.configure(n)
 	if err != nil {
 		return nil, err

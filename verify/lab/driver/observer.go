@@ -59,38 +59,69 @@ func (n *node) Finished(sent *client.Op) {
 		}
 	default:
 		if beat := sent.Call.GetHeartbeat(); beat != nil && n.host.Number() != system.Reader {
-			n.recordBeat(sent, beat.Tokens)
+			n.recordBeat(sent, beat)
 		}
 	}
 }
 
-func (n *node) recordBeat(sent *client.Op, tokens []uint64) {
-	record := func(kind history.Kind, l system.Lease) {
-		op := n.begin(sent)
-		op.Kind, op.Shard, op.Token = kind, l.Shard, l.Token
+func (n *node) recordBeat(sent *client.Op, beat *pb.HeartbeatRequest) {
+	record := func(op history.Op) {
 		n.conclude(&op, sent)
 		n.host.Journal().Add(op)
 	}
-	if len(tokens) == 0 || n.riding {
-		record(history.Heartbeat, system.Lease{})
+	op := n.begin(sent)
+	if beat.KeepAll {
+		op.Flags = history.KeepsAll
+		op.Key = n.renewalsDue(op.Due)
 	}
-	for _, token := range tokens {
-		record(history.Renew, system.Lease{Shard: n.grant(token).shard, Token: token})
+	if len(beat.Tokens) == 0 {
+		op.Kind = history.Heartbeat
+		record(op)
 	}
+	op.Kind = history.Renew
+	for _, token := range beat.Tokens {
+		op.Shard = n.grant(token).shard
+		op.Token = token
+		record(op)
+	}
+}
+
+// renewalsDue returns how many of the workload's renewals a heartbeat stands for. Each keeps every lease, but to
+// count that would credit more renewals than were asked for.
+func (n *node) renewalsDue(at history.Time) int32 {
+	plan := n.host.Plan()
+	if (at+plan.HeartbeatInterval)/plan.RenewInterval == at/plan.RenewInterval {
+		return 0
+	}
+	return n.leases
 }
 
 // Lease tells the host what it holds.
 func (n *node) Lease(e client.LeaseEvent) {
+	if e.Shared {
+		n.host.Keeps(n.at(e.Deadline))
+	}
+	if e.Change == client.Kept {
+		return
+	}
 	l := system.Lease{Shard: number(shardPrefix, e.Shard), Token: e.Token}
 	switch e.Change {
 	case client.Granted:
+		n.leases++
 		n.mu.Lock()
 		n.grants[e.Token] = &grant{shard: l.Shard, handle: make(chan *client.Lease, 1)}
 		n.mu.Unlock()
 		fallthrough
-	case client.Renewed, client.Resumed:
-		n.host.Holds(l, n.at(e.Deadline))
+	case client.Renewed, client.Resumed, client.Lapsed:
+		if e.Shared {
+			n.host.Shares(l)
+		} else {
+			n.host.Holds(l, n.at(e.Deadline))
+		}
+	case client.Released:
+		n.leases--
 	case client.Lost:
+		n.leases--
 		n.host.Lost(l)
 	case client.Yield:
 		n.host.Yield(l)
@@ -108,7 +139,7 @@ func (n *node) conclude(op *history.Op, sent *client.Op) {
 		}
 	case op.Kind == history.Acquire:
 		op.Attempt, op.Token = n.at(sent.Sent), cmp.Or(op.Token, answer.GetAcquire().GetToken())
-	case op.Kind == history.Renew:
+	case op.Kind == history.Renew, op.Flags&history.KeepsAll != 0:
 		op.Attempt = n.at(sent.Sent)
 	case op.Kind == history.Read && answer.GetRefusal() == nil:
 		op.Value = identify(answer.GetGetMeta().GetValue())

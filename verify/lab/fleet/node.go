@@ -33,6 +33,7 @@ type node struct {
 
 	mu     sync.Mutex
 	held   map[int32]holding
+	kept   history.Time      // Until when it holds those that are shared.
 	handed map[int32]holding // The last lease of each shard that it handed over, and how long it shuns it.
 }
 
@@ -40,6 +41,9 @@ type holding struct {
 	token uint64
 	until history.Time
 }
+
+// shared stands for node.kept, as the until of a holding.
+const shared = history.Never
 
 func (c *crew) connect(number int32, shards []int32) (n *node, err error) {
 	n = &node{crew: c, number: number, shards: shards, held: map[int32]holding{}, handed: map[int32]holding{}}
@@ -86,6 +90,14 @@ func (n *node) Holds(l system.Lease, until history.Time) {
 	}
 }
 
+func (n *node) Shares(l system.Lease) { n.Holds(l, shared) }
+
+func (n *node) Keeps(until history.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.kept = until
+}
+
 func (n *node) Lost(l system.Lease) {
 	if n.drop(l, 0) {
 		n.crew.remember(former{n, l})
@@ -112,7 +124,7 @@ func (n *node) drop(l system.Lease, shunUntil history.Time) bool {
 func (n *node) token(shard int32, now history.Time) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.held[shard]; now < h.until {
+	if h := n.held[shard]; now < h.until && (h.until != shared || now < n.kept) {
 		return h.token
 	}
 	return 0

@@ -54,6 +54,9 @@ type Host interface {
 	Wants(shard int32) bool
 	// Holds tells of a grant or a renewal, which lets the node act until the given time.
 	Holds(l Lease, until history.Time)
+	// Shares tells that the node may act on a lease until the time that Keeps last gave, and from now on gives.
+	Shares(Lease)
+	Keeps(until history.Time)
 	// Lost tells that the system has called the token dead.
 	Lost(Lease)
 	// Yield tells that the system wants the lease released.

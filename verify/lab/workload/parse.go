@@ -77,7 +77,7 @@ func parseWorkload(v value) *Workload {
 		Nodes:             f.required("nodes").integer(1, maxNodes),
 		Shards:            f.required("shards").integer(1, maxShards),
 		PlacementSkew:     f.optional("placement_skew").number(0, maxSkew),
-		LeaseTTL:          f.required("lease_ttl_s").duration(time.Second, pb.MaxTTL),
+		LeaseTTL:          f.required("lease_ttl_s").duration(pb.MinTTL, pb.MaxTTL),
 		HeartbeatInterval: f.required("heartbeat_interval_s").duration(time.Millisecond, pb.MaxTTL),
 		RenewBatch:        cmp.Or(f.optional("renew_batch").integer(1, math.MaxInt32), 1),
 		RenewAlign:        Align(f.optional("renew_align").oneOf(string(AlignLease), string(AlignNode), string(AlignFleet))),

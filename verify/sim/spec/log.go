@@ -45,6 +45,7 @@ func succeeded(a *pb.Answer) bool { return a.GetRefusal() == nil }
 
 // Commit takes the next command of the log, and the time at which it was committed.
 func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
+	own := s.latest().revision + 1
 	s.table.Apply(0, cmd)
 	var grants []*pb.Lease
 	for _, change := range s.table.TakeChanges().Holders {
@@ -55,8 +56,8 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	next := step{state: s.latest().clone()}
 	next.revision = s.table.Revision()
 	s.steps = append(s.steps, next)
-	if expire := cmd.GetExpire(); expire != nil {
-		s.expire(at, expire.Token)
+	for i, token := range cmd.GetExpire().GetTokens() {
+		s.expire(at, token, own+uint64(i))
 	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
@@ -248,11 +249,11 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 	return outcome{true, succeeded}
 }
 
-func (s *Spec) expire(at time.Duration, token uint64) {
+func (s *Spec) expire(at time.Duration, token, revision uint64) {
 	if t := s.tenures[token]; t != nil && s.latest().holds(t.owner, t.shard, token) {
 		t.expiredAt = at
 		s.checkExpiry(token)
-		s.vacate(t.shard, s.latest().revision)
+		s.vacate(t.shard, revision)
 	}
 }
 

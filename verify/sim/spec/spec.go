@@ -72,7 +72,10 @@ type tenure struct {
 }
 
 // copies counts what became of the copies of one request, or of several that cannot be told apart.
-type copies struct{ sent, refused, effects int }
+type copies struct {
+	sent, refused, effects int
+	firstArrived           time.Duration
+}
 
 // New returns a spec that reports each broken promise to violate.
 func New(violate func(promise, format string, args ...any)) *Spec {
@@ -106,7 +109,11 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 	w := Window{call: call, from: len(s.steps) - 1, arrived: now}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
-		s.copiesOf(w.request).sent++
+		c := s.copiesOf(w.request)
+		c.sent++
+		if c.sent == 1 {
+			c.firstArrived = now
+		}
 	}
 	if call.Kind().Is(pb.Diskless) {
 		// The leader does not wait to apply what has just committed, which is sound if nobody has heard of it.
@@ -116,7 +123,7 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 }
 
 // Answered checks a call's answer. The spec must have been given all that is committed.
-func (s *Spec) Answered(w Window, a *pb.Answer) {
+func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	s.told = max(s.told, a.Revision)
 	reason := a.GetRefusal().GetReason()
 	if w.request != "" && a.GetRefusal() != nil && reason != pb.Reason_OUTCOME_UNKNOWN {
@@ -130,7 +137,7 @@ func (s *Spec) Answered(w Window, a *pb.Answer) {
 	case !s.explains(w, a):
 		s.violate(rightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
 	case reason == 0:
-		s.notePromises(w, a)
+		s.notePromises(now, w, a)
 	}
 }
 
@@ -145,17 +152,26 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 }
 
 // notePromises takes a success. A caller counts a ttl from before the call arrived, so it may act until then.
-func (s *Spec) notePromises(w Window, a *pb.Answer) {
+func (s *Spec) notePromises(now time.Duration, w Window, a *pb.Answer) {
 	switch r := w.call.Request.(type) {
 	case *pb.Call_Acquire:
 		t := s.tenures[a.GetAcquire().Token]
 		t.toldTo = max(t.toldTo, r.Acquire.RequestId)
 		s.promise(a.GetAcquire().Token, w.arrived)
+	case *pb.Call_Accept:
+		for _, token := range a.GetAccept().Tokens {
+			if token != 0 {
+				s.promise(token, s.copiesOf(w.request).firstArrived)
+			}
+		}
 	case *pb.Call_Heartbeat:
 		for _, token := range r.Heartbeat.Tokens {
 			if !slices.Contains(a.GetHeartbeat().GetStale(), token) {
 				s.promise(token, w.arrived)
 			}
+		}
+		if r.Heartbeat.KeepAll {
+			s.promiseAll(now, actor(w.call), w.arrived)
 		}
 	case *pb.Call_Renew:
 		for _, held := range r.Renew.Leases {
@@ -170,6 +186,16 @@ func (s *Spec) promise(token uint64, from time.Duration) {
 	t := s.tenures[token]
 	t.promisedUntil = max(t.promisedUntil, from+t.ttl)
 	s.checkExpiry(token)
+}
+
+// promiseAll takes a heartbeat that keeps every lease whose time has not run out. None of those can have expired
+// without checkExpiry having said so.
+func (s *Spec) promiseAll(now time.Duration, p process, from time.Duration) {
+	for _, l := range s.latest().leases {
+		if l.by == p && now < s.tenures[l.token].promisedUntil {
+			s.promise(l.token, from)
+		}
+	}
 }
 
 // checkExpiry needs no holder that happens to be acting at the wrong moment, nor one that has been silenced.

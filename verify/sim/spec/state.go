@@ -92,7 +92,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	p, reason := actor(call), a.GetRefusal().GetReason()
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
-		return s.renews(p, a, slices.Equal(a.GetHeartbeat().GetStale(), s.staleTokens(p, r.Heartbeat.Tokens)))
+		return s.renews(p, a, proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), s.heartbeat(p, r.Heartbeat)))
 	case *pb.Call_Renew:
 		return s.renews(p, a, a.GetRenew() != nil && slices.Equal(a.GetRenew().Stale, s.staleShards(p, r.Renew.Leases)))
 	case *pb.Call_Acquire:
@@ -129,11 +129,25 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
 }
 
-func (s *state) renews(p process, a *pb.Answer, rightOnesStale bool) bool {
+func (s *state) renews(p process, a *pb.Answer, rightResponse bool) bool {
 	if !s.current(p) {
 		return a.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION
 	}
-	return a.GetRefusal() == nil && rightOnesStale
+	return a.GetRefusal() == nil && rightResponse
+}
+
+func (s *state) heartbeat(p process, r *pb.HeartbeatRequest) *pb.HeartbeatResponse {
+	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens)}
+	for shard, l := range s.leases {
+		if l.by == p && r.KeepAll {
+			response.TokenSum += l.token
+		}
+		if l.by == p && r.Complete != nil && r.Complete.First <= l.token && l.token <= r.Complete.Last && !slices.Contains(r.Tokens, l.token) {
+			response.Orphans = append(response.Orphans, &pb.HeartbeatResponse_Orphan{Shard: shard, Token: l.token})
+		}
+	}
+	slices.SortFunc(response.Orphans, func(a, b *pb.HeartbeatResponse_Orphan) int { return cmp.Compare(a.Token, b.Token) })
+	return response
 }
 
 func (s *state) staleTokens(p process, tokens []uint64) []uint64 {

@@ -55,7 +55,7 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 	}
 	window := w.Spec().Arrived(w.now, call)
 	return func(a *pb.Answer) {
-		w.Spec().Answered(window, a)
+		w.Spec().Answered(w.now, window, a)
 		if !a.GetRefusal().GetReason().Transient() {
 			w.Checked[string(call.ProtoReflect().WhichOneof(Requests).Name())]++
 		}

@@ -52,8 +52,7 @@ func (n *Node) Known() *pb.Configuration { return n.known }
 
 // Acting returns the leases that the application may act on at this instant.
 func (n *Node) Acting() []Tenure {
-	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.until <= n.Clock() })
-	return n.acting
+	return slices.DeleteFunc(slices.Clone(n.acting), func(t Tenure) bool { return t.until <= n.Clock() })
 }
 
 // Do gives the holder an event, as soon as the process is not paused.
@@ -160,6 +159,10 @@ func (n *Node) dial(id holder.SessionID, s *Server) {
 }
 
 func (n *Node) act(event holder.LeaseEvent) {
+	if event.Change == holder.Kept {
+		n.keep(event.Deadline)
+		return
+	}
 	if event.Change != holder.Renewed || n.w.Verbose {
 		n.logf("%s %v, token %d", event.Shard, event.Change, event.Token)
 	}
@@ -169,7 +172,16 @@ func (n *Node) act(event holder.LeaseEvent) {
 	}
 	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.Token == event.Token })
 	if event.Change == holder.Granted || event.Change == holder.Renewed || event.Change == holder.Resumed {
-		n.acting = append(n.acting, Tenure{event.Shard, event.Token, event.Deadline})
+		n.acting = append(n.acting, Tenure{event.Shard, event.Token, event.Deadline, event.Shared})
 		n.w.acts(n, event.Shard, event.Token)
+	}
+}
+
+func (n *Node) keep(until mono.Instant) {
+	for i, t := range n.acting {
+		if t.shared {
+			n.acting[i].until = until
+			n.w.acts(n, t.Shard, t.Token)
+		}
 	}
 }

@@ -93,6 +93,12 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 	shard := func(name string) int32 { return numberOf(&w.shards, name) }
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
+		if r.Heartbeat.KeepAll {
+			kept := op
+			kept.Kind = history.Heartbeat
+			kept.Flags |= history.KeepsAll
+			w.ops = append(w.ops, kept)
+		}
 		for _, token := range r.Heartbeat.Tokens {
 			renewal := op
 			renewal.Kind, renewal.Shard, renewal.Token = history.Renew, shard(w.granted[token]), token

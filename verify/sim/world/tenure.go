@@ -14,9 +14,10 @@ const (
 
 // A Tenure is a lease as its holder sees it.
 type Tenure struct {
-	Shard string
-	Token uint64
-	until mono.Instant
+	Shard  string
+	Token  uint64
+	until  mono.Instant
+	shared bool
 }
 
 // tenures checks something stronger than that two nodes never act at once: a node acts only while its

@@ -28,9 +28,9 @@ var (
 // Each acquisition has one unfinished call, and the Book is seeking its shard. Each Op in waiting is among
 // the waiters of its acquisition.
 type Broker struct {
-	ttl, renewInterval time.Duration
-	calls              *calls.Table
-	book               *leases.Book
+	ttl   time.Duration
+	calls *calls.Table
+	book  *leases.Book
 
 	acquiring   map[string]*acquisition
 	waiting     map[*calls.Op]*acquisition
@@ -51,7 +51,7 @@ func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
 // New returns a Broker that asks for leases on the given terms.
 func New(terms leases.Terms, table *calls.Table, book *leases.Book) *Broker {
 	return &Broker{
-		ttl: terms.TTL, renewInterval: terms.RenewInterval, calls: table, book: book,
+		ttl: terms.TTL, calls: table, book: book,
 		acquiring: map[string]*acquisition{}, waiting: map[*calls.Op]*acquisition{},
 	}
 }
@@ -216,7 +216,7 @@ func (b *Broker) finishWaiters(now mono.Instant, a *acquisition, err error) {
 // granted takes a grant, gives it back, or leaves it for another call to renew.
 func (b *Broker) granted(now mono.Instant, a *acquisition, g leases.Grant) {
 	_, renewing := b.book.Find(g.Token)
-	overdue := calls.PurposeOf(a.call) == calls.ToAccept && now.Sub(g.From) > b.renewInterval
+	overdue := calls.PurposeOf(a.call) == calls.ToAccept && b.book.Overdue(now, g)
 	switch verdict := b.book.Judge(now, g); {
 	case verdict == leases.AlreadySpent:
 		b.Release(now, g.Lease)

@@ -1,9 +1,9 @@
 // Package heartbeats says when a node sends a heartbeat, and which tokens it carries. What an answer does
 // for those tokens is for package leases to say.
 //
-// Heartbeats and renewals fall due on a fixed schedule, whether or not earlier ones have been answered.
-// Each is a heartbeat call with some tokens or none. By default a renewal leaves on the last heartbeat
-// before it is due. It can instead leave by itself, on time.
+// Heartbeats fall due on a fixed schedule, whether or not earlier ones have been answered. By default each keeps all
+// of the node's leases and names none, and a list of tokens is sent only to settle a doubt (lists.go). Otherwise each
+// lease is renewed by a heartbeat that names it, on a schedule of its own.
 package heartbeats
 
 import (
@@ -21,8 +21,8 @@ import (
 // Config is what a Sender needs to know.
 type Config struct {
 	Interval, RenewInterval, TTL time.Duration
-	RenewBatch                   int  // The most tokens in one call. Zero means as many as are allowed.
-	Piggybacked                  bool // Renewals wait for a heartbeat.
+	RenewBatch                   int // The most tokens in one call. Zero means as many as are allowed.
+	KeepAll                      bool
 }
 
 // A Sender starts a node's heartbeats.
@@ -35,6 +35,9 @@ type Sender struct {
 	next mono.Instant // Never, until Start.
 	// The latest unfinished heartbeat, by its first token. Zero stands for none.
 	latest map[leases.Token]*calls.Op
+
+	openLists int
+	sums      comparison
 }
 
 // New returns a Sender that sends nothing until Start.
@@ -66,27 +69,15 @@ func (s *Sender) Tick(now mono.Instant) {
 	for s.alarm.Due(now, s.next) {
 		at := s.next
 		s.next = s.following(now, at, s.cfg.Interval)
-		var tokens []uint64
-		if s.cfg.Piggybacked {
-			tokens = s.takeDue(now, at, at.Add(s.cfg.Interval))
-		}
-		if len(tokens) == 0 {
-			s.beat(now, at, nil)
-		}
-		s.renew(now, at, tokens)
+		s.beat(now, at, nil)
+		s.listLapsed(now)
 	}
-	for !s.cfg.Piggybacked {
-		_, at, _ := s.book.Next()
-		if !s.alarm.Due(now, at) {
-			return
+	for _, at, _ := s.book.Next(); s.alarm.Due(now, at); _, at, _ = s.book.Next() {
+		due := s.book.TakeDue(at+1, s.following(now, at, s.cfg.RenewInterval))
+		for batch := range slices.Chunk(due, s.cfg.RenewBatch) {
+			s.beat(now, at, batch)
 		}
-		s.renew(now, at, s.takeDue(now, at, at+1))
 	}
-}
-
-// takeDue returns the tokens that are due before limit, and counts them as renewed at the given time.
-func (s *Sender) takeDue(now, at, limit mono.Instant) []uint64 {
-	return s.book.TakeDue(limit, s.following(now, at, s.cfg.RenewInterval))
 }
 
 // following returns the turn after last. Those that a long freeze has left more than a ttl behind
@@ -96,19 +87,14 @@ func (s *Sender) following(now, last mono.Instant, every time.Duration) mono.Ins
 	return last.Add((skipped + 1) * every)
 }
 
-func (s *Sender) renew(now, due mono.Instant, tokens []uint64) {
-	for batch := range slices.Chunk(tokens, s.cfg.RenewBatch) {
-		s.beat(now, due, batch)
-	}
-}
-
 // beat starts a heartbeat. If the last one with the same tokens is still open, this one overtakes
 // it and will answer for both, so an outage leaves a backlog of one renewal a lease however long
 // it lasts.
 func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
-	op := calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{
-		Node: s.calls.Node(), Incarnation: uint64(s.calls.Incarnation()), Tokens: tokens,
-	}}})
+	op := s.newOp(&pb.HeartbeatRequest{Tokens: tokens, KeepAll: s.cfg.KeepAll})
+	if tokens == nil {
+		op.Call.GetHeartbeat().UsedPercent = s.book.TakeUsed()
+	}
 	op.Due = due
 	if old := s.latest[firstToken(op)]; old != nil && slices.Equal(old.Call.GetHeartbeat().Tokens, tokens) {
 		s.calls.Overtake(old, op)
@@ -118,15 +104,31 @@ func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
 	return op
 }
 
-// Finished takes a heartbeat that has finished, and returns the leases that it has made resume.
-func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed []leases.Lease) {
+func (s *Sender) newOp(r *pb.HeartbeatRequest) *calls.Op {
+	r.Node = s.calls.Node()
+	r.Incarnation = uint64(s.calls.Incarnation())
+	return calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}})
+}
+
+// Finished takes a heartbeat that has finished. It returns the leases that it has made resume, and those that the
+// cluster keeps for this node by mistake, which must be released.
+func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []leases.Lease) {
+	beat := op.Call.GetHeartbeat()
 	if s.latest[firstToken(op)] == op {
 		delete(s.latest, firstToken(op))
 	}
-	if op.Err != nil {
-		return nil
+	if s.isList(beat) {
+		s.openLists--
 	}
-	return s.book.Renewed(now, op.Sent, op.Call.GetHeartbeat(), op.Answer.GetHeartbeat())
+	if op.Err != nil {
+		return nil, nil
+	}
+	response := op.Answer.GetHeartbeat()
+	resumed = s.book.Renewed(now, op.Sent, beat, response)
+	if beat.KeepAll {
+		s.reconcile(now, op.Sent, response.GetTokenSum())
+	}
+	return resumed, s.orphans(response)
 }
 
 func firstToken(op *calls.Op) leases.Token {

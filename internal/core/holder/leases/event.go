@@ -15,10 +15,11 @@ const (
 	Released        // A release is about to be sent.
 	Lost            // The cluster says that the token is dead.
 	Dropped         // The node has ended.
+	Kept            // The deadline of every Shared lease has moved on. The event names none.
 )
 
 func (c Change) String() string {
-	return [...]string{"", "granted", "renewed", "yield", "lapsed", "resumed", "released", "lost", "dropped"}[c]
+	return [...]string{"", "granted", "renewed", "yield", "lapsed", "resumed", "released", "lost", "dropped", "kept"}[c]
 }
 
 // permits reports whether the change lets the application act until a new deadline.
@@ -31,6 +32,9 @@ type Event struct {
 	Token    uint64
 	At       mono.Instant
 	Deadline mono.Instant
+	// Shared means that from here on the lease has the node's deadline, which is moved on by Kept and not by
+	// Renewed. That lasts until the lease lapses or ends.
+	Shared bool
 	// Awaited means that an Acquire finishes with this lease in the same Effects.
 	Awaited bool
 }

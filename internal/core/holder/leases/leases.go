@@ -1,12 +1,14 @@
 // Package leases says when a node may act as a shard's holder. It is all of the holder's safety, and
 // imports no other part of the holder: it cannot see a session, a retry or a candidacy.
 //
-// The application acts on a token only as the Book's events allow. They keep two rules:
+// The application acts on a token only as the Book's events allow. They keep three rules:
 //
 //  1. A lease has a [deadline], counted from a moment no later than the leader's own count began. The
 //     leader counts for longer, and grants the shard to nobody else meanwhile, unless it is released.
 //  2. A token that may be released is spent ([Book.Surrender]). The application is told to stop first,
 //     and no later answer brings the token back.
+//  3. A heartbeat that keeps all leases counts only for those that have not lapsed ([Book.share]). One that
+//     has may have expired, and resumes only when a request that names it succeeds.
 //
 // The Book relies on the rest of the holder for two facts: that it is given each answer with its own call,
 // and times no later than that call's copies left; and that the node's leases are released only by the
@@ -37,11 +39,13 @@ func CountedFrom(call *pb.Call, firstSent, sent mono.Instant) mono.Instant {
 	return sent
 }
 
+const longAgo = -mono.Never / 2
+
 // Terms are those of all of a node's leases.
 type Terms struct {
 	// The application is told to stop a Margin before the deadline.
 	TTL, Margin time.Duration
-	// These say only when a lease is due for renewal.
+	// These say only when a lease is due for renewal by name. With no RenewPhase it never is: heartbeats keep it.
 	RenewInterval time.Duration
 	RenewPhase    func(shard string) time.Duration
 }
@@ -49,14 +53,21 @@ type Terms struct {
 // A Book has the tokens that a node renews, and those that it must never use again.
 //
 // byToken, byShard and schedule have the same leases. None of them has a token that was surrendered.
+// Each of those leases is shared or else is in alone.
 type Book struct {
 	terms  Terms
 	events *[]Event
 
-	byToken   map[Token]*lease
-	byShard   map[string]*lease
-	schedule  schedule
-	nextLapse mono.Instant // No lease lapses before this.
+	byToken  map[Token]*lease
+	byShard  map[string]*lease
+	schedule schedule
+	tokenSum uint64
+
+	kept      mono.Instant // The deadline of the shared leases. It never moves backwards.
+	shared    int          // How many there are.
+	alone     []*lease     // The others, and some that have been forgotten.
+	nextLapse mono.Instant // None of those lapses before this.
+	used      uint32       // See TakeUsed.
 
 	// The highest token of each shard that is spent and may still be live.
 	spent map[string]Token
@@ -77,7 +88,8 @@ type Lease struct {
 
 type lease struct {
 	Lease
-	deadline mono.Instant // Never moves backwards.
+	deadline mono.Instant // Never moves backwards. A shared lease has the Book's instead.
+	shared   bool
 	lapsed   bool
 	yielding bool
 
@@ -88,7 +100,7 @@ type lease struct {
 // New returns an empty Book, which appends to events what the application must be told.
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
-		terms: terms, events: events,
+		terms: terms, events: events, kept: longAgo,
 		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
 		spent: map[string]Token{}, sought: map[string]Token{},
 	}
@@ -97,9 +109,16 @@ func New(terms Terms, events *[]Event) *Book {
 // stopAt is when the application is told to stop, so that it has done so by the deadline.
 func (b *Book) stopAt(deadline mono.Instant) mono.Instant { return deadline.Add(-b.terms.Margin) }
 
+func (b *Book) deadlineOf(l *lease) mono.Instant {
+	if l.shared {
+		return b.kept
+	}
+	return l.deadline
+}
+
 // Held returns the token under which the node may act on a shard now, if there is one.
 func (b *Book) Held(now mono.Instant, shard string) (token Token, ok bool) {
-	if l := b.byShard[shard]; l != nil && now < b.stopAt(l.deadline) {
+	if l := b.byShard[shard]; l != nil && now < b.stopAt(b.deadlineOf(l)) {
 		return l.Token, true
 	}
 	return 0, false
@@ -171,12 +190,17 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	b.byToken[l.Token] = l
 	b.byShard[l.Shard] = l
 	b.schedule.add(l)
+	b.tokenSum += uint64(l.Token)
+	b.share(now, l)
+	if !l.shared {
+		b.alone = append(b.alone, l)
+	}
 	b.begin(now, l, Granted)
 	return true
 }
 
-// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale ones. It
-// returns the leases that had lapsed, and have resumed.
+// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale ones, and
+// may have kept the rest. It returns the leases that had lapsed, and have resumed.
 func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, response *pb.HeartbeatResponse) (resumed []Lease) {
 	for _, token := range response.GetStale() {
 		if l := b.byToken[Token(token)]; l != nil {
@@ -194,14 +218,60 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 			resumed = append(resumed, l.Lease)
 		}
 	}
+	if beat.KeepAll {
+		b.keep(now, until)
+	}
 	return resumed
 }
 
+// keep moves the shared deadline on, and then shares it with those that were granted or resumed since the last time.
+func (b *Book) keep(now, until mono.Instant) {
+	b.lapseSharedIfDue(now)
+	if until <= b.kept || now >= b.stopAt(until) {
+		return
+	}
+	b.noteUsed(now, b.kept)
+	b.kept = until
+	if b.shared > 0 {
+		*b.events = append(*b.events, Event{Change: Kept, At: now, Deadline: until, Shared: true})
+	}
+	b.alone = slices.DeleteFunc(b.alone, func(l *lease) bool {
+		if b.forgotten(l) {
+			return true
+		}
+		b.lapseIfDue(now, l)
+		b.share(now, l)
+		if l.shared {
+			b.tell(now, l, Renewed)
+		}
+		return l.shared
+	})
+}
+
+// share gives a lease the shared deadline, if that is no worse and the lease still has time. No leader can have begun
+// to expire such a lease. So each heartbeat that has been answered either found it live and kept it, or came before
+// its grant, from which the leader counts.
+func (b *Book) share(now mono.Instant, l *lease) {
+	if now < b.stopAt(l.deadline) && l.deadline <= b.kept {
+		l.shared = true
+		b.shared++
+	}
+}
+
+func (b *Book) unshare(l *lease) {
+	l.deadline = b.kept
+	l.shared = false
+	b.shared--
+}
+
+func (b *Book) forgotten(l *lease) bool { return b.byToken[l.Token] != l }
+
 func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed bool) {
 	b.lapseIfDue(now, l)
-	if until <= l.deadline || now >= b.stopAt(until) {
+	if l.shared || until <= l.deadline || now >= b.stopAt(until) {
 		return false
 	}
+	b.noteUsed(now, l.deadline)
 	l.deadline = until
 	if !l.lapsed {
 		b.tell(now, l, Renewed)
@@ -216,28 +286,53 @@ func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed b
 
 func (b *Book) begin(now mono.Instant, l *lease, c Change) {
 	l.lapsed = false
-	b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
+	if !l.shared {
+		b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
+	}
 	b.tell(now, l, c)
 }
 
-// Lapse stops the leases whose time is up, and returns when the next may be. It looks through them only
-// when one may have lapsed: in good health, about once a ttl.
+// Lapse stops the leases whose time is up, and returns when the next may be.
 func (b *Book) Lapse(now mono.Instant) (next mono.Instant) {
-	if now < b.nextLapse {
-		return b.nextLapse
+	b.lapseSharedIfDue(now)
+	if now >= b.nextLapse {
+		b.lapseAlone(now)
 	}
+	if b.shared > 0 {
+		return min(b.nextLapse, b.stopAt(b.kept))
+	}
+	return b.nextLapse
+}
+
+func (b *Book) lapseAlone(now mono.Instant) {
 	b.nextLapse = mono.Never
-	for _, l := range b.schedule {
+	b.alone = slices.DeleteFunc(b.alone, b.forgotten)
+	for _, l := range b.alone {
 		b.lapseIfDue(now, l)
 		if !l.lapsed {
 			b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
 		}
 	}
-	return b.nextLapse
+}
+
+func (b *Book) lapseSharedIfDue(now mono.Instant) {
+	if b.shared == 0 || now < b.stopAt(b.kept) {
+		return
+	}
+	for _, l := range b.schedule {
+		if l.shared {
+			b.unshare(l)
+			b.alone = append(b.alone, l)
+			b.lapseIfDue(now, l)
+		}
+	}
 }
 
 func (b *Book) lapseIfDue(now mono.Instant, l *lease) {
-	if !l.lapsed && now >= b.stopAt(l.deadline) {
+	switch {
+	case l.shared:
+		b.lapseSharedIfDue(now)
+	case !l.lapsed && now >= b.stopAt(l.deadline):
 		l.lapsed = true
 		b.tell(now, l, Lapsed)
 	}
@@ -286,18 +381,23 @@ func (b *Book) DropAll(now mono.Instant) {
 
 func (b *Book) forget(now mono.Instant, l *lease, why Change) {
 	b.lapseIfDue(now, l)
+	if l.shared {
+		b.unshare(l)
+	}
+	b.tokenSum -= uint64(l.Token)
 	delete(b.byToken, l.Token)
 	delete(b.byShard, l.Shard)
 	b.schedule.remove(l)
 	b.tell(now, l, why)
 }
 
-// tell is the only way by which the application learns that it may act.
+// tell is the only way by which the application learns that it may act on a lease.
 func (b *Book) tell(now mono.Instant, l *lease, c Change) {
-	if c.permits() && (l.lapsed || now >= b.stopAt(l.deadline) || l.deadline > deadline(now, b.terms.TTL)) {
+	until := b.deadlineOf(l)
+	if c.permits() && (l.lapsed || now >= b.stopAt(until) || until > deadline(now, b.terms.TTL)) {
 		panic(fmt.Sprintf("%+v is %v at %d", *l, c, now))
 	}
-	*b.events = append(*b.events, Event{Change: c, Shard: l.Shard, Token: uint64(l.Token), At: now, Deadline: l.deadline})
+	*b.events = append(*b.events, Event{Change: c, Shard: l.Shard, Token: uint64(l.Token), At: now, Deadline: until, Shared: l.shared})
 }
 
 // MarkAwaited notes, on the event with which a lease has just begun, that a caller is being given it.

@@ -13,10 +13,16 @@ import (
 func (b *Book) firstRenewal(now mono.Instant, g Grant) mono.Instant {
 	every := b.terms.RenewInterval
 	if b.terms.RenewPhase == nil {
-		return g.From.Add(every)
+		return mono.Never
 	}
 	sincePhase := (time.Duration(now) - b.terms.RenewPhase(g.Shard)%every + every) % every
 	return now.Add(every - sincePhase)
+}
+
+// Overdue reports whether a grant is so old that it could lapse before its turn to be renewed by name. One that
+// heartbeats keep has no turn to wait for.
+func (b *Book) Overdue(now mono.Instant, g Grant) bool {
+	return b.terms.RenewPhase != nil && now.Sub(g.From) > b.terms.RenewInterval
 }
 
 // Next returns the lease that is next due for renewal and when that is, unless the Book is empty.
@@ -37,6 +43,53 @@ func (b *Book) TakeDue(limit, next mono.Instant) (tokens []uint64) {
 		heap.Fix(&b.schedule, 0)
 	}
 	return tokens
+}
+
+// Lapsed returns the tokens that have lapsed, in order.
+func (b *Book) Lapsed() (tokens []uint64) {
+	for _, l := range b.alone {
+		if l.lapsed && !b.forgotten(l) {
+			tokens = append(tokens, uint64(l.Token))
+		}
+	}
+	slices.Sort(tokens)
+	return tokens
+}
+
+// Tokens returns all the tokens, in order.
+func (b *Book) Tokens() (tokens []uint64) {
+	for _, l := range b.schedule {
+		tokens = append(tokens, uint64(l.Token))
+	}
+	slices.Sort(tokens)
+	return tokens
+}
+
+// TokenSum is the sum of Tokens, modulo 2^64.
+func (b *Book) TokenSum() uint64 { return b.tokenSum }
+
+// Orphaned reports whether nothing would ever end a lease that the cluster keeps for this node: it is not in the Book,
+// no search will find it, and no release of it is under way.
+func (b *Book) Orphaned(l Lease) bool {
+	_, sought := b.sought[l.Shard]
+	return b.byToken[l.Token] == nil && !sought && b.spent[l.Shard] != l.Token
+}
+
+// noteUsed takes a deadline that is about to be moved on.
+func (b *Book) noteUsed(now, old mono.Instant) {
+	if old != longAgo {
+		whole := mono.AtMost(b.terms.TTL) - b.terms.Margin
+		left := max(0, b.stopAt(old).Sub(now))
+		b.used = max(b.used, uint32(100-100*left/whole))
+	}
+}
+
+// TakeUsed returns the most of its time, in percent, that any lease had used up when it was renewed, since the last
+// call. It is 100 if one had lapsed.
+func (b *Book) TakeUsed() uint32 {
+	used := b.used
+	b.used = 0
+	return used
 }
 
 // A schedule is a heap of leases, the next to be renewed first.

@@ -1,0 +1,100 @@
+package heartbeats
+
+import (
+	"math"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/leases"
+	"tenure/internal/core/mono"
+)
+
+// A node whose heartbeats keep all of its leases names tokens for two reasons: to resume those that have lapsed, and
+// to find out why the cluster's tokens are not the same as its own. A list costs the leader a step for each lease, so
+// a node has only one open at a time, and a slow leader is sent fewer.
+
+func (s *Sender) isList(beat *pb.HeartbeatRequest) bool { return s.cfg.KeepAll && !beat.KeepAll }
+
+func (s *Sender) listLapsed(now mono.Instant) {
+	if !s.cfg.KeepAll || s.openLists > 0 {
+		return
+	}
+	if lapsed := s.book.Lapsed(); len(lapsed) > 0 {
+		s.list(now, lapsed, false)
+	}
+}
+
+// reconcile takes the sum of the cluster's tokens, from a heartbeat that was sent at the given time.
+func (s *Sender) reconcile(now, sent mono.Instant, theirs uint64) {
+	s.sums.add(sent, theirs-s.book.TokenSum())
+	if s.openLists == 0 && s.sums.unexplained(s.cfg.TTL) {
+		s.sums.listed()
+		s.list(now, s.book.Tokens(), true)
+	}
+	s.listLapsed(now)
+}
+
+// list sends tokens, which are in order, in as many heartbeats as it takes. If they are all that the node has, each
+// heartbeat answers for those that lie between the last one's and the next one's.
+func (s *Sender) list(now mono.Instant, tokens []uint64, complete bool) {
+	for first, more := uint64(0), true; more; {
+		r := &pb.HeartbeatRequest{Tokens: tokens[:min(len(tokens), s.cfg.RenewBatch)]}
+		tokens = tokens[len(r.Tokens):]
+		more = len(tokens) > 0
+		last := uint64(math.MaxUint64)
+		if more {
+			last = tokens[0] - 1
+		}
+		if complete {
+			r.Complete = &pb.TokenRange{First: first, Last: last}
+		}
+		first = last + 1
+		s.openLists++
+		s.calls.Start(now, s.newOp(r))
+	}
+}
+
+func (s *Sender) orphans(response *pb.HeartbeatResponse) (orphans []leases.Lease) {
+	for _, o := range response.GetOrphans() {
+		if l := (leases.Lease{Shard: o.Shard, Token: leases.Token(o.Token)}); s.book.Orphaned(l) {
+			orphans = append(orphans, l)
+		}
+	}
+	return orphans
+}
+
+// A comparison follows the difference between the cluster's sum of tokens and the node's. Grants and releases that are
+// on their way make a difference that comes and goes. A lease that only one side knows of makes one that stays.
+type comparison struct {
+	difference uint64
+	repeated   bool         // The heartbeat before found the same.
+	at         mono.Instant // When the last one was sent.
+	// When the sums last agreed or a list was sent, and what the difference was then.
+	settledAt mono.Instant
+	settled   uint64
+}
+
+func (c *comparison) add(sent mono.Instant, difference uint64) {
+	if c.at != 0 && sent <= c.at {
+		return // It is late, or was answered by the heartbeat that overtook it.
+	}
+	c.repeated = difference == c.difference
+	c.difference = difference
+	first := c.at == 0
+	c.at = sent
+	if difference == 0 || first {
+		c.settledAt = sent
+		c.settled = 0
+	}
+}
+
+// unexplained reports whether a list is called for. The second case is for a node that is never at rest, and for an
+// orphan that the last list left to a search which then failed.
+func (c *comparison) unexplained(ttl time.Duration) bool {
+	return c.difference != 0 && (c.repeated && c.difference != c.settled || c.at.Sub(c.settledAt) > ttl)
+}
+
+func (c *comparison) listed() {
+	c.settledAt = c.at
+	c.settled = c.difference
+}

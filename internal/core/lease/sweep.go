@@ -1,0 +1,157 @@
+package lease
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// The sweep goes by nodes. Each is visited when it may have fallen silent or a lease of its may have run out, and
+// its leases are looked at only in the second case, which never comes for a node whose heartbeats keep them all.
+// Only Table.deadline says that a lease has run out, so a visit at the wrong time costs time and nothing more.
+
+const (
+	// A sweep stops once it has looked at this many leases, which is a few milliseconds' work. The next goes on.
+	maxSwept = 16_384
+	// A node's leases are looked at no more than this many times in a ttl, although each may run out by itself.
+	looksPerTTL = 100
+)
+
+// A horizon bounds the deadlines of a node's leases from below. Renewals only leave it too low.
+type horizon struct {
+	unrenewable, renewable mono.Instant // The earliest ownDeadline of each sort.
+	shortestTTL            time.Duration
+}
+
+var noHorizon = horizon{mono.Never, mono.Never, pb.MaxTTL}
+
+func (t *Table) include(n *Node, s *Shard) {
+	h := &n.horizon
+	h.shortestTTL = min(h.shortestTTL, s.ttl)
+	if t.unrenewable(s) {
+		h.unrenewable = min(h.unrenewable, s.ownDeadline)
+	} else {
+		h.renewable = min(h.renewable, s.ownDeadline)
+	}
+}
+
+// survey finds a node's horizon afresh. It is needed whenever its leases have become renewable or ceased to be.
+func (t *Table) survey(n *Node) {
+	n.horizon = noHorizon
+	for _, id := range n.Held {
+		t.include(n, t.Shard(id))
+	}
+	t.reschedule(n)
+}
+
+// nextLook is when the node's leases should next be looked at. None runs out sooner, unless that was done just now.
+func (n *Node) nextLook() mono.Instant {
+	h := n.horizon
+	renewable := max(h.renewable, n.kept.Add(mono.AtLeast(h.shortestTTL)))
+	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(h.shortestTTL/looksPerTTL))
+}
+
+func (n *Node) nextVisit() mono.Instant {
+	if n.expected() {
+		return min(n.nextLook(), n.silentAfter())
+	}
+	return n.nextLook()
+}
+
+// reschedule brings a node's visit forward if need be. Putting it back is left to the visit, so that a
+// heartbeat does not touch the agenda.
+func (t *Table) reschedule(n *Node) {
+	switch at := n.nextVisit(); {
+	case t.office == nil:
+	case !n.visit.booked:
+		n.visit.at = at
+		heap.Push(&t.office.agenda, n)
+	case at < n.visit.at:
+		t.office.agenda.move(n, at)
+	}
+}
+
+// Sweep proposes the expiries and suspicions that are due.
+//
+// While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
+// suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
+func (o *Office) Sweep(now mono.Instant, slowLog bool) {
+	for swept := 0; swept < maxSwept && len(o.agenda) > 0 && o.agenda[0].visit.at < now; {
+		n := o.agenda[0]
+		if now > n.nextLook() && o.expiring[n.Name] == 0 {
+			o.proposeExpiry(now, n)
+			swept += len(n.Held)
+		}
+		if n.silent(now) && n.expected() && !slowLog && o.changing[n.Name] == 0 {
+			o.proposeSuspect(now, n)
+			swept += len(n.Held)
+		}
+		o.agenda.move(n, max(now, n.nextVisit()))
+	}
+}
+
+// proposeExpiry ends all of a node's leases that have run out. That is one command, unless applying it would take
+// longer than applying the largest accept.
+func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
+	var tokens []uint64
+	for _, id := range n.Held {
+		if s := o.Shard(id); now > o.deadline(s) && o.ending[s.Token] == 0 {
+			tokens = append(tokens, uint64(s.Token))
+		}
+	}
+	slices.Sort(tokens)
+	for some := range slices.Chunk(tokens, pb.MaxShards) {
+		o.Propose(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: n.Name, Tokens: some}}})
+	}
+	n.visit.lookedAt = now
+	o.survey(n)
+}
+
+func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
+	var remaining time.Duration
+	for _, id := range n.Held {
+		if s := o.Shard(id); s.heldBy(n) {
+			remaining = max(remaining, o.deadline(s).Sub(now))
+		}
+	}
+	o.Propose(&wire.Command{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{
+		Node: n.Name, Incarnation: n.Incarnation, RemainingNs: int64(remaining), AsOf: o.Revision(),
+	}}})
+}
+
+// A visit is a node's place in the agenda of the present Office.
+type visit struct {
+	at, lookedAt mono.Instant
+	index        int
+	booked       bool
+}
+
+// An agenda is a heap of all the nodes, the next to be visited first.
+type agenda []*Node
+
+func (a *agenda) move(n *Node, to mono.Instant) {
+	n.visit.at = to
+	heap.Fix(a, n.visit.index)
+}
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].visit.at < a[j].visit.at }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].visit.index = i
+	a[j].visit.index = j
+}
+
+func (a *agenda) Push(node any) {
+	n := node.(*Node)
+	n.visit.index = len(*a)
+	n.visit.booked = true
+	*a = append(*a, n)
+}
+
+func (a *agenda) Pop() any { panic("a node leaves the agenda") }

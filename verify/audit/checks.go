@@ -25,6 +25,8 @@ var checks = []check{
 	newCheck("one-holder", oneHolder, forgeLongHold, forgeAcceptOfHeld),
 	newCheck("lease-lasts", leaseLasts, forgeEarlyVacancy),
 	newCheck("lease-expires", leaseExpires, forgeUndyingLease, forgeUndyingAccept, forgeUndyingWithHeartbeats),
+	newCheck("heartbeats-keep-all", heartbeatsKeepAll, forgeUnkeptLease),
+	newCheck("lists-tell-all", listsTellAll, forgeHiddenOrphan, forgeDeadOrphan, forgeWrongSum),
 	newCheck("holders-resume", holdersResume, forgeNewToken),
 	newCheck("tokens-rise", tokensRise, forgeOldGrant),
 	newCheck("token-names-one-grant", tokenNamesOneGrant, forgeSharedToken, forgeOneTokenForTwo),

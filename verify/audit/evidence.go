@@ -96,6 +96,7 @@ func weigh(r *record) *evidence {
 	e.findGrants()
 	e.followWatch()
 	e.findEnds()
+	e.countKeeping()
 	for _, list := range e.histories() {
 		for _, c := range list {
 			e.configurations[c.Number] = c

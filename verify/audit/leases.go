@@ -58,7 +58,7 @@ func (e *evidence) lastRenewed(g *grant) instant {
 	last := g.seen.at
 	for _, c := range e.renewals[g.node] {
 		if c.end > last && c.start <= g.lastLive &&
-			(claimOf(c.request).shard == g.shard || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })) {
+			(claimOf(c.request).shard == g.shard || keepsAll(c) && g.ownedBy(claimOf(c.request)) || slices.ContainsFunc(factsOf(&c), func(f fact) bool { return f.token == g.token })) {
 			last = c.end
 		}
 	}

@@ -112,6 +112,9 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 	for i := range plainNodes {
 		all = append(all, newPlainNode(c, i).work)
 	}
+	for i := range keepers {
+		all = append(all, newKeeper(c, i).work)
+	}
 	for i := range libraryNodes {
 		all = append(all, libraryNode{c, i}.work)
 	}

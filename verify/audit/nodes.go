@@ -15,7 +15,7 @@ import (
 
 const (
 	plainNodes = 24
-	shortTTL   = 2 * time.Second // The shortest allowed.
+	shortTTL   = 2 * time.Second // Shorter than most outages.
 	ledger     = "ledger"        // The scribe's shard.
 )
 

@@ -17,7 +17,7 @@ func at(seconds float64) history.Time { return time.Duration(seconds * float64(t
 
 // parse reads a history of shard 0, whose key 0 is preloaded. A line is
 //
-//	SENT ENDED nNODE KIND [tTOKEN] [kKEY] [vVALUE] [hHOLDER] [@ATTEMPT] OUTCOME [final] [doubt]
+//	SENT ENDED nNODE KIND [tTOKEN] [kKEY] [vVALUE] [hHOLDER] [@ATTEMPT] OUTCOME [final] [doubt] [all]
 //
 // or "TIME TIME nNODE killed". Times are seconds, and the value v0 is the preloaded one.
 func parse(t *testing.T, script string) *history.Record {
@@ -34,6 +34,7 @@ func parse(t *testing.T, script string) *history.Record {
 	words := map[string]func(*history.Op){
 		"final": func(op *history.Op) { op.Flags |= history.Final },
 		"doubt": func(op *history.Op) { op.Flags |= history.Doubt },
+		"all":   func(op *history.Op) { op.Flags |= history.KeepsAll },
 		"v0":    func(op *history.Op) { op.Value = history.Preloaded(0, 0) },
 		"killed": func(op *history.Op) {
 			r.Add(history.NodeChange{At: op.Sent, Nodes: []int32{op.Node}, Now: history.Killed})
@@ -243,6 +244,25 @@ func TestClockErrorHidesOnlyWhatIsShorter(t *testing.T) {
 		r.Add(history.Origin{Machine: "a", ClockError: each}, history.Origin{Machine: "b", ClockError: each})
 		if found := Answers(r); !slices.Equal(checksOf(found), want) {
 			t.Errorf("with clocks off by %v each: got %v, want %v", each, found, want)
+		}
+	}
+}
+
+func TestAHeartbeatThatKeepsAllRenewsWhatIsHeldWhenItIsAnswered(t *testing.T) {
+	const granted, regranted = "1 2 n1 acquire t5 ok\n", "\n22 23 n2 acquire t6 ok"
+	for heartbeats, overlap := range map[string]bool{
+		"8 9 n1 heartbeat ok all\n16 17 n1 heartbeat ok all":                                    true,
+		"0 0.5 n1 heartbeat ok all\n10.2 10.7 n1 heartbeat ok all\n20 20.1 n1 heartbeat ok all": true,
+		"8 9 n1 heartbeat ok all\n16 19 n1 heartbeat ok all":                                    false, // It had lapsed.
+		"14 15 n1 heartbeat ok all":                                                             false,
+		"8 9 n1 heartbeat ok all\n16 17 n1 heartbeat ok":                                        false,
+		"8 9 n1 heartbeat ok all\n16 17 n1 heartbeat unknown all":                               false,
+		"8 9 n3 heartbeat ok all\n16 17 n3 heartbeat ok all":                                    false,
+		"3 3 n1 killed\n8 9 n1 heartbeat ok all\n16 17 n1 heartbeat ok all":                     false,
+	} {
+		found := Answers(parse(t, granted+heartbeats+regranted))
+		if overlap != (len(found) > 0) || overlap && found[0].Check != TwoHolders {
+			t.Errorf("%s\ngave %v", heartbeats, found)
 		}
 	}
 }

@@ -114,6 +114,35 @@ func TestFiguresOfACalmRun(t *testing.T) {
 	}
 }
 
+// keptByHeartbeats has node 0's heartbeats stand for its renewals, each for seven.
+func keptByHeartbeats() *story {
+	s := calm()
+	s.drop(history.Renew, 0, 61)
+	for i := range s.Ops {
+		if op := &s.Ops[i]; op.Kind == history.Heartbeat && op.Node == 0 {
+			op.Flags = history.KeepsAll
+			op.Key = 7
+		}
+	}
+	return s
+}
+
+func TestHeartbeatsThatKeepAllAreJudgedAsRenewals(t *testing.T) {
+	s := keptByHeartbeats()
+	s.op(history.Heartbeat, 30).Ended += time.Second
+	r := Run(&s.Record)
+	if renew := r.Load[history.Renew]; r.Verdict != Pass || r.UnledMax != 0 || renew.Served != 7*60 || renew.Waits.P99 < time.Second {
+		t.Errorf("%s %v, unled for %v, with renewals %+v", r.Verdict, r.Violations, r.UnledMax, renew)
+	}
+
+	// The heartbeats that come after a lapse do not resume the lease.
+	s = keptByHeartbeats()
+	s.drop(history.Heartbeat, 40.5, 50.5)
+	if r := Run(&s.Record); r.LostLeases != 1 || r.UnledMax != at(10) {
+		t.Errorf("%d leases were lost, and the shard was unled for %v", r.LostLeases, r.UnledMax)
+	}
+}
+
 // The reshape's aftermath ends at 19 s, and that of the pause at 30 s.
 func TestAnEventIsChargedWithTheUnledTimeThatFollowsIt(t *testing.T) {
 	s := calm()

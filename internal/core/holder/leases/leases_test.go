@@ -43,6 +43,7 @@ type adversary struct {
 	now    mono.Instant
 	book   *leases.Book
 	leader leader
+	keeps  bool
 	search int // Odd while the shard is sought.
 	// What may happen at any later time, any number of times. Only the latest few are drawn from.
 	possible []func()
@@ -67,6 +68,8 @@ func (a *adversary) step() {
 		a.renew(a.someToken())
 	case dice == 8:
 		a.release(a.someToken())
+	case dice == 9 && a.keeps:
+		a.keepAll()
 	case len(a.possible) > 0:
 		recent := a.possible[max(0, len(a.possible)-12):]
 		recent[a.IntN(len(recent))]()
@@ -134,6 +137,16 @@ func (a *adversary) renew(token leases.Token) {
 	})
 }
 
+func (a *adversary) keepAll() {
+	sent := a.now
+	a.may(func() {
+		if a.leader.live != 0 {
+			a.leader.grant(a.now)
+		}
+		a.may(func() { a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{}) })
+	})
+}
+
 func (a *adversary) release(token leases.Token) {
 	l := leases.Lease{Shard: shard, Token: token}
 	request := a.book.Surrender(a.now, l)
@@ -147,15 +160,21 @@ func (a *adversary) release(token leases.Token) {
 
 func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {
 	seen := map[leases.Change]int{}
-	for seed := range uint64(2000) {
+	for seed := range uint64(4000) {
 		var events []leases.Event
 		terms := leases.Terms{TTL: ttl, Margin: time.Duration(seed%3) * time.Second, RenewInterval: time.Second}
-		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 0)), book: leases.New(terms, &events)}
+		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 0)), book: leases.New(terms, &events), keeps: seed >= 2000}
 		var acting leases.Event
 		for range 1000 {
 			a.step()
 			for _, e := range events {
 				seen[e.Change]++
+				if e.Change == leases.Kept {
+					if !acting.Shared {
+						t.Fatalf("seed %d: %+v came after %+v", seed, e, acting)
+					}
+					e.Token = acting.Token
+				}
 				if acting.Deadline > e.At && e.Token != acting.Token {
 					t.Fatalf("seed %d: %+v came while the node was acting on %+v", seed, e, acting)
 				}
@@ -170,7 +189,7 @@ func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {
 			}
 		}
 	}
-	for _, c := range []leases.Change{leases.Granted, leases.Renewed, leases.Lapsed, leases.Resumed, leases.Released, leases.Lost} {
+	for _, c := range []leases.Change{leases.Granted, leases.Renewed, leases.Lapsed, leases.Resumed, leases.Released, leases.Lost, leases.Kept} {
 		if seen[c] < 100 {
 			t.Errorf("only %d leases were %v", seen[c], c)
 		}

@@ -1,0 +1,96 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+const (
+	fleetNodes = 4000
+	fleetTTL   = 2 * time.Second
+	fleetBeat  = 500 * time.Millisecond
+)
+
+// fleet returns a table in which each node has its share of the shards, and a heartbeat that names them for each.
+func fleet(shards int) (*Table, []*pb.HeartbeatRequest) {
+	t := NewTable(&wire.Head{})
+	apply := func(c *pb.Call) *pb.Answer { return t.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: c}}) }
+	beats := make([]*pb.HeartbeatRequest, fleetNodes)
+	for i := range beats {
+		name := fmt.Sprint("node", i)
+		beats[i] = &pb.HeartbeatRequest{Node: name, Incarnation: apply(pb.CallOf(&pb.RegisterRequest{Node: name})).GetRegister().Incarnation}
+	}
+	for i := range shards {
+		beat := beats[i%fleetNodes]
+		r := &pb.AcquireRequest{Shard: fmt.Sprint("shard", i), Node: beat.Node, Incarnation: beat.Incarnation, Ttl: durationpb.New(fleetTTL)}
+		beat.Tokens = append(beat.Tokens, apply(&pb.Call{Request: &pb.Call_Acquire{Acquire: r}}).GetAcquire().Token)
+	}
+	t.TakeChanges()
+	return t, beats
+}
+
+// BenchmarkFleet is the leader's deciding cost of a heartbeat from every node, with the sweeps of that time, and of
+// taking office.
+func BenchmarkFleet(b *testing.B) {
+	for _, shards := range []int{120_000, 1_200_000} {
+		t, beats := fleet(shards)
+		var now mono.Instant
+		b.Run(fmt.Sprint(shards, "/named"), func(b *testing.B) { benchmarkBeats(b, t, &now, beats) })
+		for _, beat := range beats {
+			beat.Tokens = nil
+			beat.KeepAll = true
+		}
+		b.Run(fmt.Sprint(shards, "/all"), func(b *testing.B) { benchmarkBeats(b, t, &now, beats) })
+		b.Run(fmt.Sprint(shards, "/office"), func(b *testing.B) {
+			for b.Loop() {
+				t.TakeOffice(now).Leave()
+			}
+		})
+	}
+}
+
+func benchmarkBeats(b *testing.B, t *Table, now *mono.Instant, beats []*pb.HeartbeatRequest) {
+	const ticks = 50
+	o := t.TakeOffice(*now)
+	defer o.Leave()
+	for b.Loop() {
+		for i, beat := range beats {
+			if i%(fleetNodes/ticks) == 0 {
+				*now = now.Add(fleetBeat / ticks)
+				o.Sweep(*now, false)
+			}
+			o.Renew(*now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: beat}})
+		}
+	}
+	if proposed := o.TakeProposals(); len(proposed) > 0 {
+		b.Fatal(proposed[0])
+	}
+}
+
+func TestAMassExpiryIsProposedInBoundedTurns(t *testing.T) {
+	const shards = 10 * fleetNodes
+	table, _ := fleet(shards)
+	o := table.TakeOffice(0)
+	var commands int
+	for now := mono.Instant(2 * fleetTTL); o.Leases() > 0; now++ {
+		before := o.Leases()
+		o.Sweep(now, true)
+		for _, cmd := range o.TakeProposals() {
+			o.Apply(now, cmd)
+			commands++
+		}
+		if ended := before - o.Leases(); ended == 0 || ended > maxSwept+shards/fleetNodes {
+			t.Fatalf("a sweep ended %d of %d leases", ended, before)
+		}
+	}
+	if commands != fleetNodes {
+		t.Errorf("%d nodes took %d commands", fleetNodes, commands)
+	}
+}

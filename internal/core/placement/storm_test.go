@@ -1,0 +1,256 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A storm is a new leader that finds every shard vacant. Nodes answer each notice at once, and their calls
+// queue for a leader that takes a set time over each.
+type storm struct {
+	now     mono.Instant
+	office  *lease.Office
+	chooser *Chooser
+
+	perCall, perBid, perGrant time.Duration
+	sync                      time.Duration // From proposing to applying.
+	answers                   func(lease.NodeID) bool
+
+	inbox  []timed[*pb.Call]
+	log    []timed[*wire.Command]
+	busyTo mono.Instant
+
+	notices, invitations int
+	longestWait          time.Duration // Of a call in the inbox.
+}
+
+type timed[T any] struct {
+	at   mono.Instant
+	item T
+}
+
+// newStorm gives each shard three candidates, drawn at random.
+func newStorm(nodes, shards int) *storm {
+	table := lease.NewTable(&wire.Head{})
+	rng := rand.New(rand.NewPCG(1, 1))
+	candidacies := make([][]*pb.Candidacy, nodes)
+	for shard := range shards {
+		for range 3 {
+			n := rng.IntN(nodes)
+			candidacies[n] = append(candidacies[n], &pb.Candidacy{Shard: fmt.Sprint("shard-", shard)})
+		}
+	}
+	for n := range nodes {
+		name := fmt.Sprint("node-", n)
+		table.Apply(0, command(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: name}}}))
+		stand := &pb.StandRequest{Node: name, Incarnation: table.Revision(), Candidacies: candidacies[n]}
+		table.Apply(0, command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
+		table.TakeChanges()
+	}
+	s := &storm{
+		office:  table.TakeOffice(0),
+		perCall: 50 * time.Microsecond, perBid: time.Microsecond, perGrant: 4 * time.Microsecond, sync: tick,
+		answers: func(lease.NodeID) bool { return true },
+	}
+	s.chooser = New(0, s.office, func(lease.NodeID) bool { return true })
+	return s
+}
+
+func command(c *pb.Call) *wire.Command { return &wire.Command{Kind: &wire.Command_Call{Call: c}} }
+
+func (s *storm) slowDown(times time.Duration) {
+	s.perCall *= times
+	s.perBid *= times
+	s.perGrant *= times
+}
+
+// runUntil returns how long it has taken for so many shards to be led, or gives up after a minute.
+func (s *storm) runUntil(leases int) time.Duration {
+	for s.office.Leases() < leases && s.now.Sub(0) < time.Minute {
+		s.turn()
+	}
+	return s.now.Sub(0)
+}
+
+// turn is a millisecond of the leader's loop. Every node's heartbeats go ahead of the queue.
+func (s *storm) turn() {
+	s.now = s.now.Add(time.Millisecond)
+	for len(s.inbox) > 0 && s.busyTo <= s.now {
+		s.serve(s.inbox[0])
+		s.inbox = s.inbox[1:]
+	}
+	for _, cmd := range s.office.TakeProposals() {
+		s.log = append(s.log, timed[*wire.Command]{s.now.Add(s.sync), cmd})
+	}
+	for len(s.log) > 0 && s.log[0].at <= s.now {
+		s.office.Apply(s.now, s.log[0].item)
+		s.log = s.log[1:]
+	}
+	s.chooser.Changed(s.now, s.office.TakeChanges())
+	if s.now.Sub(0)%(250*time.Millisecond) == 0 {
+		for _, n := range s.office.Nodes() {
+			s.office.Renew(s.now, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: n.Name, Incarnation: n.Incarnation}}})
+		}
+	}
+	if s.now.Sub(0)%tick == 0 {
+		s.chooser.Tick(s.now)
+	}
+	s.chooser.TakeNotices(s.now, s.notify)
+}
+
+func (s *storm) serve(c timed[*pb.Call]) {
+	s.longestWait = max(s.longestWait, s.now.Sub(c.at))
+	bid := c.item.GetBid()
+	accept := c.item.GetAccept()
+	cost := s.perCall + s.perBid*time.Duration(len(bid.GetBids())) + s.perGrant*time.Duration(len(accept.GetShards()))
+	s.busyTo = max(s.busyTo, c.at).Add(cost)
+	if bid != nil {
+		s.chooser.Bid(s.now, s.office.NodeNamed(bid.Node), bid.Bids)
+		return
+	}
+	permits := func(shard lease.ShardID, n lease.NodeID) bool { return s.chooser.Permits(s.now, shard, n) }
+	s.office.Propose(command(&pb.Call{Request: &pb.Call_Accept{Accept: s.office.Narrow(s.now, accept, permits)}}))
+}
+
+func (s *storm) notify(id lease.NodeID, notice *pb.Notice) {
+	s.notices++
+	s.invitations += len(notice.Invite)
+	if !s.answers(id) {
+		return
+	}
+	n := s.office.Node(id)
+	if len(notice.Invite) > 0 {
+		s.send(&pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{
+			Node: n.Name, Incarnation: n.Incarnation, Shards: notice.Invite, Ttl: durationpb.New(pb.MaxTTL), RequestId: uint64(s.notices),
+		}}})
+	}
+	bid := &pb.BidRequest{Node: n.Name}
+	for _, shard := range notice.Canvass {
+		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard})
+	}
+	if len(bid.Bids) > 0 {
+		s.send(&pb.Call{Request: &pb.Call_Bid{Bid: bid}})
+	}
+}
+
+func (s *storm) send(c *pb.Call) { s.inbox = append(s.inbox, timed[*pb.Call]{s.now, c}) }
+
+func TestMoreVacanciesDoNotLowerTheRateOrLengthenTheQueue(t *testing.T) {
+	var lastRate float64
+	for _, shards := range []int{10_000, 40_000, 160_000} {
+		s := newStorm(1000, shards)
+		s.slowDown(10)
+		rate := float64(shards) / s.runUntil(shards).Seconds()
+		t.Logf("%d shards: %.0f a second, in %d notices; a call waited %v", shards, rate, s.notices, s.longestWait)
+		if rate < lastRate || s.invitations != shards || s.longestWait > time.Second {
+			t.Errorf("%d shards took %d invitations; the rate before was %.0f", shards, s.invitations, lastRate)
+		}
+		lastRate = rate
+	}
+}
+
+func TestASlowLogPassesNobodyOverAndIsGivenNoMore(t *testing.T) {
+	const shards = 60_000
+	s := newStorm(1000, shards)
+	s.sync = 3 * timesTold * repeatEvery
+	for s.office.Leases() < shards {
+		s.turn()
+		if weight := s.office.Backlog().Weight; weight > 2*windowSize || s.invitations > shards {
+			t.Fatalf("at %v the log has a backlog of %d, after %d invitations", s.now.Sub(0), weight, s.invitations)
+		}
+	}
+}
+
+func TestAnswersThatQueueBehindOtherCallsAreWaitedFor(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 9, 8, 7)
+	f.expect("n1 invite a")
+	stand := &pb.StandRequest{Candidacies: make([]*pb.Candidacy, pb.MaxShards)}
+	for f.office.Backlog().Weight < busyBacklog {
+		f.office.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
+	}
+	f.run(2 * timesTold * repeatEvery)
+	f.expect()
+}
+
+func TestOtherCallsCannotShutTheWindow(t *testing.T) {
+	f := held(t)
+	f.release("a")
+	stand := &pb.StandRequest{Candidacies: make([]*pb.Candidacy, pb.MaxShards)}
+	for f.office.Backlog().Weight < 2*windowSize {
+		f.office.Propose(command(&pb.Call{Request: &pb.Call_Stand{Stand: stand}}))
+	}
+	f.expect("n1 canvass a")
+	f.bid("a", 1)
+	f.expect("n2 canvass a")
+}
+
+// The shards that have only live candidates must not wait for anyone to find out about the dead.
+func TestNodesThatDoNotAnswerDoNotHoldTheWindowShut(t *testing.T) {
+	const shards = 120_000
+	s := newStorm(4000, shards)
+	s.perCall = 10 * time.Microsecond
+	s.perBid = 0
+	s.perGrant = 0
+	s.answers = func(n lease.NodeID) bool { return n%3 != 0 }
+	if took := s.runUntil(shards / 4); took >= repeatEvery { // Eight in 27 have no dead candidate.
+		t.Errorf("a quarter of the shards took %v", took)
+	}
+}
+
+func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
+	const shards = 20 * sliceSize
+	s := newStorm(4, shards)
+	for s.office.Leases() < shards {
+		before := s.chooser.Unled()
+		s.turn()
+		if found := s.chooser.Unled() - before; found > sliceSize || s.now.Sub(0) == time.Millisecond && before > 0 {
+			t.Fatalf("there were %d vacancies, and one turn found %d more", before, found)
+		}
+	}
+
+	n := s.office.Nodes()[0]
+	s.office.Propose(command(&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: n.Name}}}))
+	s.office.Apply(s.now, s.office.TakeProposals()[0])
+	want := len(n.Held) - s.chooser.Drain(s.now, n)
+	for asked := 0; asked < want; {
+		before := asked
+		s.chooser.TakeNotices(s.now, func(_ lease.NodeID, notice *pb.Notice) { asked += len(notice.Yield) })
+		if asked == before || asked-before > sliceSize {
+			t.Fatalf("%d of %d leases had been asked for, and one call asked for %d more", before, want, asked-before)
+		}
+	}
+}
+
+// BenchmarkStorm times the leader's loop for each grant: placement, the table, and an entry's encoding.
+func BenchmarkStorm(b *testing.B) {
+	for _, shards := range []int{120_000, 1_200_000} {
+		b.Run(fmt.Sprint(shards), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				s := newStorm(4000, shards)
+				b.StartTimer()
+				for s.office.Leases() < shards {
+					s.turn()
+					for i, e := range s.log {
+						if e.at == s.now.Add(s.sync) {
+							s.log[i].item = &wire.Command{}
+							_ = proto.Unmarshal(wire.Encode(e.item), s.log[i].item)
+						}
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*shards), "ns/grant")
+		})
+	}
+}

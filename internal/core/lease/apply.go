@@ -287,8 +287,9 @@ func (t *Table) vacate(id ShardID, releaser NodeID) {
 }
 
 func (t *Table) announce(s *Shard) {
-	record := &wire.Shard{Name: s.Name, Holder: t.name(s.Holder), Token: uint64(s.Token), TtlNs: int64(s.ttl), Address: s.address}
-	t.changes.Holders = append(t.changes.Holders, &pb.WatchResponse_Change{Revision: t.Revision(), Lease: Describe(record)})
+	t.changes.Holders = append(t.changes.Holders, HolderChange{
+		Revision: t.Revision(), Token: uint64(s.Token), TTL: s.ttl, Shard: s.Name, Holder: t.name(s.Holder), Address: s.address,
+	})
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {

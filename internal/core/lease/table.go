@@ -136,11 +136,24 @@ type Changes struct {
 	Pages   []*wire.CandidacyPage
 	Removed []string
 	// Every change of holder, in order.
-	Holders []*pb.WatchResponse_Change
+	Holders []HolderChange
 	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
 	// it released.
 	Touched []ShardID
 	Vacated map[ShardID]NodeID
+}
+
+// A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's
+// own. As messages, a storm's changes would be most of the garbage collector's work.
+type HolderChange struct {
+	Revision, Token        uint64
+	TTL                    time.Duration
+	Shard, Holder, Address string
+}
+
+// Lease describes the shard as the change left it.
+func (c HolderChange) Lease() *pb.Lease {
+	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
 }
 
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, fill it.
@@ -323,6 +336,7 @@ func (t *Table) unrenewable(s *Shard) bool {
 // TakeChanges returns what has changed since the last call, as values that the caller may keep.
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
+	c.Shards = make([]*wire.Shard, 0, len(t.touched))
 	for _, id := range t.dirtyNodes {
 		t.nodes[id].dirty = false
 		c.Nodes = append(c.Nodes, proto.CloneOf(t.nodes[id].Node))

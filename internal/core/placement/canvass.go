@@ -21,19 +21,21 @@ const (
 // A vacancy is idle until it has a candidate who could be given it, then gathers the others, and then has
 // bids. At most one of those is invited.
 type vacancy struct {
+	name     string
 	shard    lease.ShardID
 	releaser lease.NodeID
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
 	bids  []bid
+	room  [3]bid // For the usual number of bids, which are then a cache miss nearer.
 }
 
 // A bid is one candidate's part in one canvass.
 type bid struct {
+	position uint64
 	node     lease.NodeID
 	stage    stage
-	position uint64
 	question
 }
 
@@ -113,8 +115,12 @@ func (c *Chooser) endGatherings(now mono.Instant) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
-	for _, answer := range bids {
-		v := c.vacancies.at(c.office.ShardNamed(answer.Shard))
+	shards := make([]lease.ShardID, len(bids))
+	for i, answer := range bids {
+		shards[i] = c.office.ShardNamed(answer.Shard)
+	}
+	for i, v := range c.bidFor(shards, n.ID) {
+		answer := bids[i]
 		b := v.bid(n.ID)
 		if b == nil || !answer.Decline && b.stage != asked {
 			continue
@@ -130,6 +136,28 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 			c.canvass(now, v)
 		}
 	}
+}
+
+// bidFor returns the vacancy of each shard, or nil unless the node has a bid for it.
+//
+// In a storm nearly all of the time goes on cache misses, since a node's shards are scattered over the table.
+// Loops as short as these let the processor wait for many at once.
+func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
+	found := make([]*vacancy, len(shards))
+	for i, id := range shards {
+		found[i] = c.vacancies.at(id)
+	}
+	for i, v := range found {
+		if v != nil && len(v.bids) == 0 {
+			found[i] = nil
+		}
+	}
+	for i, v := range found {
+		if v.bid(n) == nil {
+			found[i] = nil
+		}
+	}
+	return found
 }
 
 // Permits takes a node's request for a vacant shard, and reports whether it may have it: it was invited, or
@@ -180,7 +208,7 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate 
 	}
 	b := v.bid(candidate.Node)
 	if b == nil && !c.office.Embargoed() && c.eligible(now, s, candidate) {
-		v.bids = append(slices.Grow(v.bids, max(0, len(s.Candidates)-len(v.bids))), bid{node: candidate.Node})
+		v.bids = append(v.bids, bid{node: candidate.Node})
 		b = &v.bids[len(v.bids)-1]
 		c.enter(now, v, b, first)
 	}
@@ -270,5 +298,5 @@ func (c *Chooser) dismiss(v *vacancy) {
 	for i := range v.bids {
 		c.node(v.bids[i].node).count(&v.bids[i], -1)
 	}
-	v.bids = nil
+	v.bids = v.room[:0]
 }

@@ -32,9 +32,9 @@ type node struct {
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
 type question struct {
-	notice       noticeID // The last one that asked it.
 	due          bool
 	lost, retold uint8
+	notice       noticeID // The last one that asked it.
 }
 
 func (c *Chooser) node(id lease.NodeID) *node {
@@ -90,14 +90,14 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
 	sent := notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
-	for _, id := range sent.shards {
-		b := c.vacancies.at(id).bid(n.id)
+	for _, v := range c.bidFor(sent.shards, n.id) {
+		b := v.bid(n.id)
 		if b == nil || !b.due {
 			continue
 		}
 		b.due = false
 		b.notice = sent.id
-		switch name := c.office.Shard(id).Name; b.stage {
+		switch name := v.name; b.stage {
 		case asked:
 			message.Canvass = append(message.Canvass, name)
 		case invited:
@@ -149,8 +149,7 @@ func (c *Chooser) repeat(now mono.Instant) {
 }
 
 func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
-	for _, id := range sent.shards {
-		v := c.vacancies.at(id)
+	for _, v := range c.bidFor(sent.shards, sent.node) {
 		b := v.bid(sent.node)
 		if b == nil || !b.awaited() || b.due || b.notice != sent.id {
 			continue

@@ -93,7 +93,8 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{shard: id, releaser: releaser}
+		v = &vacancy{name: s.Name, shard: id, releaser: releaser}
+		v.bids = v.room[:0]
 		c.vacancies.add(v)
 	}
 	if vacated || len(v.bids) > 0 {

@@ -40,7 +40,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 		r.dirty = false
 	}
 	s.dirty = s.dirty[:0]
-	storeChanges(w, u.Changes)
+	s.storeChanges(w, u.Changes)
 	for _, p := range u.Proposals {
 		w.Set(proposalKey(p), wire.Encode(p))
 	}
@@ -51,12 +51,14 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	return answers, nil
 }
 
-func storeChanges(w Writer, c lease.Changes) {
+func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 	for _, n := range c.Nodes {
 		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
 	}
 	for _, shard := range c.Shards {
-		w.Set([]byte(shardPrefix+shard.Name), wire.Encode(shard))
+		s.key = append(append(s.key[:0], shardPrefix...), shard.Name...)
+		s.value = wire.Append(s.value[:0], shard)
+		w.Set(s.key, s.value)
 	}
 	for _, name := range c.Removed {
 		w.Delete([]byte(shardPrefix + name))

@@ -26,8 +26,11 @@ const (
 
 // Encode marshals a message of our own making. Only a string that is not UTF-8 could fail, and every
 // string that we hold has come through a decoder that checks.
-func Encode(m proto.Message) []byte {
-	b, err := proto.Marshal(m)
+func Encode(m proto.Message) []byte { return Append(nil, m) }
+
+// Append is Encode, to the end of b.
+func Append(b []byte, m proto.Message) []byte {
+	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", m, err))
 	}

@@ -9,11 +9,9 @@ import (
 	"sort"
 	"strings"
 	"sync"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
-	"tenure/internal/core/wire"
 )
 
 const (
@@ -26,18 +24,10 @@ const (
 // A Feed is safe for concurrent use.
 type Feed struct {
 	mu       sync.RWMutex
-	changes  []change // All that are after floor, up to revision.
+	changes  []lease.HolderChange // All that are after floor, up to revision.
 	floor    uint64
 	revision uint64
 	grown    chan struct{}
-}
-
-// A change is kept flat, with strings that the lease table has anyway. As messages, the changes would be
-// most of what the garbage collector has to walk.
-type change struct {
-	revision, token        uint64
-	ttl                    time.Duration
-	shard, holder, address string
 }
 
 // NewFeed starts a feed after the given revision.
@@ -54,20 +44,17 @@ func (f *Feed) StartAt(first uint64) {
 }
 
 // Add takes every change up to the revision.
-func (f *Feed) Add(revision uint64, changes []*pb.WatchResponse_Change) {
+func (f *Feed) Add(revision uint64, changes []lease.HolderChange) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.revision = revision
 	if len(changes) == 0 {
 		return
 	}
-	for _, c := range changes {
-		l := c.Lease
-		f.changes = append(f.changes, change{c.Revision, l.Token, l.Ttl.AsDuration(), l.Shard, l.Holder, l.Address})
-	}
+	f.changes = append(f.changes, changes...)
 	if excess := len(f.changes) - keptChanges; excess > keptChanges/8 {
-		f.floor = f.changes[excess-1].revision
-		f.changes = slices.Clone(f.changes[excess:])
+		f.floor = f.changes[excess-1].Revision
+		f.changes = slices.Delete(f.changes, 0, excess)
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})
@@ -84,18 +71,17 @@ func (f *Feed) After(revision uint64, prefix string) (*pb.WatchResponse, <-chan 
 	}
 	next := &pb.WatchResponse{Revision: max(revision, f.revision)}
 	more := f.grown
-	seen := sort.Search(len(f.changes), func(i int) bool { return f.changes[i].revision > revision })
+	seen := sort.Search(len(f.changes), func(i int) bool { return f.changes[i].Revision > revision })
 	changes := f.changes[seen:]
 	if len(changes) > maxBatch {
 		changes = changes[:maxBatch]
-		next.Revision = changes[maxBatch-1].revision
+		next.Revision = changes[maxBatch-1].Revision
 		more = make(chan struct{})
 		close(more) // There is more already.
 	}
 	for _, c := range changes {
-		if strings.HasPrefix(c.shard, prefix) {
-			l := &wire.Shard{Name: c.shard, Holder: c.holder, Token: c.token, TtlNs: int64(c.ttl), Address: c.address}
-			next.Changes = append(next.Changes, &pb.WatchResponse_Change{Revision: c.revision, Lease: lease.Describe(l)})
+		if strings.HasPrefix(c.Shard, prefix) {
+			next.Changes = append(next.Changes, &pb.WatchResponse_Change{Revision: c.Revision, Lease: c.Lease()})
 		}
 	}
 	return next, more, nil

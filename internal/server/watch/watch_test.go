@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
 )
 
 // changes returns one for each revision in [from, to]. Those at even revisions are to "even".
-func changes(from, to uint64) (all []*pb.WatchResponse_Change) {
-	leases := []*pb.Lease{{Shard: "even"}, {Shard: "odd"}}
+func changes(from, to uint64) (all []lease.HolderChange) {
+	shards := []string{"even", "odd"}
 	for revision := from; revision <= to; revision++ {
-		all = append(all, &pb.WatchResponse_Change{Revision: revision, Lease: leases[revision%2]})
+		all = append(all, lease.HolderChange{Revision: revision, Shard: shards[revision%2]})
 	}
 	return all
 }

@@ -49,8 +49,8 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	s.table.Apply(0, cmd)
 	var grants []*pb.Lease
 	for _, change := range s.table.TakeChanges().Holders {
-		if change.Lease.Token != 0 {
-			grants = append(grants, change.Lease)
+		if change.Token != 0 {
+			grants = append(grants, change.Lease())
 		}
 	}
 	next := step{state: s.latest().clone()}

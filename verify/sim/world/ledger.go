@@ -288,7 +288,7 @@ func hasID(servers []*pb.Server, id uint64) bool {
 func (l *Ledger) advance(h *host, u *state.Update) {
 	for _, change := range u.Holders {
 		if change.Revision > l.revision {
-			l.world.changeHolder(change.Lease, h.Server)
+			l.world.changeHolder(change.Lease(), h.Server)
 		}
 	}
 	for _, write := range u.Writes {

@@ -31,7 +31,7 @@ var checks = []check{
 	newCheck("tokens-rise", tokensRise, forgeOldGrant),
 	newCheck("token-names-one-grant", tokenNamesOneGrant, forgeSharedToken, forgeOneTokenForTwo),
 	newCheck("token-is-revision", tokenIsRevision, forgeOneRevisionForTwo),
-	newCheck("stale-token-refused", staleTokenRefused, forgeStaleSuccess),
+	newCheck("stale-token-refused", staleTokenRefused, forgeStaleSuccess, forgeLifeAfterDeath),
 	newCheck("borrowed-token-refused", borrowedTokenRefused, forgeBorrowedSuccess),
 	newCheck("old-incarnation-refused", oldIncarnationRefused, forgeZombie, forgeZombieAccept),
 	newCheck("lease-reads-current", leaseReadsCurrent, forgeStaleLeaseRead),

@@ -247,11 +247,27 @@ func (e *evidence) findEnds() {
 			}
 		}
 	}
+	e.findDeaths()
 	for _, grants := range e.shards {
 		for i := len(grants) - 1; i > 0; i-- {
 			grants[i].notBefore = grants[i-1].lastLive
 			grants[i-1].dead.lower(grants[i].seen)
 			grants[i-1].dead.lower(grants[i].dead)
+		}
+	}
+}
+
+// findDeaths takes a deregistration as a release of every lease of that incarnation, and of no other.
+func (e *evidence) findDeaths() {
+	proofs := groupBy(where(e.calls, is[*pb.DeregisterRequest]), func(c call) claim { return claimOf(c.request) })
+	for _, g := range e.grants {
+		for _, c := range proofs[claim{node: g.node, incarnation: g.incarnation}] {
+			if c.reply != nil {
+				g.dead.lower(moment{c.end, c})
+			}
+			if c.reply != nil || c.unknown() {
+				g.releasedAt = min(g.releasedAt, c.start)
+			}
 		}
 	}
 }

@@ -77,6 +77,12 @@ func forgeStaleSuccess(e *evidence) {
 	e.add(g.dead.at+1, "s1", g.renew(), &pb.RenewResponse{})
 }
 
+func forgeLifeAfterDeath(e *evidence) {
+	c := claimOf(first(e.calls, func(c call) bool { return is[*pb.DeregisterRequest](c) && c.reply != nil }).request)
+	c.shard = "forged"
+	e.add(e.afterwards(), "s1", c.acquire(0), &pb.AcquireResponse{Token: 1 << 60})
+}
+
 func forgeBorrowedSuccess(e *evidence) {
 	g, _ := e.expired()
 	e.add(g.seen.at, "s1", claim{g.shard, "forged", g.token, 1}.release(), &pb.ReleaseResponse{})

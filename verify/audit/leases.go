@@ -129,13 +129,14 @@ func borrowedTokenRefused(e *evidence, t *tally) {
 }
 
 // oldIncarnationRefused: incarnations rise, and once a node has registered again the old one can do nothing.
-// A bid gives no rights, and is left out.
+// A bid gives no rights, and a deregistration only ends them, so those are left out.
 func oldIncarnationRefused(e *evidence, t *tally) {
 	incarnation := func(c call) uint64 {
 		reply, _ := c.reply.(*pb.RegisterResponse)
 		return max(reply.GetIncarnation(), claimOf(c.request).incarnation)
 	}
-	calls := slices.Concat(where(e.calls, func(c call) bool { return !isWrite(c) && !is[*pb.AcceptRequest](c) && !is[*pb.BidRequest](c) }),
+	leftOut := func(c call) bool { return is[*pb.BidRequest](c) || is[*pb.DeregisterRequest](c) }
+	calls := slices.Concat(where(e.calls, func(c call) bool { return !isWrite(c) && !is[*pb.AcceptRequest](c) && !leftOut(c) }),
 		where(e.acquires, call.partOfAccept), e.writes)
 	slices.SortFunc(calls, func(a, b call) int { return int(a.start - b.start) })
 	calls = where(calls, func(c call) bool { return c.final() && incarnation(c) != 0 })

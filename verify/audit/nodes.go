@@ -64,6 +64,10 @@ func (c claim) release() proto.Message {
 	return &pb.ReleaseRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation}
 }
 
+func (c claim) deregister() proto.Message {
+	return &pb.DeregisterRequest{Node: c.node, Incarnation: c.incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}
+}
+
 func (c claim) check() proto.Message { return &pb.CheckRequest{Shard: c.shard, Token: c.token} }
 
 func (c claim) put(key string, id uint64, ifRevision *uint64) *pb.PutRequest {
@@ -145,8 +149,19 @@ func (n *plainNode) lead(c claim) {
 		n.persist(again)
 		n.persist(c.release())
 		n.once(again)
+	case 4:
+		n.die(c)
 	default:
 		n.persist(c.release())
+	}
+}
+
+// die has the node's death proven, before or after it restarts. Copies of the proof go on arriving long afterwards.
+func (n *plainNode) die(c claim) {
+	steps := []func(){n.register, func() { n.repeat(c.deregister()) }}
+	for _, i := range rand.Perm(len(steps)) {
+		steps[i]()
+		n.use(c)
 	}
 }
 

@@ -1,6 +1,7 @@
 package coroner
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -24,6 +25,11 @@ func openSelf() (*os.File, error) {
 	return os.NewFile(uintptr(fd), "pidfd"), nil
 }
 
+// A child can lose a descriptor without meaning to. A script puts its own files over low numbers, and os/exec
+// overwrites a few just above the highest that it passes on. So the lifeline's writing end has two, this far
+// from zero and from each other.
+const writingEndsApart = 100
+
 // lifeline returns the reading end of a pipe whose other end is never closed, not even by exec. There is one for
 // the life of the process, so that a coroner knows of the children that were started under an earlier one.
 var lifeline = sync.OnceValues(func() (*os.File, error) {
@@ -31,8 +37,10 @@ var lifeline = sync.OnceValues(func() (*os.File, error) {
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return nil, err
 	}
-	_, err := unix.FcntlInt(uintptr(ends[1]), unix.F_SETFD, 0)
-	return os.NewFile(uintptr(ends[0]), "lifeline"), err
+	defer unix.Close(ends[1])
+	first, err1 := unix.FcntlInt(uintptr(ends[1]), unix.F_DUPFD, writingEndsApart)
+	_, err2 := unix.FcntlInt(uintptr(ends[1]), unix.F_DUPFD, first+writingEndsApart)
+	return os.NewFile(uintptr(ends[0]), "lifeline"), errors.Join(err1, err2)
 })
 
 // closeStrays closes what a coroner has inherited unasked, as any child does: the lifeline's other end, on which

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -43,7 +44,9 @@ func runDatabase(args []string) {
 	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println("done:", orders.Text()) {
 		switch orders.Text() {
 		case "fork":
-			must(0, exec.Command("sh", "-c", "setsid sh -c 'until [ -e finish ]; do sleep 0.05; done' &").Run())
+			child := exec.Command("sh", "-c", "setsid sh -c 'until [ -e finish ]; do sleep 0.05; done' &")
+			child.ExtraFiles = slices.Repeat([]*os.File{os.Stdin}, 50) // Passing these overwrites descriptors 3 to 100 or so.
+			must(0, child.Run())
 		case "close every pipe":
 			closePipes()
 		case "drop":
@@ -57,7 +60,7 @@ func runDatabase(args []string) {
 
 // closePipes closes all but the standard three, as a careless library might.
 func closePipes() {
-	for fd := 3; fd < 100; fd++ {
+	for fd := 3; fd < 1024; fd++ {
 		if target, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); strings.HasPrefix(target, "pipe:") {
 			syscall.Close(fd)
 		}

@@ -105,6 +105,27 @@ func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
 	}
 }
 
+// The run is over before a lease could run out, so the rack's shards pass on only if its deaths are proven.
+func TestCoronersEndLeasesAndTheJudgeAgrees(t *testing.T) {
+	long(t)
+	path := brief(t, 6, "{at_s: 1, do: pause, target: [rack], for_s: 1}", "{at_s: 3, do: kill, target: [rack]}")
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, bytes.Replace(text, []byte("lease_ttl_s: 2"), []byte("coroners: [rack], lease_ttl_s: 60"), 1), 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	out := t.TempDir()
+	run(t, "run", path, "--out", out, "--tls")
+	record, _ := judged(t, out)
+	for _, op := range record.Ops {
+		if op.Flags&history.Final != 0 && op.Kind == history.Lookup && op.Token != 0 && 4 <= op.Holder && op.Holder <= 7 {
+			t.Errorf("a dead node still holds shard %d", op.Shard)
+		}
+	}
+}
+
 func TestServersFrozenForLongerThanALeaseFail(t *testing.T) {
 	out := t.TempDir()
 	// A lease that is handed over during the freeze is released and not lost, so there are no handovers.

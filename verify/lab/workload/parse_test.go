@@ -55,6 +55,8 @@ func TestRefusals(t *testing.T) {
 		{"[0, 5]", "[5, 60]", "line 9: rack must be from 5 to 59"},
 		{"[[256, 1]]", "[256, 1]", "line 16: value_bytes must be a list"},
 		{"[[256, 1]]", "[[256, 0]]", "line 16: value_bytes must give some size a weight"},
+		{"seed: 1", "seed: 1\ncoroners: [shelf]", `line 5: coroners must list groups, and "shelf" is none`},
+		{"timeline:", "coroners: [rack]\ntimeline:\n  - {at_s: 1, do: kill, target: [nodes], how: power}", "line 24: a node that has a coroner cannot"},
 		{"lost_leases", "lost", `line 31: pass has no field "lost"`},
 		{"do: kill, target: [rack]", "do: maim", `line 24: there is no action "maim"`},
 		{"target: [rack]", "target: [rack], for_s: 1", `line 24: kill has no field "for_s"`},

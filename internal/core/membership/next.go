@@ -37,7 +37,7 @@ func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
 
 // MayVote reports whether a learner has kept up for long enough to be counted on.
 func (h Health) MayVote(now mono.Instant) bool {
-	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(SettleTime, SettleTime/MaxLag*h.MaxLag)
+	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(SettleTime, 2*h.MaxLag)
 }
 
 // Next returns the step that the leader should propose now, or nil. If instead it reports handOver,

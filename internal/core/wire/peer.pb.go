@@ -226,7 +226,9 @@ type Gossip struct {
 	Unelectable bool         `protobuf:"varint,26,opt,name=unelectable,proto3" json:"unelectable,omitempty"`
 	Claim       Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
 	CommitNanos int64        `protobuf:"varint,28,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
-	// The rest comes only from a leader, and all but `trimmed` only once it is in office.
+	// The rest comes only from a leader. How long a write usually takes under it:
+	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
+	// Its term, once it is in office.
 	LeaderTerm uint64 `protobuf:"varint,13,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The last entry of this leader's log that the receiver has acknowledged.
 	Matched *EntryID `protobuf:"bytes,29,opt,name=matched,proto3" json:"matched,omitempty"`
@@ -427,6 +429,13 @@ func (x *Gossip) GetClaim() Gossip_Claim {
 func (x *Gossip) GetCommitNanos() int64 {
 	if x != nil {
 		return x.CommitNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetUsualCommitNanos() int64 {
+	if x != nil {
+		return x.UsualCommitNanos
 	}
 	return 0
 }
@@ -768,7 +777,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xc4\b\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xf2\b\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -796,7 +805,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12 \n" +
 	"\vunelectable\x18\x1a \x01(\bR\vunelectable\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12!\n" +
-	"\fcommit_nanos\x18\x1c \x01(\x03R\vcommitNanos\x12\x1f\n" +
+	"\fcommit_nanos\x18\x1c \x01(\x03R\vcommitNanos\x12,\n" +
+	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12.\n" +
 	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +

@@ -113,7 +113,7 @@ func (n *Node) Role() Role {
 	return n.role
 }
 
-func (n *Node) Leads() bool { return n.Role().Leader == n.env.ID }
+func (n *Node) Leads() bool { return n != nil && n.role.Leader == n.env.ID }
 
 // Observe brings the role up to date, and returns the one before.
 func (n *Node) Observe() (was Role) {

@@ -28,6 +28,7 @@ type Gauge struct {
 	state *applier.Applier
 
 	syncs         syncTimes
+	pauses        pauses
 	watchedWait   time.Duration // How much of the present wait this process has been running for.
 	stopping      bool
 	stoppingSince mono.Instant
@@ -39,6 +40,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 
 // Tick takes the time since the last tick.
 func (g *Gauge) Tick(gap time.Duration) {
+	g.pauses.note(g.env.Now, gap)
 	g.watchedWait = min(g.Wait(), g.watchedWait+min(gap, 4*timing.Tick))
 }
 
@@ -85,10 +87,11 @@ func (g *Gauge) Delay(id uint64) time.Duration {
 	return time.Duration(g.peers.Get(id).Gossip.GetDelayNanos())
 }
 
-// UsualSync is how long a server's writes to its log usually take.
+// UsualSync is how long a server usually takes to acknowledge a write. If it runs in slices, both the write
+// and its end may just miss one.
 func (g *Gauge) UsualSync(id uint64) time.Duration {
 	if id == g.env.ID {
-		return g.syncs.usual
+		return max(g.syncs.usual, 2*g.pauses.usual(g.env.Now))
 	}
 	return time.Duration(g.peers.Get(id).Gossip.GetSyncNanos())
 }
@@ -113,32 +116,36 @@ func (g *Gauge) Outclassed(id uint64, delay, tolerated time.Duration) bool {
 	return delay > tolerated && delay/SlowerBy > g.QuorumDelay(g.peers.Known(), others)
 }
 
-// UsualCommit is how long a write usually waits for disks: the leader's, and a majority's.
+// UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it
+// reaches. It is zero if there is no such majority, since there is then no use in waiting.
 func (g *Gauge) UsualCommit() time.Duration {
-	if g.raft == nil {
-		return 0
+	if !g.raft.Leads() {
+		leader := g.raft.Role().Leader
+		if leader == 0 || !g.peers.Live(leader) {
+			return 0
+		}
+		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
 	}
-	usual := func(id uint64) time.Duration {
-		if !g.peers.Live(id) {
+	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
+		if !g.peers.LatelyInTouch(id) {
 			return membership.Forever
 		}
 		return g.UsualSync(id)
-	}
-	wait := membership.QuorumWait(g.peers.Applied(), usual)
-	if leader := g.raft.Role().Leader; leader != 0 {
-		wait = max(wait, usual(leader))
-	}
+	})
 	if wait == membership.Forever {
-		return 0 // Nothing will commit, and there is no use in waiting for it.
+		return 0
 	}
-	return wait
+	return max(wait, g.UsualSync(g.env.ID))
 }
 
 // Tell adds this server's figures to its gossip.
 func (g *Gauge) Tell(gossip *wire.Gossip) {
 	gossip.DelayNanos = int64(g.Delay(g.env.ID))
 	if g.raft != nil {
-		gossip.SyncNanos = int64(g.syncs.usual)
+		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))
 		gossip.Stuck = g.Stuck()
+	}
+	if g.raft.Leads() {
+		gossip.UsualCommitNanos = int64(g.UsualCommit())
 	}
 }

@@ -41,3 +41,26 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 	}
 	return s.usual
 }
+
+// pauses remembers the last few times that this process did not run.
+type pauses struct {
+	recent  [5]time.Duration // The newest first.
+	endedAt mono.Instant
+}
+
+func (p *pauses) note(now mono.Instant, sinceLastTick time.Duration) {
+	if sinceLastTick > timing.Gossip {
+		copy(p.recent[1:], p.recent[:])
+		p.recent[0] = sinceLastTick
+		p.endedAt = now
+	}
+}
+
+// usual is the shortest of them, for as long as they go on.
+func (p *pauses) usual(now mono.Instant) time.Duration {
+	shortest := slices.Min(p.recent[:])
+	if now.Sub(p.endedAt) > 10*shortest {
+		return 0
+	}
+	return shortest
+}

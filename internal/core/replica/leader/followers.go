@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/timing"
 )
 
@@ -64,7 +65,7 @@ func (f *followers) keepsUp(id uint64) bool {
 // maxLag asks of a server that it does not fall behind, and not that it is quick.
 func (f *followers) maxLag(id uint64) time.Duration {
 	sync := max(f.Disks.UsualCommit(), f.Disks.UsualSync(id))
-	return max(membership.MaxLag, 2*sync+f.Peers.Timeout())
+	return max(membership.MaxLag, latency.SlowerBy*sync)
 }
 
 // lag says how long ago the commit index passed a position, up to about a minute. If that was before

@@ -156,7 +156,15 @@ func (t *Table) LearnSilence(silence time.Duration) { t.timeout.learn(t.env.Now,
 // Live reports whether a server is probably running. It errs towards yes.
 func (t *Table) Live(id uint64) bool {
 	p := t.Get(id)
-	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < max(timing.Live, 2*t.Timeout())
+	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < t.liveFor()
+}
+
+func (t *Table) liveFor() time.Duration { return max(timing.Live, 2*t.Timeout()) }
+
+// LatelyInTouch is InTouch, with the benefit of the doubt that Live gives.
+func (t *Table) LatelyInTouch(id uint64) bool {
+	p := t.Get(id)
+	return id == t.env.ID || p.TouchedAt != 0 && t.env.Since(p.TouchedAt) < t.liveFor()
 }
 
 // InTouch reports whether a server is a member that we could count on at this moment.

@@ -207,7 +207,7 @@ func (t *Table) Reroute() {
 // timeout stretches only when disks or servers are usually too slow for the promise. Refusing each write just
 // before it commits would then let none ever be confirmed.
 func (t *Table) timeout() time.Duration {
-	return max(timing.CallTimeout, 3*(t.disks.UsualCommit()+t.peers.Timeout()-timing.QuorumGrace))
+	return max(timing.CallTimeout, 3*t.disks.UsualCommit())
 }
 
 func (t *Table) overdue(c *Call) bool {

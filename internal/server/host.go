@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// Callers' requests are taken in at most this often, so that under load many share a quorum round, an
+	// Callers' requests are taken in at most this often, so that under load many share a ReadIndex batch, an
 	// entry and a sync. It is less than the poller's own period, so that sessions do not wait twice.
 	intakeEvery = 500 * time.Microsecond
 	// The status that other goroutines read is at most this old.
@@ -72,7 +72,7 @@ type ending struct {
 
 // nextHost starts a replica from whatever is in the directory, setting aside what cannot be trusted.
 func (s *server) nextHost() (*host, error) {
-	if reason := s.dir.Condemned(); reason != "" {
+	if reason := s.dir.Quarantined(); reason != "" {
 		s.Log.Error("setting this server's data aside; it will rejoin under a new id", "reason", reason)
 		if err := s.dir.SetAside(reason); err != nil {
 			return nil, fmt.Errorf("set the data aside: %w", err)
@@ -82,7 +82,7 @@ func (s *server) nextHost() (*host, error) {
 	h.relayed, h.bulk = make(chan *wire.Envelope, maxEvents), make(chan *wire.Envelope, maxEvents)
 	image, err := h.load()
 	if corrupt(err) {
-		s.dir.Condemn(err.Error())
+		s.dir.Quarantine(err.Error())
 		return s.nextHost()
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
@@ -123,11 +123,11 @@ func (h *host) load() (image replica.Disk, err error) {
 func (s *server) settle(e *ending) error {
 	switch {
 	case corrupt(e.fault):
-		s.dir.Condemn(e.fault.Error())
+		s.dir.Quarantine(e.fault.Error())
 	case e.fault != nil:
 		return e.fault
-	case e.End != nil && e.Condemned:
-		s.dir.Condemn(e.Reason)
+	case e.End != nil && e.Quarantined:
+		s.dir.Quarantine(e.Reason)
 	case e.End != nil:
 		s.Log.Info("becoming a spare again", "reason", e.Reason)
 		return s.dir.Discard()

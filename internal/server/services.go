@@ -14,7 +14,7 @@ import (
 // The replica answers sooner than this. It is the last word if the loop itself is held up.
 const plainPatience = 1900 * time.Millisecond
 
-// ask passes a plain call to the replica, and waits for the answer. An error is a refusal.
+// ask passes a unary call to the replica, and waits for the answer. An error is a refusal.
 func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, error) {
 	caller, refusal := s.admit(ctx)
 	if refusal == nil {
@@ -26,7 +26,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	wake := mailbox.NewBell()
 	session := s.sessions.open(wake.Ring)
 	defer s.sessions.close(session)
-	request.Session, request.Plain, request.By = session.id, true, name(ctx, caller)
+	request.Session, request.Unary, request.By = session.id, true, name(ctx, caller)
 	if refusal := s.inbox.put(request); refusal != nil {
 		return nil, s.refused(refusal)
 	}

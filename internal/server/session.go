@@ -21,7 +21,7 @@ const (
 	urgentViewsAtOnce, viewsAtOnce = 256, 16
 )
 
-// A sessionTable has the callers who wait for replies. A plain call is a session of one answer.
+// A sessionTable has the callers who wait for replies. A unary call is a session of one answer.
 type sessionTable struct {
 	mu     sync.RWMutex
 	byID   map[uint64]*session

@@ -80,7 +80,7 @@ func (c claim) delete(key string, id uint64, ifRevision *uint64) proto.Message {
 		Key: key, RequestId: id, IfRevision: ifRevision}
 }
 
-// A plainNode fights for shards by plain calls. It lets leases run out, goes on using dead tokens and
+// A plainNode fights for shards by unary calls. It lets leases run out, goes on using dead tokens and
 // incarnations, borrows other nodes' tokens, and sends requests twice, at once or much later.
 type plainNode struct {
 	caller

@@ -29,7 +29,7 @@ func newScribe(c *cluster) scribe {
 
 func (s scribe) entry() proto.Message { return s.lease.put(string(newValue()), 0, nil) }
 
-// pester keeps sending every server a plain call, and another on a session.
+// pester keeps sending every server a unary call, and another on a session.
 func (s scribe) pester(ctx context.Context) {
 	var open sync.WaitGroup
 	defer open.Wait()

@@ -75,7 +75,7 @@ func timed(calls []call, t *tally, charged func(call) time.Duration) {
 	t.remark = fmt.Sprintf("longest %v; %d longer only through a fault or a stall", longest.Round(time.Millisecond), excused)
 }
 
-// answeredInTime: a running server answers or refuses every plain call in time, with or without a majority.
+// answeredInTime: a running server answers or refuses every unary call in time, with or without a majority.
 func answeredInTime(e *evidence, t *tally) {
 	// A connection that fails at once is no case either way.
 	calls := where(e.calls, func(c call) bool { return c.server != "" && (c.err == nil || c.end-c.start > timeLimit) })

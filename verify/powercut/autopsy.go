@@ -45,7 +45,7 @@ func (r *run) autopsy(of fmt.Stringer, left *volume, when string, check func(*da
 
 // loadAll reads what a replica starts from.
 func loadAll(dir *datadir.Dir) error {
-	if reason := dir.Condemned(); reason != "" {
+	if reason := dir.Quarantined(); reason != "" {
 		return errors.New(reason)
 	}
 	if dir.Store() == nil {

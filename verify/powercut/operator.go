@@ -189,7 +189,7 @@ func (r *run) rollBack(dice *rand.Rand, voters []*pb.Server) {
 	})
 	sleep(r.ctx, upTo(dice, time.Second))
 	defer r.shelter()()
-	r.forgetTestimony()
+	r.forgetHighWater()
 	ready := r.await("every voter knows that "+victim.Name+" has stored more", func() bool {
 		_, _ = r.operator.Nodes.Register(r.ctx, &pb.RegisterRequest{Node: "one-more-entry"})
 		return all(voters, func(s *pb.Server) bool { return s == victim || r.knowsOf(s.Id, victim.Id, held) })

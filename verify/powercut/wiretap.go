@@ -153,14 +153,14 @@ func (r *run) led(p *process, m *raftpb.Message) {
 }
 
 // knowsOf reports whether one server has told another that it has seen it store more than so many entries.
-func (w *wiretap) knowsOf(witness, id, entries uint64) bool {
+func (w *wiretap) knowsOf(observer, id, entries uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.seen[[2]uint64{witness, id}] > entries
+	return w.seen[[2]uint64{observer, id}] > entries
 }
 
-// forgetTestimony drops what was said before now, perhaps by a process that has since died without saving it.
-func (w *wiretap) forgetTestimony() {
+// forgetHighWater drops what was said before now, perhaps by a process that has since died without saving it.
+func (w *wiretap) forgetHighWater() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	clear(w.seen)

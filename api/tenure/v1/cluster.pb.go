@@ -96,8 +96,8 @@ const (
 	// Named in a configuration, and waiting for its first state.
 	Description_JOINING Description_Stage = 2
 	// Has a state, and waits for other servers to confirm that its disk has forgotten nothing.
-	Description_PROVING Description_Stage = 3
-	Description_MEMBER  Description_Stage = 4
+	Description_VERIFYING Description_Stage = 3
+	Description_MEMBER    Description_Stage = 4
 	// Removed. It only points callers to the current servers.
 	Description_RETIRED Description_Stage = 5
 )
@@ -108,7 +108,7 @@ var (
 		0: "STAGE_UNSPECIFIED",
 		1: "SPARE",
 		2: "JOINING",
-		3: "PROVING",
+		3: "VERIFYING",
 		4: "MEMBER",
 		5: "RETIRED",
 	}
@@ -116,7 +116,7 @@ var (
 		"STAGE_UNSPECIFIED": 0,
 		"SPARE":             1,
 		"JOINING":           2,
-		"PROVING":           3,
+		"VERIFYING":         3,
 		"MEMBER":            4,
 		"RETIRED":           5,
 	}
@@ -1853,7 +1853,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xdb\x04\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xdd\x04\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -1868,12 +1868,12 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	" \x03(\v2\x18.tenure.v1.ConfigurationR\ahistory\x12\x16\n" +
 	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
-	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\"\\\n" +
+	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SPARE\x10\x01\x12\v\n" +
-	"\aJOINING\x10\x02\x12\v\n" +
-	"\aPROVING\x10\x03\x12\n" +
+	"\aJOINING\x10\x02\x12\r\n" +
+	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
 	"\aRETIRED\x10\x05\"\x86\x01\n" +

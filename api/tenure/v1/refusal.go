@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 )
 
-// ClusterHeader names the cluster that a plain call is meant for. It is optional.
+// ClusterHeader names the cluster that a unary call is meant for. It is optional.
 const ClusterHeader = "tenure-cluster"
 
 // SessionPreface opens a session without gRPC; see SessionService.

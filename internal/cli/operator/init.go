@@ -72,7 +72,7 @@ func planFounding(found []Finding) (config *pb.Configuration, founders []Finding
 	}
 	// The leader will bring in the wiped ones under their new ids.
 	return config, slices.DeleteFunc(listed, func(f Finding) bool {
-		return f.Stage == pb.Description_MEMBER || f.Stage == pb.Description_PROVING
+		return f.Stage == pb.Description_MEMBER || f.Stage == pb.Description_VERIFYING
 	}), nil
 }
 

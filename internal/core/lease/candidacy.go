@@ -122,9 +122,9 @@ func (t *Table) takePages() (records []*wire.CandidacyPage) {
 	return records
 }
 
-// SlateBytes is about how much the pages of candidacies take to store. That can be pageSize times the
+// PageBytes is about how much the pages of candidacies take to store. That can be pageSize times the
 // size of the commands that changed them.
-func (c Changes) SlateBytes() (bytes int) {
+func (c Changes) PageBytes() (bytes int) {
 	for _, s := range c.Pages {
 		for _, candidacy := range s.Candidacies {
 			bytes += len(candidacy.Shard) + 8

@@ -14,7 +14,7 @@ const (
 	// It is a time and not a share of the log: a tenth of a day's log is hours of lag.
 	MaxLag = 500 * time.Millisecond
 	// A learner gets a vote after keeping up for this long without a break.
-	SettleTime = 2 * time.Second
+	ProbationTime = 2 * time.Second
 
 	// Nobody has asked for a repair, so nobody will cancel one. It lets go of a newcomer that has been silent
 	// for the first of these, or has kept another waiting for the second.
@@ -37,7 +37,7 @@ func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
 
 // MayVote reports whether a learner has kept up for long enough to be counted on.
 func (h Health) MayVote(now mono.Instant) bool {
-	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(SettleTime, 2*h.MaxLag)
+	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(ProbationTime, 2*h.MaxLag)
 }
 
 // Next returns the step that the leader should propose now, or nil. If instead it reports handOver,

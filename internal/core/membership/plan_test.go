@@ -95,7 +95,7 @@ func TestADryRunSaysWhatMayFail(t *testing.T) {
 
 func TestNext(t *testing.T) {
 	const now = mono.Instant(time.Hour)
-	steady, recent, down := Health{}, Health{KeepingUpSince: now.Add(-SettleTime + 1)}, Health{KeepingUpSince: mono.Never}
+	steady, recent, down := Health{}, Health{KeepingUpSince: now.Add(-ProbationTime + 1)}, Health{KeepingUpSince: mono.Never}
 	wiped := Health{KeepingUpSince: mono.Never, Spare: server(9)}
 	states := founded(1, 2, 3).reshaped(2, 3, 4)
 	for _, c := range []struct {

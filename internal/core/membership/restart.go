@@ -11,7 +11,7 @@ import (
 
 // Forgotten says what a disk has lost, given what it holds and what it was known to hold. It returns
 // "" if nothing.
-func Forgotten(holds, held *wire.Testimony) string {
+func Forgotten(holds, held *wire.HighWater) string {
 	switch {
 	case holds.GetTerm() < held.GetTerm():
 		return fmt.Sprintf("it had reached term %d, and is now at %d", held.GetTerm(), holds.GetTerm())
@@ -23,22 +23,22 @@ func Forgotten(holds, held *wire.Testimony) string {
 	return ""
 }
 
-// Merge returns the most that a server is known to have held, from two testimonies.
-func Merge(a, b *wire.Testimony) *wire.Testimony {
+// Merge returns the most that a server is known to have held, from two high-water marks.
+func Merge(a, b *wire.HighWater) *wire.HighWater {
 	later := a
 	if b.GetTerm() > a.GetTerm() || b.GetTerm() == a.GetTerm() && b.GetVoted() {
 		later = b
 	}
-	return &wire.Testimony{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex())}
+	return &wire.HighWater{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex())}
 }
 
-// Vindicated reports whether a restarted server may take part, given which other servers have looked
+// Verified reports whether a restarted server may take part, given which other servers have looked
 // at its disk and found nothing forgotten.
 //
 // Whatever it helped to decide, some majority decided with it, so confirmations that meet every
 // majority include a server that would know. Short of that, a bare majority after a power cut looks just
 // like one with a rolled-back disk, and an honest one must serve; strict would rather wait.
-func Vindicated(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
+func Verified(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
 	up := func(id uint64) bool { return id == self || confirmed(id) }
 	return MeetEveryMajority(c, confirmed) || !strict && waited >= timing.RestartGrace && Margin(up, Deciders(c)...) >= 0
 }

@@ -12,8 +12,8 @@ import (
 )
 
 func TestForgotten(t *testing.T) {
-	held := &wire.Testimony{Term: 5, Voted: true, Index: 100}
-	for holds, forgot := range map[*wire.Testimony]bool{
+	held := &wire.HighWater{Term: 5, Voted: true, Index: 100}
+	for holds, forgot := range map[*wire.HighWater]bool{
 		held:                               false,
 		{Term: 6, Index: 101}:              false,
 		{}:                                 true,
@@ -27,9 +27,9 @@ func TestForgotten(t *testing.T) {
 	}
 }
 
-// A vote counts only in its own term, or an honest server would be condemned for one it never cast.
+// A vote counts only in its own term, or an honest server would be quarantined for one it never cast.
 func TestMergeKeepsAVoteWithItsTerm(t *testing.T) {
-	for _, c := range [][3]*wire.Testimony{
+	for _, c := range [][3]*wire.HighWater{
 		{{Term: 5, Voted: true, Index: 9}, {Term: 6}, {Term: 6, Index: 9}},
 		{{Term: 5, Voted: true}, {Term: 5, Index: 9}, {Term: 5, Voted: true, Index: 9}},
 		{nil, {Term: 5}, {Term: 5}},
@@ -40,7 +40,7 @@ func TestMergeKeepsAVoteWithItsTerm(t *testing.T) {
 	}
 }
 
-func TestVindicated(t *testing.T) {
+func TestVerified(t *testing.T) {
 	three, five, seven := founded(1, 2, 3), founded(1, 2, 3, 4, 5), founded(1, 2, 3, 4, 5, 6, 7)
 	swap := three.reshaped(4, 5, 6)[joint]
 	const atOnce, afterGrace, never = "at once", "after the grace time, unless strict", "never"
@@ -63,7 +63,7 @@ func TestVindicated(t *testing.T) {
 		{swap.Config(), []uint64{2, 3, 4, 5}, atOnce},
 	} {
 		verdict := func(waited time.Duration, strict bool) bool {
-			return Vindicated(c.config, 1, among(c.confirmed...), waited, strict)
+			return Verified(c.config, 1, among(c.confirmed...), waited, strict)
 		}
 		got := [...]bool{verdict(0, true), verdict(timing.RestartGrace-1, false), verdict(time.Hour, true), verdict(timing.RestartGrace, false)}
 		if now := c.want == atOnce; got != [...]bool{now, now, now, c.want != never} {

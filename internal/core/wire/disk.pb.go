@@ -1202,8 +1202,8 @@ type Identity struct {
 	// The newest configuration that it has heard of. Absent at a spare.
 	Configuration *v1.Configuration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Retired       bool              `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
-	// What it can testify about the other members' disks.
-	Testimony     []*Testimony `protobuf:"bytes,4,rep,name=testimony,proto3" json:"testimony,omitempty"`
+	// The most that it has known each other member's disk to hold.
+	HighWater     []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,15 +1259,15 @@ func (x *Identity) GetRetired() bool {
 	return false
 }
 
-func (x *Identity) GetTestimony() []*Testimony {
+func (x *Identity) GetHighWater() []*HighWater {
 	if x != nil {
-		return x.Testimony
+		return x.HighWater
 	}
 	return nil
 }
 
-// Testimony is what a server has been known to hold on disk. A disk with less has forgotten.
-type Testimony struct {
+// HighWater is what a server has been known to hold on disk. A disk with less has forgotten.
+type HighWater struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint64                 `protobuf:"fixed64,1,opt,name=server,proto3" json:"server,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -1279,20 +1279,20 @@ type Testimony struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Testimony) Reset() {
-	*x = Testimony{}
+func (x *HighWater) Reset() {
+	*x = HighWater{}
 	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Testimony) String() string {
+func (x *HighWater) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Testimony) ProtoMessage() {}
+func (*HighWater) ProtoMessage() {}
 
-func (x *Testimony) ProtoReflect() protoreflect.Message {
+func (x *HighWater) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1304,33 +1304,33 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
-func (*Testimony) Descriptor() ([]byte, []int) {
+// Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
+func (*HighWater) Descriptor() ([]byte, []int) {
 	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Testimony) GetServer() uint64 {
+func (x *HighWater) GetServer() uint64 {
 	if x != nil {
 		return x.Server
 	}
 	return 0
 }
 
-func (x *Testimony) GetTerm() uint64 {
+func (x *HighWater) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Testimony) GetVoted() bool {
+func (x *HighWater) GetVoted() bool {
 	if x != nil {
 		return x.Voted
 	}
 	return false
 }
 
-func (x *Testimony) GetIndex() uint64 {
+func (x *HighWater) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
@@ -1485,13 +1485,14 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
-	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xaa\x01\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xab\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired\x124\n" +
-	"\ttestimony\x18\x04 \x03(\v2\x16.tenure.wire.TestimonyR\ttestimony\"c\n" +
-	"\tTestimony\x12\x16\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\x125\n" +
+	"\n" +
+	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\"c\n" +
+	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05voted\x18\x03 \x01(\bR\x05voted\x12\x14\n" +
@@ -1529,7 +1530,7 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Shard)(nil),             // 14: tenure.wire.Shard
 	(*CandidacyPage)(nil),     // 15: tenure.wire.CandidacyPage
 	(*Identity)(nil),          // 16: tenure.wire.Identity
-	(*Testimony)(nil),         // 17: tenure.wire.Testimony
+	(*HighWater)(nil),         // 17: tenure.wire.HighWater
 	(*Node_Registration)(nil), // 18: tenure.wire.Node.Registration
 	(*v1.Call)(nil),           // 19: tenure.v1.Call
 	(v1.Change_Phase)(0),      // 20: tenure.v1.Change.Phase
@@ -1557,7 +1558,7 @@ var file_wire_disk_proto_depIdxs = []int32{
 	18, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
 	24, // 16: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
 	22, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	17, // 18: tenure.wire.Identity.testimony:type_name -> tenure.wire.Testimony
+	17, // 18: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name

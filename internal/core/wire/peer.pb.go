@@ -201,12 +201,12 @@ type Gossip struct {
 	CommitHint *EntryID             `protobuf:"bytes,4,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	Stage      v1.Description_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=tenure.v1.Description_Stage" json:"stage,omitempty"`
 	// What the sender's disk holds, and how far its state has got.
-	Own           *Testimony   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
+	Own           *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
 	Stored        uint64       `protobuf:"varint,7,opt,name=stored,proto3" json:"stored,omitempty"`
 	AppliedConfig uint64       `protobuf:"varint,8,opt,name=applied_config,json=appliedConfig,proto3" json:"applied_config,omitempty"`
 	Download      *v1.Download `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
 	// What the receiver's disk has held, as of hearing from its replica heard_boot.
-	Yours     *Testimony `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
+	Yours     *HighWater `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
 	// The sender has lately heard from the receiver.
 	Hears bool `protobuf:"varint,17,opt,name=hears,proto3" json:"hears,omitempty"`
@@ -307,7 +307,7 @@ func (x *Gossip) GetStage() v1.Description_Stage {
 	return v1.Description_Stage(0)
 }
 
-func (x *Gossip) GetOwn() *Testimony {
+func (x *Gossip) GetOwn() *HighWater {
 	if x != nil {
 		return x.Own
 	}
@@ -335,7 +335,7 @@ func (x *Gossip) GetDownload() *v1.Download {
 	return nil
 }
 
-func (x *Gossip) GetYours() *Testimony {
+func (x *Gossip) GetYours() *HighWater {
 	if x != nil {
 		return x.Yours
 	}
@@ -785,11 +785,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vcommit_hint\x18\x04 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
 	"commitHint\x122\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12(\n" +
-	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.TestimonyR\x03own\x12\x16\n" +
+	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12\x16\n" +
 	"\x06stored\x18\a \x01(\x04R\x06stored\x12%\n" +
 	"\x0eapplied_config\x18\b \x01(\x04R\rappliedConfig\x12/\n" +
 	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12,\n" +
-	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.TestimonyR\x05yours\x12\x1d\n" +
+	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x14\n" +
 	"\x05hears\x18\x11 \x01(\bR\x05hears\x12\x1f\n" +
@@ -868,7 +868,7 @@ var file_wire_peer_proto_goTypes = []any{
 	(*v1.Configuration)(nil),  // 7: tenure.v1.Configuration
 	(*EntryID)(nil),           // 8: tenure.wire.EntryID
 	(v1.Description_Stage)(0), // 9: tenure.v1.Description.Stage
-	(*Testimony)(nil),         // 10: tenure.wire.Testimony
+	(*HighWater)(nil),         // 10: tenure.wire.HighWater
 	(*v1.Download)(nil),       // 11: tenure.v1.Download
 	(*v1.Call)(nil),           // 12: tenure.v1.Call
 	(*v1.Answer)(nil),         // 13: tenure.v1.Answer
@@ -882,9 +882,9 @@ var file_wire_peer_proto_depIdxs = []int32{
 	7,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
 	8,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
 	9,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.Testimony
+	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
 	11, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	10, // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.Testimony
+	10, // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
 	8,  // 9: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
 	0,  // 10: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
 	8,  // 11: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID

@@ -109,7 +109,7 @@ func (s scrape) server(r Reading) {
 	s.flag("has_leader", "Whether this server knows of a leader.", d.Leader != "")
 	s.flag("disk_stalled", "Whether a read or a write has been waiting for this server's disk for too long.", r.Stalled)
 	s.gauge("configuration", "The number of the newest configuration that this server has heard of.", float64(d.Configuration.GetNumber()))
-	s.gauge("sessions", "Open sessions, and plain calls that are waiting for an answer.", float64(r.Sessions))
+	s.gauge("sessions", "Open sessions, and unary calls that are waiting for an answer.", float64(r.Sessions))
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {

@@ -386,7 +386,7 @@ func FuzzDecoders(f *testing.F) {
 	})
 }
 
-// BenchmarkRoundTrip is the share of a quorum round that the links take.
+// BenchmarkRoundTrip is the share of a ReadIndex batch that the links take.
 func BenchmarkRoundTrip(b *testing.B) {
 	for name, store := range map[string]*certs.Store{"plain": nil, "tls": issuer(b)(certs.Server)} {
 		b.Run(name, func(b *testing.B) {

@@ -50,7 +50,7 @@ func (d *Dir) Asides() (all []*pb.Aside) {
 // SetAside moves the data out of the way, beside whatever was set aside before, and leaves a spare with a
 // new id.
 func (d *Dir) SetAside(reason string) error {
-	d.Condemn(reason)
+	d.Quarantine(reason)
 	return d.startAfresh(func() error {
 		if empty, err := d.holdsNothing(); err != nil {
 			return err

@@ -138,7 +138,7 @@ func TestNothingElseThatBefallsADirectoryDeletesAnAside(t *testing.T) {
 	must(t, dir.Close())
 	must(t, d.FS.RemoveAll("dir/data/state"))
 	dir = open(t, d, "dir")
-	must(t, dir.SetAside(dir.Condemned()))
+	must(t, dir.SetAside(dir.Quarantined()))
 	live(t, dir, "ours", "2a 2a 2a", all)
 	must(t, dir.SetAside("third"))
 	expectAsides(t, dir, "aside aside-2 aside-3")
@@ -163,7 +163,7 @@ func startedOnACopy(t *testing.T, d disk.Disk) (dir *Dir, id uint64) {
 	copied := &wire.IdentityFile{Identity: dir.Identity(), Inode: 1, BornNs: 1}
 	must(t, d.WriteMessage("dir/data/identity", copied))
 	dir = open(t, d, "dir")
-	must(t, dir.SetAside(dir.Condemned()))
+	must(t, dir.SetAside(dir.Quarantined()))
 	return dir, copied.Identity.Id
 }
 
@@ -192,7 +192,7 @@ func TestACopyCanBeVouchedForAfterItWasSetAsideWhereverThatCrashes(t *testing.T)
 	}
 }
 
-func TestNoVouchBringsBackWhatWasCondemnedOrHasBeenSucceeded(t *testing.T) {
+func TestNoVouchBringsBackWhatWasQuarantinedOrHasBeenSucceeded(t *testing.T) {
 	for want, then := range map[string]func(*Dir){
 		"has joined a cluster": func(dir *Dir) {
 			must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: &pb.Configuration{Number: 2}}))

@@ -6,8 +6,8 @@
 //	  log/  state/     state/ is absent until the server founds or joins a cluster
 //	  incoming/        a state that is being installed
 //	  download/        as much of a snapshot as has arrived
-//	  condemned        why the data must not be used again
-//	aside/  aside-2/   each an earlier data/ that was condemned, kept until a cluster is known to hold it
+//	  quarantined        why the data must not be used again
+//	aside/  aside-2/   each an earlier data/ that was quarantined, kept until a cluster is known to hold it
 //	  note             why
 //	seed/              a restored backup, for a cluster to be founded on
 //	scratch/           checkpoints, things half made and things half deleted; emptied at each start
@@ -38,18 +38,18 @@ import (
 )
 
 const (
-	formatPrefix  = "tenure-format-"
-	dataDir       = "data"
-	asideDir      = "aside"
-	seedDir       = "seed"
-	scratchDir    = "scratch"
-	identityFile  = "identity"
-	logDir        = "log"
-	stateDir      = "state"
-	incomingDir   = "incoming"
-	downloadDir   = "download"
-	condemnedFile = "condemned"
-	noteFile      = "note"
+	formatPrefix    = "tenure-format-"
+	dataDir         = "data"
+	asideDir        = "aside"
+	seedDir         = "seed"
+	scratchDir      = "scratch"
+	identityFile    = "identity"
+	logDir          = "log"
+	stateDir        = "state"
+	incomingDir     = "incoming"
+	downloadDir     = "download"
+	quarantinedFile = "quarantined"
+	noteFile        = "note"
 )
 
 // A Dir is a data directory that this process has locked.
@@ -69,14 +69,14 @@ type Dir struct {
 	seed     atomic.Pointer[string]
 	asides   atomic.Pointer[[]aside]
 
-	condemning sync.Mutex
-	verdict    atomic.Pointer[string]
-	onlyCopied bool // The verdict is that of the seal.
-	damaged    chan struct{}
+	quarantining sync.Mutex
+	verdict      atomic.Pointer[string]
+	onlyCopied   bool // The verdict is that of the seal.
+	damaged      chan struct{}
 }
 
 // Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
-// trusted Open still succeeds, and Condemned says why. An error leaves the data as it was.
+// trusted Open still succeeds, and Quarantined says why. An error leaves the data as it was.
 func Open(d disk.Disk, path string) (*Dir, error) {
 	dir, err := claim(d, path)
 	if err != nil {
@@ -136,10 +136,10 @@ func (d *Dir) path(elem ...string) string {
 // scratch returns an unused path under scratch/.
 func (d *Dir) scratch() string { return d.path(scratchDir, fmt.Sprintf("%016x", rand.Uint64())) }
 
-// watched is the disk for the log and the state: damage that Pebble finds in them condemns the data.
+// watched is the disk for the log and the state: damage that Pebble finds in them quarantines the data.
 func (d *Dir) watched() disk.Disk {
 	watched := d.disk
-	watched.Corrupt = func(err error) { d.Condemn(err.Error()) }
+	watched.Corrupt = func(err error) { d.Quarantine(err.Error()) }
 	return watched
 }
 
@@ -180,7 +180,7 @@ func (d *Dir) openData() error {
 	}
 	d.identity.Store(file.Identity)
 	reason := new(wrapperspb.StringValue)
-	if err := d.disk.ReadMessage(d.path(dataDir, condemnedFile), reason); err == nil {
+	if err := d.disk.ReadMessage(d.path(dataDir, quarantinedFile), reason); err == nil {
 		return disk.Corruptf("before it last stopped: %s", reason.Value)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -251,16 +251,16 @@ func (d *Dir) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var err error
-	if d.Log() != nil && d.Condemned() == "" {
+	if d.Log() != nil && d.Quarantined() == "" {
 		err = d.saveIdentity(d.identity.Load())
 	}
 	return errors.Join(err, d.closeData(), d.lock.Close())
 }
 
-// Identity returns a copy of what was last saved. In a condemned directory it may be empty.
+// Identity returns a copy of what was last saved. In a quarantined directory it may be empty.
 func (d *Dir) Identity() *wire.Identity { return proto.CloneOf(d.identity.Load()) }
 
-// Log is nil only in a directory that Open found condemned.
+// Log is nil only in a directory that Open found quarantined.
 func (d *Dir) Log() *raftlog.Log { return d.log.Load() }
 
 // Store is nil until a state has been installed.
@@ -275,7 +275,7 @@ func (d *Dir) ScratchDir() string { return d.path(scratchDir) }
 // Checkpoint, with Verify, makes a Dir the snapshot.State of whichever state is installed.
 func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 	s := d.Store()
-	if s == nil || d.Condemned() != "" {
+	if s == nil || d.Quarantined() != "" {
 		return 0, errors.New("it has no state to give")
 	}
 	head, err := s.Head()
@@ -288,11 +288,11 @@ func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 	return id.GetIndex(), err
 }
 
-// Verify checks a file of a checkpoint. It is a link to one of the state's, so damage condemns both.
+// Verify checks a file of a checkpoint. It is a link to one of the state's, so damage quarantines both.
 func (d *Dir) Verify(path string) error {
 	err := d.disk.Verify(path)
 	if errors.Is(err, disk.ErrCorrupt) {
-		d.Condemn(err.Error())
+		d.Quarantine(err.Error())
 	}
 	return err
 }

@@ -83,7 +83,7 @@ type summary struct{ id, applied, base, last, term, vote uint64 }
 // summarize reads all of a directory. Data that is wrong, and not reported as corrupt, fails the test.
 func summarize(t *testing.T, dir *Dir) (summary, error) {
 	t.Helper()
-	if reason := dir.Condemned(); reason != "" {
+	if reason := dir.Quarantined(); reason != "" {
 		return summary{}, disk.Corruptf("%s", reason)
 	}
 	base, last := dir.Log().Bounds()
@@ -206,16 +206,16 @@ func TestAVerdictOutlivesTheProcess(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	dir := member(t, d, "dir")
 	first := dir.Identity().Id
-	dir.Condemn("a witness \xff spoke")
+	dir.Quarantine("a server \xff spoke")
 	<-dir.Damaged()
 	must(t, dir.Close())
 
 	dir = open(t, d, "dir")
 	defer dir.Close()
-	if !strings.Contains(dir.Condemned(), "a witness") {
-		t.Fatalf("after a restart the verdict is %q", dir.Condemned())
+	if !strings.Contains(dir.Quarantined(), "a server") {
+		t.Fatalf("after a restart the verdict is %q", dir.Quarantined())
 	}
-	must(t, dir.SetAside(dir.Condemned()))
+	must(t, dir.SetAside(dir.Quarantined()))
 	expect(t, dir, summary{})
 	if dir.Identity().Id == first {
 		t.Error("the spare has the voter's id")
@@ -228,7 +228,7 @@ func TestTheSealTellsACopyFromTheOriginal(t *testing.T) {
 	verdict := func(path string) string {
 		dir := open(t, d, path)
 		defer dir.Close()
-		return dir.Condemned()
+		return dir.Quarantined()
 	}
 	dir := member(t, d, original)
 	if file, err := dir.readIdentity(dataDir); err == nil && file.BornNs == 0 {

@@ -20,7 +20,7 @@ import (
 )
 
 // A server's whole life is cut short at every write. What is left must be what it held before the
-// step in progress or after it, and is condemned only if the server was setting it aside.
+// step in progress or after it, and is quarantined only if the server was setting it aside.
 func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
 	const setAsideStep = 10
 	var after []summary
@@ -58,8 +58,8 @@ func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", c.Name, err)
 		}
-		if c.Acknowledged == setAsideStep && strings.Contains(dir.Condemned(), "a test") {
-			must(t, dir.SetAside(dir.Condemned()))
+		if c.Acknowledged == setAsideStep && strings.Contains(dir.Quarantined(), "a test") {
+			must(t, dir.SetAside(dir.Quarantined()))
 		}
 		got, err := summarize(t, dir)
 		if err != nil {
@@ -95,7 +95,7 @@ func worked(t *testing.T) (*vfs.MemFS, summary) {
 	return mem, want
 }
 
-func TestDamageIsHarmlessOrCondemned(t *testing.T) {
+func TestDamageIsHarmlessOrQuarantined(t *testing.T) {
 	mem, want := worked(t)
 	outcomes := make(map[string]int)
 	for damage, d := range disktest.Rot(t, mem, "dir/data", 60) {
@@ -107,7 +107,7 @@ func TestDamageIsHarmlessOrCondemned(t *testing.T) {
 		outcome := "harmless"
 		switch {
 		case errors.Is(err, disk.ErrCorrupt):
-			outcome = "condemned"
+			outcome = "quarantined"
 			must(t, dir.SetAside(damage))
 		case err != nil:
 			t.Fatalf("%s: %v", damage, err)
@@ -128,13 +128,13 @@ func TestDamageIsHarmlessOrCondemned(t *testing.T) {
 	}
 }
 
-func TestAMissingPartIsCondemned(t *testing.T) {
+func TestAMissingPartIsQuarantined(t *testing.T) {
 	mem, _ := worked(t)
 	for _, part := range []string{identityFile, logDir, stateDir} {
 		fs := disktest.Copy(mem)
 		must(t, fs.RemoveAll("dir/data/"+part))
 		dir := open(t, disktest.On(fs), "dir")
-		if dir.Condemned() == "" {
+		if dir.Quarantined() == "" {
 			t.Errorf("a directory without its %s was trusted", part)
 		}
 		must(t, dir.Close())
@@ -143,7 +143,7 @@ func TestAMissingPartIsCondemned(t *testing.T) {
 
 // Each operation of a start fails in turn, as on a full disk or with a wrong permission. That may
 // stop the server, but its data must be trusted at the next start.
-func TestARefusalByTheSystemCondemnsNothing(t *testing.T) {
+func TestARefusalByTheSystemQuarantinesNothing(t *testing.T) {
 	mem, want := worked(t)
 	for n, reached := int64(1), true; reached; n++ {
 		fs, ops := disktest.Copy(mem), new(atomic.Int64)
@@ -169,7 +169,7 @@ func TestARefusalByTheSystemCondemnsNothing(t *testing.T) {
 				ended <- ""
 				return
 			}
-			verdict := dir.Condemned()
+			verdict := dir.Quarantined()
 			_ = dir.Close()
 			ended <- verdict
 		}()

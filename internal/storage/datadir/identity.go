@@ -36,7 +36,7 @@ func sealOf(f vfs.File) (seal, error) {
 }
 
 // matches gives the benefit of the doubt where there is no birth time. Such file systems may also
-// number their inodes afresh at each mount, and would condemn a whole cluster after a power cut.
+// number their inodes afresh at each mount, and would quarantine a whole cluster after a power cut.
 func (written seal) matches(now seal) bool {
 	switch {
 	case written.bornNs == 0:
@@ -72,7 +72,7 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	defer d.mu.Unlock()
 	switch id := d.identity.Load().Id; {
 	case d.Log() == nil:
-		return errors.New("save the identity: the directory is condemned or closed")
+		return errors.New("save the identity: the directory is quarantined or closed")
 	case identity.Id != id:
 		return fmt.Errorf("save the identity of %x: the directory is that of %x", identity.Id, id)
 	}

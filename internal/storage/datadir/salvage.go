@@ -59,7 +59,7 @@ func Salvage(d disk.Disk, path, home string, use func(Remains) error) error {
 	if err != nil {
 		return fmt.Errorf("%s, of %q: %w", home, homes, err)
 	}
-	// The identity is only a witness here, so a damaged one is no reason to stop.
+	// The identity is only evidence here, so a damaged one is no reason to stop.
 	identity := new(wire.IdentityFile)
 	_ = d.ReadMessage(dir.path(home, identityFile), identity)
 	others := slices.DeleteFunc(homes, func(other string) bool { return other == home })

@@ -9,7 +9,7 @@ import (
 
 // Vouch is an operator's word that a directory was moved while its server was stopped, and that the
 // original will never run again. It seals the directory where it now is, so it is good for that one
-// move. It excuses nothing else: damage is still found, and other servers still testify.
+// move. It excuses nothing else: damage is still found, and other servers still bring evidence.
 //
 // If a server has already started on the copy and set it aside, Vouch brings it back, provided that the
 // new id is still a spare's. That id has promised nothing, so to the cluster the old one was only down.

@@ -5,7 +5,7 @@
 // write-ahead log and once to a table, and nothing is kept in memory for each entry.
 //
 // One goroutine calls Append and Reset. Any may call the rest. Errors that are disk.ErrCorrupt
-// condemn the directory; a failed write or sync ends the process, through disk.Disk.
+// quarantine the directory; a failed write or sync ends the process, through disk.Disk.
 package raftlog
 
 import (

@@ -361,7 +361,7 @@ func (l *Ledger) wasLetGo(id uint64) bool {
 }
 
 func (l *Ledger) ended(s *Server, end *replica.End) {
-	if s.Intact(s.ID()) && (end.Condemned || l.needs(s.ID())) {
+	if s.Intact(s.ID()) && (end.Quarantined || l.needs(s.ID())) {
 		l.world.Violate(honestDisk, "%s gave up its id: %s", s, end.Reason)
 	}
 }

@@ -71,7 +71,7 @@ func (h *host) abandonCalls() {
 	}
 }
 
-// Call makes a plain call, from a caller that no cut affects. The answer is nil if the server is down,
+// Call makes a unary call, from a caller that no cut affects. The answer is nil if the server is down,
 // or dies first.
 func (s *Server) Call(call *pb.Call, then func(*pb.Answer)) { s.call(call, true, then) }
 
@@ -81,7 +81,7 @@ func (s *Server) Relay(call *pb.Call, then func(*pb.Answer)) { s.call(call, fals
 func (s *Server) call(call *pb.Call, plain bool, then func(*pb.Answer)) {
 	w := s.w
 	w.sessions++
-	req := replica.Request{Session: w.sessions, Call: call, Plain: plain}
+	req := replica.Request{Session: w.sessions, Call: call, Unary: plain}
 	answer := func(a *pb.Answer) { w.After(w.Draw(w.Latency), func() { then(a) }) }
 	w.After(w.Draw(w.Latency), func() {
 		s.awake(func() {

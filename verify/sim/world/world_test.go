@@ -174,7 +174,7 @@ func TestAReshapeEndsThoughOnlyTheLeaderHearsItsFirstChoice(t *testing.T) {
 	s.await("the change to end", 5*time.Second, func() bool { return s.Change() == nil })
 }
 
-func TestAHandoverThatFailsIsMadeToAnotherVoter(t *testing.T) {
+func TestATransferThatFailsIsMadeToAnotherVoter(t *testing.T) {
 	s := newStory(t)
 	s.reshape("s4", "s5", "s6")
 	// Nobody gets the ballots of s4, the first choice, and the other newcomers do not stand unasked.

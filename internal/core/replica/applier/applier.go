@@ -80,7 +80,7 @@ func (a *Applier) ApplyEntry(e *raftpb.Entry, awaited bool) []*pb.Answer {
 // Store hands the host all that entries have done since it was last called.
 func (a *Applier) Store() *state.Update {
 	u := a.TakeUpdate()
-	pending := pendingUpdate{since: a.env.Now, index: u.Head.Applied.Index, bytes: a.entryBytes + u.SlateBytes()}
+	pending := pendingUpdate{since: a.env.Now, index: u.Head.Applied.Index, bytes: a.entryBytes + u.PageBytes()}
 	a.updates = append(a.updates, pending)
 	a.unstoredBytes += pending.bytes
 	a.appliedBytes += a.entryBytes + shardBytes*len(u.Touched)

@@ -106,7 +106,7 @@ type SnapshotOrder struct {
 type End struct {
 	Reason string
 	// Its disk has forgotten something, and should be set aside. Otherwise it is of no more use.
-	Condemned bool
+	Quarantined bool
 }
 
 // A Note is a line for the server's log.

@@ -67,7 +67,7 @@ func (t *Timer) claim() (claim wire.Gossip_Claim, commit time.Duration) {
 func (t *Timer) unelectable() bool {
 	able := func(id uint64) bool {
 		g := t.peers.Get(id).Gossip
-		starting := t.peers.Live(id) && g.GetStage() == pb.Description_PROVING
+		starting := t.peers.Live(id) && g.GetStage() == pb.Description_VERIFYING
 		return id == t.env.ID || (starting || t.peers.InTouch(id)) && !g.Refuses && !g.Stuck
 	}
 	config := t.peers.Applied()

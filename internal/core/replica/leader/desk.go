@@ -253,7 +253,7 @@ func (d *desk) retryBlocked() {
 // noteRoute remembers where a node's notices should go.
 func (d *desk) noteRoute(c *requests.Call) {
 	n, refusal := d.office.Current(c.Actor())
-	if refusal == nil && !c.Plain && d.routes[n.ID] != c.Origin() {
+	if refusal == nil && !c.Unary && d.routes[n.ID] != c.Origin() {
 		d.routes[n.ID] = c.Origin()
 		d.chooser.Rerouted(n.ID)
 	}

@@ -88,7 +88,7 @@ func (t *transferrer) start(to uint64, why string) {
 	t.since = t.Env.Now
 	t.asked = false
 	t.transfers[to]++
-	t.Env.Note(slog.LevelInfo, "handing over", "to", t.Peers.Name(to), "because", why)
+	t.Env.Note(slog.LevelInfo, "transferring leadership", "to", t.Peers.Name(to), "because", why)
 }
 
 func (t *transferrer) advance() {
@@ -106,7 +106,7 @@ func (t *transferrer) advance() {
 		t.Raft.Transfer(t.to)
 	case t.asked && waited > takes:
 		t.Raft.CancelTransfer()
-		t.Env.Note(slog.LevelWarn, "the handover was not taken up", "to", t.Peers.Name(t.to))
+		t.Env.Note(slog.LevelWarn, "the leadership transfer was not taken up", "to", t.Peers.Name(t.to))
 		t.to = raft.None
 		t.notUntil = t.Env.Now.Add(timing.TransferBackoff)
 		t.failures++

@@ -11,7 +11,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-func (l *Life) raiseMark(id uint64, held *wire.Testimony) {
+func (l *Life) raiseMark(id uint64, held *wire.HighWater) {
 	l.marks[id] = membership.Merge(l.marks[id], held)
 }
 
@@ -19,18 +19,18 @@ func (l *Life) raiseMark(id uint64, held *wire.Testimony) {
 func (l *Life) NoteSynced(m *raftpb.Message) {
 	switch t := m.GetType(); {
 	case t == raftpb.MsgVote, t == raftpb.MsgVoteResp && !m.GetReject():
-		l.raiseMark(m.GetFrom(), &wire.Testimony{Term: m.GetTerm(), Voted: true})
+		l.raiseMark(m.GetFrom(), &wire.HighWater{Term: m.GetTerm(), Voted: true})
 	case t == raftpb.MsgAppResp && m.GetTerm() > l.marks[m.GetFrom()].GetTerm():
-		l.raiseMark(m.GetFrom(), &wire.Testimony{Term: m.GetTerm()})
+		l.raiseMark(m.GetFrom(), &wire.HighWater{Term: m.GetTerm()})
 	}
 }
 
 // forgotten says what another server's gossip shows our disk to have lost, or returns "".
 func (l *Life) forgotten(g *wire.Gossip) string {
-	holds := &wire.Testimony{}
+	holds := &wire.HighWater{}
 	if l.raft != nil {
 		hard := l.raft.Status().HardState
-		holds = &wire.Testimony{Term: hard.GetTerm(), Voted: hard.GetVote() != raft.None, Index: l.raft.Last()}
+		holds = &wire.HighWater{Term: hard.GetTerm(), Voted: hard.GetVote() != raft.None, Index: l.raft.Last()}
 	}
 	// Only a later leader could have cut what this one has seen acknowledged.
 	if m := g.Matched; g.LeaderTerm >= holds.Term && l.lacks(m) {
@@ -61,5 +61,5 @@ func (l *Life) Examine(m *raftpb.Message, inOffice bool) {
 }
 
 func (l *Life) quarantine(accuser uint64, reason string) {
-	l.end(&effects.End{Condemned: true, Reason: fmt.Sprintf("server %s testifies that %s", l.peers.Name(accuser), reason)})
+	l.end(&effects.End{Quarantined: true, Reason: fmt.Sprintf("server %s has evidence that %s", l.peers.Name(accuser), reason)})
 }

@@ -1,6 +1,6 @@
 // Package lifecycle decides whether this server's disk may take part. Only a MEMBER votes, acknowledges or answers:
 //
-//	SPARE ──named──▶ JOINING ──state installed──▶ PROVING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
+//	SPARE ──named──▶ JOINING ──state installed──▶ VERIFYING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
 //	  ▲                                              ▲                      │
 //	  │                                              └───────restart────────┤
 //	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
@@ -47,7 +47,7 @@ type Life struct {
 	bootedAt mono.Instant
 
 	// The most that each other server's disk has been known to hold.
-	marks map[uint64]*wire.Testimony
+	marks map[uint64]*wire.HighWater
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
 	confirmers map[uint64]bool
 	recovery   recovery
@@ -73,10 +73,10 @@ type Options struct {
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, identity *wire.Identity, opts Options) *Life {
 	l := &Life{
 		env: env, peers: others, raft: raft, state: state, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
-		marks: map[uint64]*wire.Testimony{}, confirmers: map[uint64]bool{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
+		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
 		savedConfig: identity.Configuration,
 	}
-	for _, mark := range identity.Testimony {
+	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
 		others.Get(mark.Server) // So that it is forgotten in its turn.
 	}
@@ -84,7 +84,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	case identity.Retired:
 		l.stage = pb.Description_RETIRED
 	case raft != nil:
-		l.stage = pb.Description_PROVING
+		l.stage = pb.Description_VERIFYING
 		l.Learn(others.Applied())
 		if opts.Trust.verified {
 			l.takePart()
@@ -103,7 +103,7 @@ func (l *Life) Member() bool                { return l.stage == pb.Description_M
 
 // Applying includes a server that is being verified. It hears no Raft message, but applies what its own log
 // shows to be committed: its state may name servers that have since been switched off for good.
-func (l *Life) Applying() bool { return l.Member() || l.stage == pb.Description_PROVING && !l.ended }
+func (l *Life) Applying() bool { return l.Member() || l.stage == pb.Description_VERIFYING && !l.ended }
 
 // Close ends the replica, and not the server's use of its id.
 func (l *Life) Close() { l.ended = true }
@@ -191,7 +191,7 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 		l.confirmers[p.ID] = true
 	}
 	switch {
-	case l.stage == pb.Description_PROVING && l.recovery.goal != nil:
+	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil:
 		l.takePart()
 	case l.Member() && g.Trimmed != 0 && p.ID == l.raft.Role().Leader:
 		l.catchUp(g.Trimmed)
@@ -202,7 +202,7 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 func (l *Life) Verify() {
 	confirmed := func(id uint64) bool { return l.confirmers[id] }
 	enough := func(c *pb.Configuration) bool {
-		return membership.Vindicated(c, l.env.ID, confirmed, l.env.Since(l.bootedAt), l.strict)
+		return membership.Verified(c, l.env.ID, confirmed, l.env.Since(l.bootedAt), l.strict)
 	}
 	if enough(l.peers.Applied()) || enough(l.peers.Known()) {
 		l.takePart()
@@ -210,7 +210,7 @@ func (l *Life) Verify() {
 }
 
 func (l *Life) takePart() {
-	if l.stage != pb.Description_PROVING {
+	if l.stage != pb.Description_VERIFYING {
 		panic(fmt.Sprintf("a server takes part from the stage %v", l.stage))
 	}
 	l.stage = pb.Description_MEMBER
@@ -267,7 +267,7 @@ func (l *Life) save() {
 	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
-		identity.Testimony = append(identity.Testimony, &wire.Testimony{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index})
+		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index})
 	}
 	l.env.Out.Identity = identity
 	l.savedConfig = identity.Configuration
@@ -285,7 +285,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	}
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
-	g.Own = &wire.Testimony{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
 	g.Stored = l.state.StoredIndex()
 	g.AppliedConfig = l.state.Members.Config().Number
 	if own := cmp.Or(l.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > g.CommitHint.GetIndex() {

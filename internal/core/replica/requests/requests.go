@@ -26,8 +26,8 @@ import (
 type Request struct {
 	Session uint64 // Any number that the host likes; it comes back in the Reply.
 	Call    *pb.Call
-	// A plain call is redirected, where a session's would be relayed.
-	Plain bool
+	// A unary call is redirected, where a session's would be relayed.
+	Unary bool
 	// For a reshape: who asks, and what answered at each address.
 	By        string
 	Sightings []membership.Sighting
@@ -39,7 +39,7 @@ type Call struct {
 	*pb.Call // Nil once answered.
 	Kind     pb.Kind
 	Arrived  mono.Instant
-	Plain    bool
+	Unary    bool
 	Reshape  *Request // Only for a reshape.
 	// A copy has been proposed or relayed, and might take effect without our hearing of it.
 	InDoubt bool
@@ -113,7 +113,7 @@ func (t *Table) Empty() bool { return t.open == [pb.Classes]int{} }
 
 // Submit takes a call from one of this server's callers.
 func (t *Table) Submit(req Request) {
-	c := &Call{Call: req.Call, from: Origin{session: req.Session}, id: req.Call.Id, Plain: req.Plain}
+	c := &Call{Call: req.Call, from: Origin{session: req.Session}, id: req.Call.Id, Unary: req.Unary}
 	if c.GetReshape() != nil {
 		c.Reshape = new(req)
 	}
@@ -138,7 +138,7 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 	switch refusal := c.Validate(); {
 	case refusal != nil:
 		return refusal
-	case !c.Plain && c.Kind.Is(pb.AboutCluster):
+	case !c.Unary && c.Kind.Is(pb.AboutCluster):
 		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
 	}
 	return t.Policy.AtReplica(c.Kind.Class, c.Shed, t.open[c.Kind.Class])
@@ -146,7 +146,7 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 
 // route sends a call on its way, at first and again whenever the leader changes under it.
 func (t *Table) route(c *Call) {
-	mayRelay := !c.Plain && c.from.via == 0
+	mayRelay := !c.Unary && c.from.via == 0
 	switch {
 	case c.Answered():
 	case c.InDoubt && c.GetTransfer() != nil && t.local == nil:

@@ -7,29 +7,29 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// Condemned says why the data must not be used under its id again, or is empty. The way on from
+// Quarantined says why the data must not be used under its id again, or is empty. The way on from
 // there is SetAside.
-func (d *Dir) Condemned() string {
+func (d *Dir) Quarantined() string {
 	if reason := d.verdict.Load(); reason != nil {
 		return *reason
 	}
 	return ""
 }
 
-// Damaged signals when Condemned stops being empty in a directory that is open, as when Pebble meets
+// Damaged signals when Quarantined stops being empty in a directory that is open, as when Pebble meets
 // a bad block in a compaction.
 func (d *Dir) Damaged() <-chan struct{} { return d.damaged }
 
-// Condemn records a verdict against the data, so that it holds even if the process dies before
+// Quarantine records a verdict against the data, so that it holds even if the process dies before
 // SetAside. It is safe while the log and the store are in use. The first reason is the one kept.
-func (d *Dir) Condemn(reason string) {
-	d.condemning.Lock()
-	defer d.condemning.Unlock()
+func (d *Dir) Quarantine(reason string) {
+	d.quarantining.Lock()
+	defer d.quarantining.Unlock()
 	if !d.verdict.CompareAndSwap(nil, &reason) {
 		return
 	}
-	if err := d.disk.WriteMessage(d.path(dataDir, condemnedFile), &wrapperspb.StringValue{Value: printable(reason)}); err != nil {
-		d.disk.Log.Error("cannot record that the data is condemned", "reason", reason, "err", err)
+	if err := d.disk.WriteMessage(d.path(dataDir, quarantinedFile), &wrapperspb.StringValue{Value: printable(reason)}); err != nil {
+		d.disk.Log.Error("cannot record that the data is quarantined", "reason", reason, "err", err)
 	}
 	select {
 	case d.damaged <- struct{}{}:

@@ -294,3 +294,24 @@ func BenchmarkRenewal(b *testing.B) {
 		})
 	}
 }
+
+func TestAHeartbeatSaysHowNearTheLastCameToALapse(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	w.hold("a", 7)
+	var most uint32
+	w.tap = func(out *Effects) {
+		for _, op := range out.Started {
+			most = max(most, op.Call.GetHeartbeat().GetUsedPercent())
+		}
+	}
+	for _, c := range []struct {
+		frozen      time.Duration
+		least, most uint32
+	}{{0, 5, 6}, {6 * time.Second, 60, 66}, {11 * time.Second, 100, 100}} {
+		w.now = w.now.Add(c.frozen)
+		w.advance(2 * time.Second)
+		if most < c.least || most > c.most {
+			t.Errorf("after a freeze of %v it said %d%%", c.frozen, most)
+		}
+	}
+}

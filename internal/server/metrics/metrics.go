@@ -34,6 +34,7 @@ type Metrics struct {
 	read     func() Reading
 	waits    [pb.Classes]prometheus.Histogram
 	syncs    prometheus.Histogram
+	used     prometheus.Histogram
 	refusals []atomic.Uint64 // By reason.
 }
 
@@ -44,6 +45,10 @@ func New(read func() Reading) *Metrics {
 		m.waits[class] = newHistogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", prometheus.Labels{"class": name})
 	}
 	m.syncs = newHistogram("log_sync_seconds", "Time to write and sync a batch of log entries.", nil)
+	m.used = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "tenure_lease_used_ratio", Help: "How much of its time a node had used up when it was renewed. At 1 its leases lapse.",
+		Buckets: []float64{0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.99},
+	})
 	return m
 }
 
@@ -52,6 +57,9 @@ func (m *Metrics) Replied(replies []replica.Reply) {
 	for i := range replies {
 		if r := &replies[i]; r.Answer != nil {
 			m.waits[r.Kind.Class].Observe(r.Waited.Seconds())
+			if r.UsedPercent > 0 {
+				m.used.Observe(float64(r.UsedPercent) / 100)
+			}
 			if refusal := r.Answer.GetRefusal(); refusal != nil {
 				m.Refused(refusal)
 			}
@@ -91,6 +99,7 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 		waits.Collect(to)
 	}
 	c.syncs.Collect(to)
+	c.used.Collect(to)
 	for reason := 1; reason < len(c.refusals); reason++ {
 		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())
 	}

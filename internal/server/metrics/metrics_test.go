@@ -37,8 +37,8 @@ func scraped(t *testing.T, m *Metrics) string {
 func TestScrape(t *testing.T) {
 	m := New(repairing)
 	m.Replied([]replica.Reply{
-		{Answer: &pb.Answer{}},
-		{Answer: &pb.Answer{}, Waited: time.Millisecond},
+		{Answer: &pb.Answer{}, UsedPercent: 100},
+		{Answer: &pb.Answer{}, Waited: time.Millisecond, UsedPercent: 20},
 		{Answer: &pb.Answer{}, Waited: time.Millisecond + 1},
 		{Answer: pb.Refuse(pb.Reason_NO_QUORUM, "").Answer(), Waited: time.Hour},
 		{Answer: pb.Refuse(99, "").Answer(), Kind: pb.Kind{Class: pb.Grants}},
@@ -50,6 +50,8 @@ func TestScrape(t *testing.T) {
 		`wait_seconds_bucket{class="renewals",le="0.001"} 2`,
 		`wait_seconds_bucket{class="renewals",le="2.048"} 3`,
 		`wait_seconds_count{class="renewals"} 4`,
+		`lease_used_ratio_bucket{le="0.99"} 1`,
+		`lease_used_ratio_count 2`,
 		`refusals_total{reason="NO_QUORUM"} 1`,
 		`change_phase{phase="joint"} 1`,
 		`server_live{id="0000000000000002",role="voter",server="s2"} 0`,

@@ -75,12 +75,14 @@ type Reply struct {
 	// Of an answer: its call's kind, and how long that was open.
 	Kind   pb.Kind
 	Waited time.Duration
+	// Of a heartbeat's answer: how near its node said that it had come to lapsing.
+	UsedPercent uint32
 }
 
 // Size is at least about the bytes that the reply takes on the wire, and much cheaper to find.
 func (r Reply) Size() int {
 	a, n := r.Answer, r.Notice
-	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || n != nil {
+	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
 		return proto.Size(a) + proto.Size(n)
 	}
 	return 256 + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))

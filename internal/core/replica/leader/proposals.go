@@ -78,7 +78,7 @@ func (p *proposals) fill(commands []*wire.Command) (calls []*requests.Call) {
 		c := p.waiting[cmd]
 		calls = append(calls, c)
 		if c == nil {
-			kib++
+			kib += lease.Weight(cmd)
 			continue
 		}
 		delete(p.waiting, cmd)

@@ -27,7 +27,10 @@ func (t *Table) Answer(c *Call, a *pb.Answer) {
 		return
 	}
 	a.Id = c.id
-	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{Session: c.from.session, Answer: a, Kind: c.Kind, Waited: t.env.Since(c.Arrived)})
+	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{
+		Session: c.from.session, Answer: a,
+		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: c.GetHeartbeat().GetUsedPercent(),
+	})
 }
 
 func (t *Table) close(c *Call) {

@@ -52,30 +52,42 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	defer context.AfterFunc(ctx, closer(conn))()
 	n.step(func(now Instant) { n.core.Reached(now, dial.Session) })
 
-	if config := n.cfg.Cluster.TLS; config != nil {
-		// gRPC's handshake, since it is gRPC's port.
-		conn, _, err = credentials.NewTLS(config).ClientHandshake(ctx, dial.Address, conn)
-		if err != nil {
-			return err
-		}
-	}
-	if _, err := io.WriteString(conn, pb.SessionPreface); err != nil {
+	conn, err = n.cfg.Cluster.greet(ctx, dial.Address, conn)
+	if err != nil {
 		return err
 	}
 	go s.sendAll(ctx, conn)
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
 	for {
-		delivery := &pb.Delivery{}
-		payload, err := frame.Read(in, buf)
-		if err == nil {
-			err = proto.Unmarshal(payload, delivery)
-		}
+		delivery, err := readDelivery(in, buf)
 		if err != nil {
 			return err
 		}
 		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
 	}
+}
+
+// greet makes a connection into a session.
+func (c *Cluster) greet(ctx context.Context, address string, conn net.Conn) (_ net.Conn, err error) {
+	if c.TLS != nil {
+		// gRPC's handshake, since it is gRPC's port.
+		conn, _, err = credentials.NewTLS(c.TLS).ClientHandshake(ctx, address, conn)
+		if err != nil {
+			return nil, err
+		}
+	}
+	_, err = io.WriteString(conn, pb.SessionPreface)
+	return conn, err
+}
+
+func readDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery, error) {
+	payload, err := frame.Read(in, buf)
+	if err != nil {
+		return nil, err
+	}
+	delivery := &pb.Delivery{}
+	return delivery, proto.Unmarshal(payload, delivery)
 }
 
 func closer(conn net.Conn) func() { return func() { conn.Close() } }

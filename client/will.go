@@ -1,16 +1,23 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/frame"
 )
 
-// willTimeout outlasts several elections. If the cluster is away for longer, the leases are left to run out.
-const willTimeout = 10 * time.Second
+const (
+	// willTimeout outlasts several elections. If the cluster is away for longer, the leases are left to run out.
+	willTimeout = 10 * time.Second
+	// hedgeAfter is when a silent server is joined by the next: longer than a rack's handshakes take.
+	hedgeAfter = 300 * time.Millisecond
+)
 
 // A Will is all that another process needs to release a Node's leases once the Node's own is dead. It can be
 // passed as JSON. It names one incarnation in one cluster, so however late it is carried out, it cannot touch
@@ -55,23 +62,93 @@ func (w Will) Release(ctx context.Context, token uint64) error {
 }
 
 func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) error {
-	if w.ClusterID == "" { // Another cluster at the same addresses may have a live incarnation with the same number.
-		return fmt.Errorf("the will of node %s names no cluster", w.Node)
-	}
-	select {
-	case <-time.After(mono.AtLeast(w.Margin)):
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	conn, err := Dial(Cluster{ID: w.ClusterID, Servers: w.Servers, Certs: w.Certs})
+	err := sleep(ctx, mono.AtLeast(w.Margin))
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
+	cluster := &Cluster{ID: w.ClusterID, Servers: w.Servers, Certs: w.Certs}
+	_, _, err = cluster.open()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, willTimeout)
 	defer cancel()
 	request.Node = w.Node
 	request.Incarnation = w.Incarnation
-	_, err = pb.NewNodeServiceClient(conn).Deregister(ctx, request)
-	return err
+	return cluster.relay(ctx, pb.CallOf(request))
+}
+
+// relay has servers pass a call to the leader, in turn from one at random, until it has a final answer. The call must
+// be safe to repeat. A Conn would first ask every server who leads, and when a rack's processes die together, it is
+// their handshakes that take the time.
+func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
+	outcomes := make(chan error)
+	first := rand.IntN(len(c.Servers))
+	var trouble error
+	for tries := 0; ctx.Err() == nil; tries++ {
+		go func() {
+			select {
+			case outcomes <- c.relayThrough(ctx, c.Servers[(first+tries)%len(c.Servers)], call):
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case trouble = <-outcomes:
+			refusal := pb.RefusalOf(trouble)
+			if trouble == nil || refusal != nil && !refusal.Reason.Transient() {
+				return trouble
+			}
+			_ = sleep(ctx, retryDelay(tries, refusal)) // The loop sees ctx end.
+		case <-time.After(hedgeAfter):
+		case <-ctx.Done():
+		}
+	}
+	return uncertain(withTrouble(context.Cause(ctx), trouble))
+}
+
+// relayThrough makes the call in a session of its own.
+func (c *Cluster) relayThrough(ctx context.Context, address string, call *pb.Call) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	conn, err := c.connect(ctx, address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, closer(conn))
+	conn, err = c.greet(ctx, address, conn)
+	if err != nil {
+		return err
+	}
+	in := bufio.NewReader(conn)
+	delivery, err := readDelivery(in, nil)
+	if err != nil {
+		return err
+	}
+	// Another cluster at the same address may have a live incarnation with the same number.
+	if config := delivery.View.GetConfiguration(); config == nil || config.ClusterId != c.ID {
+		return fmt.Errorf("%s is not a server of cluster %s", address, c.ID)
+	}
+	message, err := frame.AppendMessage(nil, &pb.Calls{Calls: []*pb.Call{call}})
+	if err == nil {
+		_, err = conn.Write(message)
+	}
+	for err == nil && len(delivery.Answers) == 0 {
+		delivery, err = readDelivery(in, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if refusal := delivery.Answers[0].GetRefusal(); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }

@@ -280,6 +280,24 @@ func TestAProofMeansNothingToAnotherCluster(t *testing.T) {
 	stillHeld(t, lease)
 }
 
+func TestAProofGetsPastASilentLeaderAndADeadServer(t *testing.T) {
+	c := newCluster(t)
+	c.tenure(append([]string{"cluster", "init"}, addresses(c.spares(5))...)...).succeeds()
+	var wills []client.Will
+	for i := range 10 { // Each begins at a server of its own choosing.
+		node, _ := c.holder(fmt.Sprint("n", i), pb.MaxTTL)
+		wills = append(wills, node.Will())
+		node.Drop()
+	}
+	leader, others := c.roles()
+	leader.freeze()
+	others[0].kill()
+	for _, will := range wills {
+		check(t, will.ReleaseAll(t.Context()))
+		equal(t, c.tokenOf(will.Node), uint64(0))
+	}
+}
+
 func TestACoronerFollowsTheServers(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	db := c.embedder()

@@ -141,8 +141,11 @@ func (n *node) steer(v *view) {
 				to = v.leader
 			}
 		case <-check.C:
-			if since := l.waitingSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > maxSilence && len(v.live) > 0 {
+			switch silence := l.silence(); {
+			case silence > maxSilence && len(v.live) > 0:
 				to = v.live[(slices.Index(v.live, l.address)+1)%len(v.live)]
+			case silence > maxSilence/3:
+				go n.ping()
 			}
 		}
 		if to != "" && to != l.address {
@@ -150,6 +153,22 @@ func (n *node) steer(v *view) {
 			l.conn.Close()
 		}
 	}
+}
+
+func (l *link) silence() time.Duration {
+	if since := l.waitingSince.Load(); since != 0 {
+		return time.Since(time.Unix(0, since))
+	}
+	return 0
+}
+
+// ping ends the silence of a server that is only slow. A node that left a busy leader would load it the
+// more, since a forwarded keep-alive waits there for everything that is committed to be applied.
+func (n *node) ping() {
+	_ = n.once(n.life, func(ctx context.Context, l *link) error {
+		_, err := status(ctx, l.conn)
+		return err
+	})
 }
 
 func (n *node) connect(address string) {

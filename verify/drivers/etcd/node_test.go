@@ -107,6 +107,8 @@ func acquiring(txn *pb.TxnRequest) bool {
 
 // A rig is one etcd server, and the host of one node that stands for shard 0.
 type rig struct {
+	system.Host // For the methods that the driver does not call.
+
 	etcd    *embed.Etcd
 	node    system.Node
 	plan    *plan.Plan
@@ -205,7 +207,6 @@ func (r *rig) Now() history.Time         { return time.Since(r.origin) }
 func (r *rig) Journal() *history.Journal { return r.journal }
 func (r *rig) Wants(int32) bool          { return !r.sated.Load() }
 func (r *rig) Lost(system.Lease)         {}
-func (r *rig) Yield(system.Lease)        {}
 
 func (r *rig) Holds(l system.Lease, _ history.Time) {
 	r.mu.Lock()

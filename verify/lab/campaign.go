@@ -31,6 +31,7 @@ type campaignCommand struct {
 	For      time.Duration `default:"1h" help:"Start no run after this long."`
 	Parallel int           `default:"1" placeholder:"K" help:"Runs at a time, each on its own share of the cores."`
 	Cores    int           `default:"8" placeholder:"N" help:"The most cores that one run may use."`
+	Storms   bool          `help:"Draw storms, which leave many of a large fleet's shards vacant at once. They grow with --cores, up to 24."`
 	Without  []string      `placeholder:"FAULT" help:"Faults to leave out, such as those that need root: power,cut,stall_disk."`
 	Out      string        `type:"path" placeholder:"DIR" help:"For each run's workload and report, and the record and logs of any that does not pass."`
 	Flags    []string      `arg:"" optional:"" help:"After --, flags for each 'run', such as --tls."`
@@ -72,7 +73,9 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 		})
 	}
 	err := lanes.Wait()
-	r.Print(os.Stdout, faults)
+	if !c.Storms {
+		r.Print(os.Stdout, faults)
+	}
 	passed, failed, void := r.byExitCode[0], r.byExitCode[1], r.byExitCode[noVerdict]
 	fmt.Printf("passed=%d failed=%d void=%d faults=%d slowdowns=%d reshapes=%d cancelled=%d refused=%d minutes=%.1f\n",
 		passed, failed, void, r.Faults, r.Slowdowns, r.Reshapes, r.Cancelled, r.Refused, time.Since(began).Minutes())
@@ -86,14 +89,20 @@ func (c *campaignCommand) Run(ctx context.Context) error {
 }
 
 func (c *campaignCommand) runOne(ctx context.Context, seed uint64, faults []string, cores []int, r *results) error {
-	dir, text := filepath.Join(c.Out, fmt.Sprint(seed)), campaign.Draw(seed, faults)
+	dir := filepath.Join(c.Out, fmt.Sprint(seed))
+	text := campaign.Draw(seed, faults)
+	flags := c.Flags
+	if c.Storms {
+		text = campaign.DrawStorm(seed, faults, len(cores))
+		flags = slices.Concat(campaign.StormFlags, c.Flags)
+	}
 	path := filepath.Join(dir, "workload.yaml")
 	w, err := workload.Parse(text)
 	if err = errors.Join(err, os.MkdirAll(dir, 0o755), os.WriteFile(path, text, 0o644)); err != nil {
 		return err
 	}
 	var output bytes.Buffer
-	cmd := process.Self(append([]string{"run", path, "--out", dir}, c.Flags...)...)
+	cmd := process.Self(append([]string{"run", path, "--out", dir}, flags...)...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &output, &output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	run, err := process.Start(cmd, cores)
 	if err != nil {

@@ -2,6 +2,8 @@ package campaign
 
 import (
 	"bytes"
+	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,29 @@ func TestOnlySlowServersGetMoreTime(t *testing.T) {
 	}
 	if shortest > 20*time.Millisecond || longest < 1800*time.Millisecond || leastShare > 0.11 {
 		t.Errorf("syncs took only from %v to %v, and the least share was %.2f", shortest, longest, leastShare)
+	}
+}
+
+func TestStormsAreValidAndVaried(t *testing.T) {
+	kinds := map[string]bool{}
+	fewest, most, leaderless := math.MaxInt, 0, 0
+	for seed := range uint64(200) {
+		text := DrawStorm(seed, ServerFaults, 32)
+		w, err := workload.Parse(text)
+		if err != nil {
+			t.Fatalf("%v in\n%s", err, text)
+		}
+		if w.Pass.LostLeases > 0 || w.Any(func(e *workload.Event) bool { return e.Excuse > 0 }) {
+			t.Fatalf("this storm is excused something:\n%s", text)
+		}
+		kinds[strings.SplitN(w.Name, "-", 3)[2]] = true
+		fewest = min(fewest, w.Shards)
+		most = max(most, w.Shards)
+		if bytes.Contains(text, []byte("[leader]")) {
+			leaderless++
+		}
+	}
+	if len(kinds) != len(storms) || most < 50*fewest || leaderless < 100 || leaderless > 180 {
+		t.Errorf("the storms were %v, of %d to %d shards, and %d lost the leader", kinds, fewest, most, leaderless)
 	}
 }

@@ -53,6 +53,12 @@ groups:
         annotations:
           summary: A reshape is past the point of cancelling, and has not finished.
 
+      - alert: TenureFillingSlowly
+        expr: max by (job) (max_over_time(tenure_granting_saturated_seconds[10m])) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: Vacant shards have waited for the leader for {{ $value }} s. It is too small for its fleet.
+
       - alert: TenureLearnerNotCatchingUp
         expr: sum by (job) (tenure_change_phase{phase="catching_up"}) > 0
         for: 15m

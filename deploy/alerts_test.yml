@@ -13,6 +13,7 @@ tests:
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 1x9 2x20}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_unled_shards{job="tenure", instance="s2"}', values: 0x30}
+      - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s2"}', values: 0x20 2 0x8}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s2"}', values: 1x16 0x3 1x9}
       - {series: 'tenure_change_phase{job="tenure", instance="s2", phase="catching_up"}', values: 0x14 1x5 0x9}
       - {series: 'tenure_change_phase{job="tenure", instance="s2", phase="joint"}', values: 0x30}
@@ -37,6 +38,7 @@ tests:
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 0+1x30}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x14 1x15}
       - {series: 'tenure_unled_shards{job="tenure", instance="s1"}', values: 3x30}
+      - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s1"}', values: 0x24 25 0x4}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_change_phase{job="tenure", phase="catching_up"}', values: 1x30}
       - {series: 'tenure_change_phase{job="tenure-joint", phase="handing_over"}', values: 1x30}
@@ -61,6 +63,7 @@ tests:
           - {labels: '{alertname="TenureRenewalsSlow"}', value: 1}
           - {labels: '{alertname="TenureRefusingCalls"}', value: 1}
           - {labels: '{alertname="TenureChangeStuck"}', value: 1}
+          - {labels: '{alertname="TenureFillingSlowly"}', value: 1}
           - {labels: '{alertname="TenureLearnerNotCatchingUp"}', value: 1}
           - {labels: '{alertname="TenureVoterBehind"}', value: 2}
           - {labels: '{alertname="TenureDiskSlow"}', value: 2}

@@ -93,6 +93,10 @@ func statusSummary(s *pb.StatusResponse) string {
 	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
 		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
 		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
+	if saturated := s.Granting.GetSaturated().AsDuration(); saturated >= time.Second {
+		summary += fmt.Sprintf("filling slowly: the leader has been granting as fast as it can for %v, at %s a second\n",
+			saturated.Round(time.Second), count(s.Granting.Rate, "shard"))
+	}
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}

@@ -248,6 +248,18 @@ func TestClockErrorHidesOnlyWhatIsShorter(t *testing.T) {
 	}
 }
 
+func TestAHeartbeatThatKeepsAllRenewsAGrantThatIsOnItsWay(t *testing.T) {
+	const granted, regranted = "1 18 n1 acquire t5 ok\n", "\n22 23 n2 acquire t6 ok"
+	for heartbeats, overlap := range map[string]bool{
+		"8 9 n1 heartbeat ok all\n16 17 n1 heartbeat ok all": true,
+		"16 17 n1 heartbeat ok all":                          false,
+	} {
+		if found := Answers(parse(t, granted+heartbeats+regranted)); overlap != (len(found) > 0) {
+			t.Errorf("%s\ngave %v", heartbeats, found)
+		}
+	}
+}
+
 func TestAHeartbeatThatKeepsAllRenewsWhatIsHeldWhenItIsAnswered(t *testing.T) {
 	const granted, regranted = "1 2 n1 acquire t5 ok\n", "\n22 23 n2 acquire t6 ok"
 	for heartbeats, overlap := range map[string]bool{

@@ -31,7 +31,8 @@ type claim struct {
 // holdings works out who held a shard when, in order of beginning. A node holds from receiving a
 // grant or renewal until it sends a release, is killed, or a ttl has passed since it sent the attempt
 // that was answered. Being told that its token is stale does not end that: it may have acted already.
-// A heartbeat that keeps all leases renews those that are held when its answer arrives.
+// A heartbeat that keeps all leases renews those that are held when its answer arrives, and those
+// whose grant was on its way and would have been.
 func (r *run) holdings(ops []*history.Op) []holding {
 	var acks, refusals []*history.Op
 	released := map[claim]history.Time{}
@@ -106,7 +107,7 @@ func (r *run) keptUntil(ack *history.Op) (history.Time, *history.Op) {
 	lapse := ack.Attempted() + r.setup.TTL
 	runs := r.keepings[ack.Node]
 	i := sort.Search(len(runs), func(i int) bool { return runs[i].to > lapse })
-	if ack.Ended < lapse && i < len(runs) && runs[i].from < lapse {
+	if (ack.Ended < lapse || ack.Kind == history.Acquire) && i < len(runs) && runs[i].from < lapse {
 		return runs[i].to, runs[i].last
 	}
 	return lapse, ack

@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Server struct {
@@ -663,7 +663,8 @@ type StatusResponse struct {
 	Nodes     uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Leases    uint32 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	// Shards that have a candidate and no holder.
-	Unled         uint32 `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
+	Unled         uint32    `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
+	Granting      *Granting `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +783,77 @@ func (x *StatusResponse) GetUnled() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetGranting() *Granting {
+	if x != nil {
+		return x.Granting
+	}
+	return nil
+}
+
+// Granting says how quickly the leader is filling vacancies.
+type Granting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many it has filled in this term.
+	Filled uint64 `protobuf:"varint,1,opt,name=filled,proto3" json:"filled,omitempty"`
+	// For how long it has been granting as fast as it can, with more waiting. Absent while it keeps up.
+	Saturated *durationpb.Duration `protobuf:"bytes,2,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	// How many it has filled each second in that time.
+	Rate          uint32 `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Granting) Reset() {
+	*x = Granting{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Granting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Granting) ProtoMessage() {}
+
+func (x *Granting) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Granting.ProtoReflect.Descriptor instead.
+func (*Granting) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Granting) GetFilled() uint64 {
+	if x != nil {
+		return x.Filled
+	}
+	return 0
+}
+
+func (x *Granting) GetSaturated() *durationpb.Duration {
+	if x != nil {
+		return x.Saturated
+	}
+	return nil
+}
+
+func (x *Granting) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 type ReshapeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The addresses of the 3 to 7 voters wanted. Those that are not members must be running spares.
@@ -795,7 +867,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +879,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +892,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReshapeRequest) GetVoters() []string {
@@ -858,7 +930,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +942,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +955,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReshapeResponse) GetChange() *Change {
@@ -931,7 +1003,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1015,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1028,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CancelRequest) GetChange() uint64 {
@@ -975,7 +1047,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1059,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1072,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelResponse) GetChange() *Change {
@@ -1018,7 +1090,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1102,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1115,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type HistoryResponse struct {
@@ -1057,7 +1129,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1141,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1154,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryResponse) GetChanges() []*Change {
@@ -1109,7 +1181,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1193,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1206,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1153,7 +1225,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1237,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1250,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferResponse) GetLeader() string {
@@ -1196,7 +1268,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1280,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1293,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
@@ -1234,7 +1306,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1318,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1331,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1279,7 +1351,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1363,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1376,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -1341,7 +1413,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1425,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1438,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Description) GetServer() *Server {
@@ -1477,7 +1549,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1561,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1574,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -1549,7 +1621,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1633,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1646,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1592,7 +1664,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1676,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1689,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type FoundRequest struct {
@@ -1629,7 +1701,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1713,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1726,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1672,7 +1744,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1756,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1769,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 // What a set of voters can lose, given those that are down now.
@@ -1712,7 +1784,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1796,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1809,7 @@ func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse_Tolerance.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse_Tolerance) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ReshapeResponse_Tolerance) GetServers() uint32 {
@@ -1808,7 +1880,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xfa\x02\n" +
+	"\rStatusRequest\"\xab\x03\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1823,7 +1895,12 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\n" +
 	" \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\v \x01(\rR\x06leases\x12\x14\n" +
-	"\x05unled\x18\f \x01(\rR\x05unled\"^\n" +
+	"\x05unled\x18\f \x01(\rR\x05unled\x12/\n" +
+	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\"o\n" +
+	"\bGranting\x12\x16\n" +
+	"\x06filled\x18\x01 \x01(\x04R\x06filled\x127\n" +
+	"\tsaturated\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tsaturated\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\rR\x04rate\"^\n" +
 	"\x0eReshapeRequest\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x1b\n" +
@@ -1915,7 +1992,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -1926,74 +2003,77 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*Download)(nil),                  // 6: tenure.v1.Download
 	(*StatusRequest)(nil),             // 7: tenure.v1.StatusRequest
 	(*StatusResponse)(nil),            // 8: tenure.v1.StatusResponse
-	(*ReshapeRequest)(nil),            // 9: tenure.v1.ReshapeRequest
-	(*ReshapeResponse)(nil),           // 10: tenure.v1.ReshapeResponse
-	(*CancelRequest)(nil),             // 11: tenure.v1.CancelRequest
-	(*CancelResponse)(nil),            // 12: tenure.v1.CancelResponse
-	(*HistoryRequest)(nil),            // 13: tenure.v1.HistoryRequest
-	(*HistoryResponse)(nil),           // 14: tenure.v1.HistoryResponse
-	(*TransferRequest)(nil),           // 15: tenure.v1.TransferRequest
-	(*TransferResponse)(nil),          // 16: tenure.v1.TransferResponse
-	(*BackupRequest)(nil),             // 17: tenure.v1.BackupRequest
-	(*BackupChunk)(nil),               // 18: tenure.v1.BackupChunk
-	(*DescribeRequest)(nil),           // 19: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 20: tenure.v1.Description
-	(*Aside)(nil),                     // 21: tenure.v1.Aside
-	(*ReserveRequest)(nil),            // 22: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 23: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 24: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 25: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 26: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 27: google.protobuf.Duration
+	(*Granting)(nil),                  // 9: tenure.v1.Granting
+	(*ReshapeRequest)(nil),            // 10: tenure.v1.ReshapeRequest
+	(*ReshapeResponse)(nil),           // 11: tenure.v1.ReshapeResponse
+	(*CancelRequest)(nil),             // 12: tenure.v1.CancelRequest
+	(*CancelResponse)(nil),            // 13: tenure.v1.CancelResponse
+	(*HistoryRequest)(nil),            // 14: tenure.v1.HistoryRequest
+	(*HistoryResponse)(nil),           // 15: tenure.v1.HistoryResponse
+	(*TransferRequest)(nil),           // 16: tenure.v1.TransferRequest
+	(*TransferResponse)(nil),          // 17: tenure.v1.TransferResponse
+	(*BackupRequest)(nil),             // 18: tenure.v1.BackupRequest
+	(*BackupChunk)(nil),               // 19: tenure.v1.BackupChunk
+	(*DescribeRequest)(nil),           // 20: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 21: tenure.v1.Description
+	(*Aside)(nil),                     // 22: tenure.v1.Aside
+	(*ReserveRequest)(nil),            // 23: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 24: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 25: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 26: tenure.v1.FoundResponse
+	(*ReshapeResponse_Tolerance)(nil), // 27: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	27, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	28, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	27, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	28, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	4,  // 10: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	26, // 11: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	26, // 12: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	26, // 13: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 14: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 15: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 16: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	2,  // 17: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 18: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 19: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 20: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 21: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	21, // 22: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 23: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 24: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	9,  // 25: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	11, // 26: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	13, // 27: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	15, // 28: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	17, // 29: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	19, // 30: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	22, // 31: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	24, // 32: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 33: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	10, // 34: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	12, // 35: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	14, // 36: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	16, // 37: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	18, // 38: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	20, // 39: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	23, // 40: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	25, // 41: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	33, // [33:42] is the sub-list for method output_type
-	24, // [24:33] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 10: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	28, // 11: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 12: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	27, // 13: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	27, // 14: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	27, // 15: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 16: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 17: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 18: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	2,  // 19: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 20: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 21: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 22: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 23: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	22, // 24: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 25: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 26: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	10, // 27: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	12, // 28: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	14, // 29: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	16, // 30: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	18, // 31: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	20, // 32: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	23, // 33: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	25, // 34: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 35: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	11, // 36: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	13, // 37: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	15, // 38: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	17, // 39: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	19, // 40: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	21, // 41: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	24, // 42: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	26, // 43: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	35, // [35:44] is the sub-list for method output_type
+	26, // [26:35] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -2007,7 +2087,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,7 +45,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		panic("a leader takes office before the last has left")
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, expiring: map[string]int{}}
-	t.office.backlog.asking = map[string]int{}
+	t.office.backlog = newBacklog()
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
 			n.kept = now // Our predecessor may have renewed its leases just before it lost office.

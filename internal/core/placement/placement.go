@@ -52,6 +52,7 @@ type Chooser struct {
 	turns    queue[*node]
 	window   window
 	walks    queue[*walk]
+	meter    meter
 
 	moving map[lease.ShardID]bool // The shards that are in moves.
 	moves  queue[wait]
@@ -64,12 +65,9 @@ type wait struct {
 }
 
 // New returns a Chooser that will find the table's vacancies and moves over its first few calls.
-func New(_ mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
-	return &Chooser{office: office, reachable: reachable, moving: map[lease.ShardID]bool{}}
+func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
+	return &Chooser{office: office, reachable: reachable, meter: meter{keptUpAt: now}, moving: map[lease.ShardID]bool{}}
 }
-
-// Unled counts the shards that have a candidate and no holder.
-func (c *Chooser) Unled() int { return c.vacancies.count }
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
@@ -86,6 +84,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
 		c.dismiss(v)
 		c.vacancies.remove(id)
+		if s.Token != 0 {
+			c.meter.filled++
+		}
 	}
 	if !vacant(s) {
 		c.noteMove(now, id)
@@ -121,6 +122,9 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	c.endGatherings(now)
 	c.continueWalks(now)
 	c.giveTurns(now, send)
+	if c.turns.len() == 0 {
+		c.meter.keptUp(now)
+	}
 }
 
 // survey reviews the next shards that were there before this leader. A later one is reviewed by Changed first.

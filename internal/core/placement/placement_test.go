@@ -156,7 +156,7 @@ func TestNobodyIsInvitedUntilAllHaveBid(t *testing.T) {
 	if f.permits("a", "n1") || !f.permits("a", "n2") {
 		t.Error("the shard is not kept for the node that was invited")
 	}
-	if f.acquire("n2", "a"); f.chooser.Unled() != 0 {
+	if f.acquire("n2", "a"); f.chooser.Progress(f.now).Unled != 0 {
 		t.Error("the shard still counts as unled")
 	}
 }

@@ -159,6 +159,20 @@ func TestMoreVacanciesDoNotLowerTheRateOrLengthenTheQueue(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsTooSmallSaysSo(t *testing.T) {
+	const shards = 40_000
+	s := newStorm(1000, shards)
+	s.slowDown(10)
+	took := s.runUntil(shards / 2)
+	if p := s.chooser.Progress(s.now); p.Saturated < took*9/10 || p.Filled < shards/2 || p.Rate < shards/2/took.Seconds() || p.Rate > shards/took.Seconds() {
+		t.Errorf("half were granted in %v, and the leader says %+v", took, p)
+	}
+	s.runUntil(shards)
+	if p := s.chooser.Progress(s.now); p != (Progress{Filled: shards}) {
+		t.Errorf("all were granted, and the leader says %+v", p)
+	}
+}
+
 func TestASlowLogPassesNobodyOverAndIsGivenNoMore(t *testing.T) {
 	const shards = 60_000
 	s := newStorm(1000, shards)
@@ -212,9 +226,9 @@ func TestNoCallWorksThroughTheWholeTable(t *testing.T) {
 	const shards = 20 * sliceSize
 	s := newStorm(4, shards)
 	for s.office.Leases() < shards {
-		before := s.chooser.Unled()
+		before := s.chooser.Progress(s.now).Unled
 		s.turn()
-		if found := s.chooser.Unled() - before; found > sliceSize || s.now.Sub(0) == time.Millisecond && before > 0 {
+		if found := s.chooser.Progress(s.now).Unled - before; found > sliceSize || s.now.Sub(0) == time.Millisecond && before > 0 {
 			t.Fatalf("there were %d vacancies, and one turn found %d more", before, found)
 		}
 	}

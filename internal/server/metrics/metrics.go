@@ -131,6 +131,8 @@ func (s scrape) cluster(c *pb.StatusResponse) {
 	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
 	s.gauge("leases", "Leases held.", float64(c.Leases))
 	s.gauge("unled_shards", "Shards that have a candidate and no holder.", float64(c.Unled))
+	s.counter("vacancies_filled_total", "Unled shards that have been granted, in this term.", c.Granting.GetFilled())
+	s.gauge("granting_saturated_seconds", "For how long the leader has been granting as fast as it can, with more waiting.", c.Granting.GetSaturated().AsDuration().Seconds())
 	for phase := pb.Change_CATCHING_UP; phase <= pb.Change_LEAVING; phase++ {
 		s.flag("change_phase", "The phase of the reshape in flight.", c.Change.GetPhase() == phase, "phase", strings.ToLower(phase.String()))
 	}

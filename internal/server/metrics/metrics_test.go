@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 )
@@ -18,6 +20,7 @@ func repairing() Reading {
 	return Reading{Expires: time.Unix(1e9, 0), Status: &replica.Status{
 		Description: &pb.Description{Stage: pb.Description_MEMBER, Leader: "s1"},
 		Cluster: &pb.StatusResponse{
+			Granting: &pb.Granting{Filled: 9, Saturated: durationpb.New(3 * time.Second)},
 			Change:   &pb.Change{Phase: pb.Change_JOINT},
 			Servers:  []*pb.Server{{Id: 2, Name: "s2", Role: pb.Voter}, {Id: 3, Name: "s2", Role: pb.Voter}},
 			Progress: []*pb.Progress{{Id: 2, Name: "s2"}, {Id: 3, Name: "s2", Live: true, Download: &pb.Download{Bytes: 7}}},
@@ -53,6 +56,8 @@ func TestScrape(t *testing.T) {
 		`lease_used_ratio_bucket{le="0.99"} 1`,
 		`lease_used_ratio_count 2`,
 		`refusals_total{reason="NO_QUORUM"} 1`,
+		`vacancies_filled_total 9`,
+		`granting_saturated_seconds 3`,
 		`change_phase{phase="joint"} 1`,
 		`server_live{id="0000000000000002",role="voter",server="s2"} 0`,
 		`server_downloaded_bytes{id="0000000000000003",role="voter",server="s2"} 7`,

@@ -144,11 +144,25 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 func (s *Spec) explains(w Window, a *pb.Answer) bool {
 	for i, st := range s.steps[w.from:] {
 		logged := i > 0 && st.allows != nil && st.request == w.request
-		if logged && st.allows(a) || st.gives(w.call, a) {
+		if logged && st.allows(a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
 			return true
 		}
 	}
 	return false
+}
+
+// recalls reports whether a is the answer to an accept that tells of just those leases that its copies have won.
+func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
+	r := call.GetAccept()
+	tokens := a.GetAccept().GetTokens()
+	return r != nil && st.current(actor(call)) && len(tokens) > 0 && slices.Max(tokens) > 0 &&
+		slices.EqualFunc(r.Shards, tokens, func(shard string, token uint64) bool {
+			l := st.leases[shard]
+			if !st.holds(actor(call), shard, l.token) || s.tenures[l.token].grantedOn != r.RequestId {
+				return token == 0
+			}
+			return token == l.token || token == 0 && st.nodes[r.Node].lastAcquire > r.RequestId // An acquire has renewed it since.
+		})
 }
 
 // notePromises takes a success. A caller counts a ttl from before the call arrived, so it may act until then.

@@ -64,6 +64,7 @@ type Book struct {
 	tokenSum uint64
 
 	kept      mono.Instant // The deadline of the shared leases. It never moves backwards.
+	keptSince mono.Instant // From this answer on, kept has never run out.
 	shared    int          // How many there are.
 	alone     []*lease     // The others, and some that have been forgotten.
 	nextLapse mono.Instant // None of those lapses before this.
@@ -149,6 +150,16 @@ type Grant struct {
 	From mono.Instant // See CountedFrom.
 }
 
+// deadlineOfGrant counts the heartbeats that were answered while the grant was on its way, as if the node had
+// known of the lease all along; see share. So a node that is alive can use a grant however slow the log is.
+func (b *Book) deadlineOfGrant(g Grant) mono.Instant {
+	own := deadline(g.From, b.terms.TTL)
+	if b.keptSince < b.stopAt(own) {
+		return max(own, b.kept)
+	}
+	return own
+}
+
 // A Verdict says what may be done with a Grant.
 type Verdict uint8
 
@@ -166,7 +177,7 @@ func (b *Book) Judge(now mono.Instant, g Grant) Verdict {
 		panic(fmt.Sprintf("token %d came for shard %s, which is not sought", g.Token, g.Shard))
 	case g.Token <= spent:
 		return AlreadySpent
-	case now >= b.stopAt(deadline(g.From, b.terms.TTL)):
+	case now >= b.stopAt(b.deadlineOfGrant(g)):
 		return TooLate
 	}
 	return Usable
@@ -178,7 +189,7 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	if verdict := b.Judge(now, g); verdict != Usable {
 		panic(fmt.Sprintf("%+v is taken at %d, with verdict %d", g, now, verdict))
 	}
-	until := deadline(g.From, b.terms.TTL)
+	until := b.deadlineOfGrant(g)
 	old := b.byShard[g.Shard]
 	if old != nil && old.Token == g.Token {
 		return b.extend(now, old, until)
@@ -231,6 +242,9 @@ func (b *Book) keep(now, until mono.Instant) {
 		return
 	}
 	b.noteUsed(now, b.kept)
+	if now >= b.stopAt(b.kept) {
+		b.keptSince = now
+	}
 	b.kept = until
 	if b.shared > 0 {
 		*b.events = append(*b.events, Event{Change: Kept, At: now, Deadline: until, Shared: true})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
@@ -30,11 +32,16 @@ func (t *Term) Status() *pb.StatusResponse { return t.desk.status() }
 
 func (d *desk) status() *pb.StatusResponse {
 	config := d.State.Members.Config()
+	progress := d.chooser.Progress(d.now())
 	status := &pb.StatusResponse{
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
 		Tolerates: uint32(max(0, membership.Margin(d.followers.keepsUp, membership.Deciders(config)...))),
-		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(d.chooser.Unled()),
+		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled),
+		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
+	}
+	if progress.Saturated > 0 {
+		status.Granting.Saturated = durationpb.New(progress.Saturated)
 	}
 	for _, s := range config.Servers {
 		status.Progress = append(status.Progress, d.followers.progress(s))

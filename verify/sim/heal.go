@@ -54,7 +54,7 @@ func (r *run) requireProgress() {
 		r.healAll()
 		r.require(repairs, 2*reshapeTime, r.whole)
 		r.requireNodes()
-		lastExpiry := r.watchExpiries()
+		lastExpiry := max(r.watchExpiries(), r.watchOrphans())
 		r.requireHolders()
 		r.Run(max(0, lastExpiry-r.Now()))
 		r.requireSteadiness(healedAt)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -154,7 +155,7 @@ func (r *run) work() {
 		case dice < 55 && len(acting) > 0:
 			h.Release(now, holder.Token(pick(r, acting...).Token))
 		case dice < 65:
-			h.Acquire(now, r.shard())
+			r.mayAbandon(n, h.Acquire(now, r.shard()))
 		case dice < 90:
 			h.Submit(now, &holder.Op{Call: r.read(), Shed: r.Chance(0.2)})
 		case dice < 93:
@@ -167,6 +168,15 @@ func (r *run) work() {
 			}
 		}
 	})
+}
+
+// mayAbandon gives up on some acquires so soon that they may yet be granted.
+func (r *run) mayAbandon(n *world.Node, op *holder.Op) {
+	if r.Chance(0.3) {
+		r.After(r.between(0, 20*ms), func() {
+			n.Do(func(h *holder.Node, now mono.Instant) { h.Abandon(now, op, context.Canceled) })
+		})
+	}
 }
 
 func drain(n *world.Node, undo bool) *pb.Call {

@@ -9,7 +9,10 @@ import (
 	"tenure/verify/sim/world"
 )
 
-const expires = "a lease that nobody renews ends"
+const (
+	expires = "a lease that nobody renews ends"
+	claimed = "a lease that its holder does not know of ends"
+)
 
 // drawTTL leans to the shortest, so that many leases run out in one run.
 func (r *run) drawTTL() time.Duration {
@@ -52,6 +55,39 @@ func (r *run) watchExpiries() (lastDue world.Time) {
 				r.Violate(expires, "{%v} has lasted for %v since the cluster was whole", lease, ttl+vacancySlack)
 			}
 		})
+	}
+	return lastDue
+}
+
+// watchOrphans requires each lease of the fleet to be acted on or to end within its ttl, although heartbeats keep it.
+// It returns when the last is due.
+func (r *run) watchOrphans() (lastDue world.Time) {
+	for _, shard := range r.allShards() {
+		lease := r.Spec().Lease(shard)
+		ttl, ok := r.awaited(shard)
+		i := slices.IndexFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder })
+		if !ok || i < 0 {
+			continue
+		}
+		orphaned := func() bool {
+			known := slices.ContainsFunc(r.fleet[i].Acting(), func(t world.Tenure) bool { return t.Token == lease.Token })
+			return !known && r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck()
+		}
+		due := r.Now() + ttl + vacancySlack
+		var look func()
+		look = func() {
+			switch {
+			case !orphaned():
+			case r.Now() < due:
+				r.After(min(100*ms, due-r.Now()), look)
+			default:
+				r.Violate(claimed, "{%v} has been unused for %v since the cluster was whole", lease, ttl+vacancySlack)
+			}
+		}
+		if orphaned() {
+			lastDue = max(lastDue, due)
+			look()
+		}
 	}
 	return lastDue
 }

@@ -32,11 +32,13 @@ type Office struct {
 	// A renewal waits for those, and for no others, so it does not wait for a disk.
 	ending   map[Token]int
 	changing map[string]int
-	expiring map[string]int // By node. The sweep waits for these.
 	lifting  bool
 	backlog  backlog
 
 	agenda agenda
+	// The expiries that are not yet applied, by node, and how many leases they name.
+	expiring       map[string]int
+	expiringLeases int
 }
 
 // TakeOffice costs a step for each node, and none for a shard.
@@ -90,6 +92,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.ending, Token(call.GetRelease().Token), by)
 	case cmd.GetExpire() != nil:
 		add(o.expiring, cmd.GetExpire().Node, by)
+		o.expiringLeases += by * len(cmd.GetExpire().Tokens)
 		for _, token := range cmd.GetExpire().Tokens {
 			add(o.ending, Token(token), by)
 		}

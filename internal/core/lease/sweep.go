@@ -17,6 +17,9 @@ import (
 const (
 	// A sweep stops once it has looked at this many leases, which is a few milliseconds' work. The next goes on.
 	maxSwept = 16_384
+	// It also stops while this many are on their way to expiring, since every write, grant and cleared suspicion waits
+	// behind those in the log. If a commit takes 50 ms, this allows 300,000 a second.
+	maxExpiring = 16_384
 	// A node's leases are looked at no more than this many times in a ttl, although each may run out by itself.
 	looksPerTTL = 100
 )
@@ -80,7 +83,7 @@ func (t *Table) reschedule(n *Node) {
 // While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
 // suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
 func (o *Office) Sweep(now mono.Instant, slowLog bool) {
-	for swept := 0; swept < maxSwept && len(o.agenda) > 0 && o.agenda[0].visit.at < now; {
+	for swept := 0; swept < maxSwept && o.expiringLeases < maxExpiring && o.agenda.due(now); {
 		n := o.agenda[0]
 		if now > n.nextLook() && o.expiring[n.Name] == 0 {
 			o.proposeExpiry(now, n)
@@ -135,6 +138,8 @@ type visit struct {
 
 // An agenda is a heap of all the nodes, the next to be visited first.
 type agenda []*Node
+
+func (a agenda) due(now mono.Instant) bool { return len(a) > 0 && a[0].visit.at < now }
 
 func (a *agenda) move(n *Node, to mono.Instant) {
 	n.visit.at = to

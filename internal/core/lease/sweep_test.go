@@ -74,7 +74,7 @@ func benchmarkBeats(b *testing.B, t *Table, now *mono.Instant, beats []*pb.Heart
 	}
 }
 
-func TestAMassExpiryIsProposedInBoundedTurns(t *testing.T) {
+func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 	const shards = 10 * fleetNodes
 	table, _ := fleet(shards)
 	o := table.TakeOffice(0)
@@ -82,12 +82,13 @@ func TestAMassExpiryIsProposedInBoundedTurns(t *testing.T) {
 	for now := mono.Instant(2 * fleetTTL); o.Leases() > 0; now++ {
 		before := o.Leases()
 		o.Sweep(now, true)
+		o.Sweep(now, true)
 		for _, cmd := range o.TakeProposals() {
 			o.Apply(now, cmd)
 			commands++
 		}
-		if ended := before - o.Leases(); ended == 0 || ended > maxSwept+shards/fleetNodes {
-			t.Fatalf("a sweep ended %d of %d leases", ended, before)
+		if ended := before - o.Leases(); ended == 0 || ended > maxExpiring+shards/fleetNodes {
+			t.Fatalf("%d of %d leases were expiring at once", ended, before)
 		}
 	}
 	if commands != fleetNodes {

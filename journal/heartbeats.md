@@ -72,7 +72,9 @@ average was over 100 and over 200, the lab fell behind, and both are void.
 
 ## Suspecting sooner
 
-The silence before a suspicion was two heartbeats and at least a second. The floor is now 250 ms, and the Go client's heartbeat is a fifth of its ttl, up to 500 ms.
+The silence before a suspicion was two heartbeats and at least a second. It is now two heartbeats, or one and 250 ms if that is longer. We first
+made the floor a flat 250 ms, and then saw that the lease clock runs on for just that long when the leader stalls, so each stall would have had most of a fleet
+with short leases suspected. The Go client's heartbeat is a fifth of its ttl, up to 500 ms.
 A leader that is lost just before it suspects a node costs that node's shards two intervals, an election and a ttl. A tenth of the ttl would shorten that by
 a fifth of a ttl, for twice the heartbeats, and `Tuning.HeartbeatInterval` is there for whoever wants it.
 

@@ -65,13 +65,11 @@ func (r *run) watchOrphans() (lastDue world.Time) {
 	for _, shard := range r.allShards() {
 		lease := r.Spec().Lease(shard)
 		ttl, ok := r.awaited(shard)
-		i := slices.IndexFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder })
-		if !ok || i < 0 {
+		if !ok || !slices.ContainsFunc(r.fleet, func(n *world.Node) bool { return n.Name == lease.Holder }) {
 			continue
 		}
 		orphaned := func() bool {
-			known := slices.ContainsFunc(r.fleet[i].Acting(), func(t world.Tenure) bool { return t.Token == lease.Token })
-			return !known && r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck()
+			return !r.actedOn(lease.Token) && r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck()
 		}
 		due := r.Now() + ttl + vacancySlack
 		var look func()
@@ -90,4 +88,11 @@ func (r *run) watchOrphans() (lastDue world.Time) {
 		}
 	}
 	return lastDue
+}
+
+// actedOn asks every process, since of two with one name the earlier may have registered last.
+func (r *run) actedOn(token uint64) bool {
+	return slices.ContainsFunc(r.Nodes, func(n *world.Node) bool {
+		return slices.ContainsFunc(n.Acting(), func(t world.Tenure) bool { return t.Token == token })
+	})
 }

@@ -30,7 +30,8 @@ type RegisterRequest struct {
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Optional; random, and the same in every copy of a request. The node's last 16 are remembered.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Optional. A node counts as silent after two of these, and never in less than 250 ms. The default is 500 ms.
+	// Optional. A node counts as silent after two of these, or after one and 250 ms if that is longer. The
+	// default is 500 ms.
 	HeartbeatInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -11,10 +11,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-const (
-	usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
-	minSilence     = pb.MinTTL / 2          // Anything less is a hiccup of ours as likely as the node's.
-)
+const usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
 
 // An Office is one leader's term of deciding about leases. Its decisions are sound only if the caller
 // keeps three rules:
@@ -127,10 +124,11 @@ func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }
 
 func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 
-// silentAfter is when the node will have missed two heartbeats.
+// silentAfter is when the node will have missed two heartbeats. The first must also be later than a stall of our
+// own could make it seem, or each stall would have the whole fleet suspected.
 func (n *Node) silentAfter() mono.Instant {
 	interval := cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
-	return n.heard.Add(max(minSilence, 2*interval))
+	return n.heard.Add(interval + max(interval, maxCredit))
 }
 
 // hear notes a sign of life, and returns the node if its leases may be renewed now. With neither a node

@@ -18,11 +18,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 )
 
 const (
-	// A server answers or refuses within 2 s. A connection that stays silent for longer is dropped.
-	attemptTimeout = 2500 * time.Millisecond
 	// How long the search for the leader waits for it to speak up before any member will do.
 	leaderGrace = 300 * time.Millisecond
 	// Without a hint, the backoff between attempts doubles between these, less up to half.
@@ -93,7 +92,7 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 		channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: minBackoff, Multiplier: 2, Jitter: 0.3, MaxDelay: maxBackoff},
-				MinConnectTimeout: 2 * attemptTimeout,
+				MinConnectTimeout: 2 * timing.ClientAttempt,
 			}))
 		if err != nil {
 			return nil, err
@@ -108,7 +107,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 	kind := kindOf(request)
 	unaccounted := false
 	err := c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
 		defer cancel()
 		var reached peer.Peer
 		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
@@ -169,7 +168,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 		if trouble == nil || ctx.Err() == nil {
 			trouble = err
 		}
-		if time.Since(began) > attemptTimeout {
+		if time.Since(began) > timing.ClientAttempt {
 			failures = 0 // A stream that has lasted is not one of a series.
 		}
 		select {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
 )
 
 // locate returns where a call should go, and the id of the cluster that it is meant for.
@@ -47,7 +48,7 @@ func (c *Conn) followReshapes(ctx context.Context) {
 		leader := c.leader
 		c.mu.Unlock()
 		if leader != "" {
-			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
 			c.visit(ctx, leader)
 			cancel()
 		}
@@ -80,7 +81,7 @@ type search struct {
 // search returns the leader's address. Failing that it returns any member's, whose refusal will say
 // what is wrong.
 func (c *Conn) search(ctx context.Context) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
 	defer cancel()
 	s := &search{conn: c, ctx: ctx, sightings: make(chan sighting), asked: map[string]bool{}, errs: map[string]error{}}
 	s.ask(c.addresses(), c.visit)

@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 	"tenure/internal/frame"
 )
 
@@ -108,7 +109,7 @@ func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 
 // relayThrough makes the call in a session of its own.
 func (c *Cluster) relayThrough(ctx context.Context, address string, call *pb.Call) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
 	defer cancel()
 	conn, err := c.connect(ctx, address)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 )
 
 // How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.
@@ -26,23 +27,23 @@ type clusterService struct {
 }
 
 func (s clusterService) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Status{Status: r}}, (*pb.Answer).GetStatus)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Status{Status: r}}, (*pb.Answer).GetStatus)
 }
 
 func (s clusterService) History(ctx context.Context, r *pb.HistoryRequest) (*pb.HistoryResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_History{History: r}}, (*pb.Answer).GetHistory)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_History{History: r}}, (*pb.Answer).GetHistory)
 }
 
 func (s clusterService) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Cancel{Cancel: r}}, (*pb.Answer).GetCancel)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Cancel{Cancel: r}}, (*pb.Answer).GetCancel)
 }
 
 func (s clusterService) Transfer(ctx context.Context, r *pb.TransferRequest) (*pb.TransferResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Transfer{Transfer: r}}, (*pb.Answer).GetTransfer)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Transfer{Transfer: r}}, (*pb.Answer).GetTransfer)
 }
 
 func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.ReshapeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, plainPatience)
+	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout+timing.LoopGrace)
 	defer cancel()
 	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
 		return nil, err
@@ -129,7 +130,7 @@ func (s *server) prepare(ctx context.Context, step string, take func(*host, *rep
 		return err
 	}
 	s.Log.Info("operator action", "by", who, "call", step)
-	h, taken, timeout := s.host.Load(), make(chan *pb.Refusal, 1), time.After(plainPatience)
+	h, taken, timeout := s.host.Load(), make(chan *pb.Refusal, 1), time.After(timing.CallTimeout+timing.LoopGrace)
 	h.post(func(r *replica.Replica, _ mono.Instant) { taken <- take(h, r) })
 	for poll := (<-chan time.Time)(nil); ; {
 		select {

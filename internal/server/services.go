@@ -8,11 +8,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
 )
-
-// The replica answers sooner than this. It is the last word if the loop itself is held up.
-const plainPatience = 1900 * time.Millisecond
 
 // ask passes a unary call to the replica, and waits for the answer. An error is a refusal.
 func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, error) {
@@ -31,7 +29,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 		return nil, s.refused(refusal)
 	}
 	s.inbox.ring()
-	answer := await(ctx, session, wake)
+	answer := await(ctx, session, wake, s.status.Load().CallTimeout+timing.LoopGrace)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
 	}
@@ -41,8 +39,8 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	return answer, nil
 }
 
-func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answer {
-	ctx, cancel := context.WithTimeout(ctx, plainPatience)
+func await(ctx context.Context, session *session, wake <-chan struct{}, timeout time.Duration) *pb.Answer {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for d := (&pb.Delivery{}); ; {
 		select {
@@ -61,8 +59,8 @@ func isOperatorAction(c *pb.Call) bool {
 	return kind.By == pb.ByOperator && !kind.Is(pb.ReadOnly)
 }
 
-// plain makes a call, and picks its response out of the answer.
-func plain[T any](ctx context.Context, s *server, call *pb.Call, response func(*pb.Answer) *T) (*T, error) {
+// unary makes a call, and picks its response out of the answer.
+func unary[T any](ctx context.Context, s *server, call *pb.Call, response func(*pb.Answer) *T) (*T, error) {
 	answer, err := s.ask(ctx, replica.Request{Call: call})
 	if err != nil {
 		return nil, err
@@ -82,27 +80,27 @@ type nodeService struct {
 }
 
 func (s nodeService) Register(ctx context.Context, r *pb.RegisterRequest) (*pb.RegisterResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Register{Register: r}}, (*pb.Answer).GetRegister)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Register{Register: r}}, (*pb.Answer).GetRegister)
 }
 
 func (s nodeService) Deregister(ctx context.Context, r *pb.DeregisterRequest) (*pb.DeregisterResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Deregister{Deregister: r}}, empty[pb.DeregisterResponse])
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Deregister{Deregister: r}}, empty[pb.DeregisterResponse])
 }
 
 func (s nodeService) Heartbeat(ctx context.Context, r *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}}, (*pb.Answer).GetHeartbeat)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}}, (*pb.Answer).GetHeartbeat)
 }
 
 func (s nodeService) Stand(ctx context.Context, r *pb.StandRequest) (*pb.StandResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Stand{Stand: r}}, empty[pb.StandResponse])
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Stand{Stand: r}}, empty[pb.StandResponse])
 }
 
 func (s nodeService) List(ctx context.Context, r *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
 }
 
 func (s nodeService) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.DrainResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Drain{Drain: r}}, (*pb.Answer).GetDrain)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Drain{Drain: r}}, (*pb.Answer).GetDrain)
 }
 
 type leaseService struct {
@@ -111,31 +109,31 @@ type leaseService struct {
 }
 
 func (s leaseService) Acquire(ctx context.Context, r *pb.AcquireRequest) (*pb.AcquireResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Acquire{Acquire: r}}, (*pb.Answer).GetAcquire)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Acquire{Acquire: r}}, (*pb.Answer).GetAcquire)
 }
 
 func (s leaseService) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Renew{Renew: r}}, (*pb.Answer).GetRenew)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Renew{Renew: r}}, (*pb.Answer).GetRenew)
 }
 
 func (s leaseService) Release(ctx context.Context, r *pb.ReleaseRequest) (*pb.ReleaseResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Release{Release: r}}, empty[pb.ReleaseResponse])
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Release{Release: r}}, empty[pb.ReleaseResponse])
 }
 
 func (s leaseService) Get(ctx context.Context, r *pb.GetLeaseRequest) (*pb.Lease, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_GetLease{GetLease: r}}, (*pb.Answer).GetLease)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_GetLease{GetLease: r}}, (*pb.Answer).GetLease)
 }
 
 func (s leaseService) Check(ctx context.Context, r *pb.CheckRequest) (*pb.CheckResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Check{Check: r}}, empty[pb.CheckResponse])
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Check{Check: r}}, empty[pb.CheckResponse])
 }
 
 func (s leaseService) List(ctx context.Context, r *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListLeases{ListLeases: r}}, (*pb.Answer).GetListLeases)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListLeases{ListLeases: r}}, (*pb.Answer).GetListLeases)
 }
 
 func (s leaseService) Move(ctx context.Context, r *pb.MoveRequest) (*pb.MoveResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Move{Move: r}}, empty[pb.MoveResponse])
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Move{Move: r}}, empty[pb.MoveResponse])
 }
 
 type metaService struct {
@@ -144,17 +142,17 @@ type metaService struct {
 }
 
 func (s metaService) Put(ctx context.Context, r *pb.PutRequest) (*pb.WriteResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Put{Put: r}}, (*pb.Answer).GetWrite)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Put{Put: r}}, (*pb.Answer).GetWrite)
 }
 
 func (s metaService) Delete(ctx context.Context, r *pb.DeleteRequest) (*pb.WriteResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_Delete{Delete: r}}, (*pb.Answer).GetWrite)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Delete{Delete: r}}, (*pb.Answer).GetWrite)
 }
 
 func (s metaService) Get(ctx context.Context, r *pb.GetMetaRequest) (*pb.GetMetaResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: r}}, (*pb.Answer).GetGetMeta)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: r}}, (*pb.Answer).GetGetMeta)
 }
 
 func (s metaService) List(ctx context.Context, r *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
-	return plain(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
 }

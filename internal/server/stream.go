@@ -14,6 +14,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/sessions"
 )
@@ -152,7 +153,7 @@ func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) e
 	for {
 		calls, err := g.Recv()
 		if errors.Is(err, io.EOF) {
-			time.Sleep(plainPatience) // The caller has said all, and still wants its answers.
+			time.Sleep(timing.CallTimeout + timing.LoopGrace) // The caller has said all, and still wants its answers.
 			return nil
 		} else if err != nil {
 			return err

@@ -178,6 +178,15 @@ func (r *run) healAll() {
 	for _, listed := range r.involved() {
 		r.heal(r.Server(listed.Name))
 	}
+	// A machine that was started on the disk of its former self has retired, and its operator empties it.
+	r.repeat(200*ms, func() {
+		for _, listed := range r.Config().Servers {
+			if s := r.Server(listed.Name); s.Up() && s.ID() != listed.Id && s.Status().Description.Stage == pb.Description_RETIRED {
+				s.Wipe()
+				s.Start()
+			}
+		}
+	})
 	for _, n := range r.fleet {
 		n.Resume()
 		for _, s := range r.Servers {

@@ -42,6 +42,9 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 			r.step(p, m)
 		}
 	}
+	if e.Tail != nil {
+		r.life.TakeTail(p.ID, e.Tail)
+	}
 	for _, c := range e.Calls {
 		r.requests.TakeRelayed(p, c)
 	}

@@ -97,6 +97,7 @@ func (r *Replica) Tick(now mono.Instant) {
 	if r.life.Ended() {
 		return
 	}
+	r.peers.Woke(gap)
 	if r.life.Applying() {
 		r.tickRaft(gap)
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +18,9 @@ type Status struct {
 	// Nil unless this server is the leader in office.
 	Cluster *pb.StatusResponse
 	Stalled bool
-	Counts  Counts
+	// How long a call may stay open at present.
+	CallTimeout time.Duration
+	Counts      Counts
 	// Some server still needs the entries after this index.
 	Needed uint64
 }
@@ -47,7 +51,7 @@ func (r *Replica) InOffice() uint64 {
 func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall,
-		Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
+		CallTimeout: r.requests.Timeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
 	}
 	if r.state != nil {
 		s.Needed = r.peers.Needed(r.state.StoredIndex())

@@ -46,6 +46,10 @@ const (
 const (
 	// CallTimeout is how long a server keeps a call open before it refuses it.
 	CallTimeout = 1500 * time.Millisecond
+	// LoopGrace is how much longer a unary call waits, in case the loop itself is held up.
+	LoopGrace = 400 * time.Millisecond
+	// ClientAttempt is how long a client waits for one server to answer or refuse, before it drops the connection.
+	ClientAttempt = 2500 * time.Millisecond
 	// A refusal's retry hint is at least the first, and at most the second longer. That spreads the callers
 	// whom one event has refused.
 	MinRetryHint = 50 * time.Millisecond

@@ -18,6 +18,8 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		part, whole time.Duration
 	}{
 		{"a refused call can be sent again within the promise", CallTimeout + MinRetryHint + RetrySpread + travel, Promise},
+		{"a unary call is refused within the promise, whatever the loop does", CallTimeout + LoopGrace, Promise},
+		{"a client gives a server the time to refuse", Promise + travel, ClientAttempt},
 		{"a call outlasts the loss of a leader, just after a hiccup", stretched + election, CallTimeout},
 		{"a call outlasts a leader that has gone deaf", stretched + QuorumGrace + election, CallTimeout},
 		{"a call outlasts a stalled leader that cannot hand over", Stall*3/2 + stretched + election, CallTimeout},

@@ -87,10 +87,12 @@ type Envelope struct {
 	// Drawn anew each time that the sender's replica starts.
 	Boot uint64 `protobuf:"fixed64,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	// Encoded raftpb.Message values.
-	Raft          [][]byte        `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
-	Gossip        *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
-	Calls         []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
-	Replies       []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	Raft    [][]byte        `protobuf:"bytes,6,rep,name=raft,proto3" json:"raft,omitempty"`
+	Gossip  *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
+	Calls   []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
+	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
+	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that is recovering.
+	Tail          []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Envelope) GetReplies() []*RelayedReply {
 	return nil
 }
 
+func (x *Envelope) GetTail() []byte {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
 // Gossip is what servers tell each other beside Raft, many times a second.
 type Gossip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -220,10 +229,14 @@ type Gossip struct {
 	Vote   uint64   `protobuf:"fixed64,22,opt,name=vote,proto3" json:"vote,omitempty"`
 	Leader uint64   `protobuf:"fixed64,23,opt,name=leader,proto3" json:"leader,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
+	// It would leave that leader, if a majority did.
+	Restless bool `protobuf:"varint,33,opt,name=restless,proto3" json:"restless,omitempty"`
 	// It would not vote for the receiver.
 	Refuses bool `protobuf:"varint,25,opt,name=refuses,proto3" json:"refuses,omitempty"`
-	// It could not be elected, and so nobody need wait for it to be.
-	Unelectable bool         `protobuf:"varint,26,opt,name=unelectable,proto3" json:"unelectable,omitempty"`
+	// It has restarted, and not yet caught up with a leader.
+	Recovering bool `protobuf:"varint,32,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
+	OutOfReach  bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
 	Claim       Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
 	CommitNanos int64        `protobuf:"varint,28,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
 	// The rest comes only from a leader. How long a write usually takes under it:
@@ -405,6 +418,13 @@ func (x *Gossip) GetLogEnd() *EntryID {
 	return nil
 }
 
+func (x *Gossip) GetRestless() bool {
+	if x != nil {
+		return x.Restless
+	}
+	return false
+}
+
 func (x *Gossip) GetRefuses() bool {
 	if x != nil {
 		return x.Refuses
@@ -412,9 +432,16 @@ func (x *Gossip) GetRefuses() bool {
 	return false
 }
 
-func (x *Gossip) GetUnelectable() bool {
+func (x *Gossip) GetRecovering() bool {
 	if x != nil {
-		return x.Unelectable
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *Gossip) GetOutOfReach() bool {
+	if x != nil {
+		return x.OutOfReach
 	}
 	return false
 }
@@ -766,7 +793,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\x9f\x02\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xb3\x02\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -777,7 +804,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04raft\x18\x06 \x03(\fR\x04raft\x12+\n" +
 	"\x06gossip\x18\a \x01(\v2\x13.tenure.wire.GossipR\x06gossip\x12.\n" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
-	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\"\xf2\b\n" +
+	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
+	"\x04tail\x18\n" +
+	" \x01(\fR\x04tail\"\xae\t\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -801,9 +830,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x16 \x01(\x06R\x04vote\x12\x16\n" +
 	"\x06leader\x18\x17 \x01(\x06R\x06leader\x12-\n" +
-	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
-	"\arefuses\x18\x19 \x01(\bR\arefuses\x12 \n" +
-	"\vunelectable\x18\x1a \x01(\bR\vunelectable\x12/\n" +
+	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x1a\n" +
+	"\brestless\x18! \x01(\bR\brestless\x12\x18\n" +
+	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1e\n" +
+	"\n" +
+	"recovering\x18  \x01(\bR\n" +
+	"recovering\x12 \n" +
+	"\fout_of_reach\x18\x1a \x01(\bR\n" +
+	"outOfReach\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12!\n" +
 	"\fcommit_nanos\x18\x1c \x01(\x03R\vcommitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +

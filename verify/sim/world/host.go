@@ -43,14 +43,16 @@ type host struct {
 	calls    []*openCall
 	view     *pb.View
 
-	dialAt map[uint64]Time  // When the transport next dials each id.
-	awayAt map[*Server]Time // See rollback.go.
+	dialAt      map[uint64]Time    // When the transport next dials each id.
+	termsAtBoot map[*Server]uint64 // The others', when this host started.
+	awayAt      map[*Server]Time   // See rollback.go.
 
 	stirred             bool
 	bootedAt            Time
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
 	choresAt, flushedAt Time
+	signalled           bool // It has been asked to stop, though it may not have run since.
 	stopAskedAt         Time // Zero unless it is stopping.
 }
 
@@ -61,6 +63,10 @@ func (s *Server) boot(disk replica.Disk) {
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
 	if disk.State != nil && !disk.Identity.Retired {
 		disk.SyncTime = s.syncTime().Min
+	}
+	h.termsAtBoot = map[*Server]uint64{}
+	for _, other := range s.w.Servers {
+		h.termsAtBoot[other] = other.disk.Hard.GetTerm()
 	}
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {

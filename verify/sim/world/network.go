@@ -176,8 +176,11 @@ func (m *Message) String() string {
 	if g := e.Gossip; g != nil {
 		parts = append(parts, fmt.Sprintf("gossip %v config=%d stored=%d hint=%d leads=%d trimmed=%d removed=%t",
 			g.Stage, e.Config, g.Stored, g.CommitHint.GetIndex(), g.LeaderTerm, g.Trimmed, g.Removed))
-		parts = append(parts, fmt.Sprintf("term=%d vote=%x log=%d/%d claim=%v refuses=%t unelectable=%t delay=%v",
-			g.Term, g.Vote, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.Refuses, g.Unelectable, time.Duration(g.DelayNanos)))
+		parts = append(parts, fmt.Sprintf("term=%d vote=%x log=%d/%d claim=%v refuses=%t out-of-reach=%t delay=%v",
+			g.Term, g.Vote, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.Refuses, g.OutOfReach, time.Duration(g.DelayNanos)))
+	}
+	if e.Tail != nil {
+		parts = append(parts, "its tail")
 	}
 	if len(e.Calls)+len(e.Replies) > 0 {
 		parts = append(parts, fmt.Sprintf("%d calls, %d replies", len(e.Calls), len(e.Replies)))

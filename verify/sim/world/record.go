@@ -114,6 +114,7 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 			acquire.Kind, acquire.Shard, acquire.Token = history.Acquire, shard(name), token
 			if op.Outcome == history.OK && token == 0 {
 				acquire.Outcome = history.Refused
+				acquire.Flags |= history.Doubt // A relay's earlier copy may have won a lease that has ended since.
 			}
 			w.ops = append(w.ops, acquire)
 		}

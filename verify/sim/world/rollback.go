@@ -69,7 +69,7 @@ func (h *host) watchPresence() {
 		return
 	}
 	for _, other := range h.w.Servers {
-		if h.w.now-h.tickedAt > startSkew*2 || !h.soundlyLinked(other) || !other.electable() {
+		if h.w.now-h.tickedAt > startSkew*2 || !h.soundlyLinked(other) || !other.electable() && !other.couldExtend(h.Server) {
 			h.awayAt[other] = h.w.now
 		}
 	}
@@ -77,6 +77,13 @@ func (h *host) watchPresence() {
 
 func (s *Server) soundlyLinked(other *Server) bool {
 	return s.To(&other.Machine).sound() && other.To(&s.Machine).sound()
+}
+
+// couldExtend reports whether the server is able to send another the rest of its log.
+func (s *Server) couldExtend(other *Server) bool {
+	theirs := other.disk.promises().end
+	return s.Up() && !s.Paused() && s.stalled&Log == 0 && !s.Forgetful() && !s.disk.Identity.Retired && s.disk.state != nil &&
+		s.disk.term(theirs.index) == theirs.term
 }
 
 // electable reports whether the server is a voter that a majority could elect as things are.
@@ -103,12 +110,12 @@ func (s *Server) electable() bool {
 }
 
 // reminded reports whether a voter that passes the test has been present for long enough to be heard.
-func (h *host) reminded(knows func(promises) bool) bool {
+func (h *host) reminded(knows func(*Server) bool) bool {
 	h.watchPresence()
 	return slices.ContainsFunc(h.w.Servers, func(other *Server) bool {
 		awayAt := h.awayAt[other]
 		present := awayAt <= h.bootedAt+startSkew || awayAt < h.w.now-presenceTime
-		return other != h.Server && present && knows(other.disk.promises())
+		return other != h.Server && present && knows(other)
 	})
 }
 
@@ -131,11 +138,11 @@ func (h *host) judgeForgetful(m *Message) {
 		if sent.GetReject() {
 			continue
 		}
-		if breaksTerm && !h.reminded(func(p promises) bool { return p.term >= lost.term }) {
+		if breaksTerm && !h.reminded(func(s *Server) bool { return h.termsAtBoot[s] >= lost.term }) {
 			h.excuse("its term or its vote")
 		}
 		breaksLog := backed != nil && backed.disk.promises().end.before(lost.end)
-		if breaksLog && !h.reminded(func(p promises) bool { return !p.end.before(lost.end) }) {
+		if breaksLog && !h.reminded(func(s *Server) bool { return !s.disk.promises().end.before(lost.end) }) {
 			h.excuse("the end of its log")
 		}
 	}

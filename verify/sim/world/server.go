@@ -95,7 +95,7 @@ func (s *Server) ID() uint64 { return s.disk.Identity.Id }
 func (s *Server) Up() bool   { return s.host != nil }
 
 // Stopping reports whether the server has been asked to stop, and has not yet.
-func (s *Server) Stopping() bool { return s.Up() && s.host.stopAskedAt != 0 }
+func (s *Server) Stopping() bool { return s.Up() && s.host.signalled }
 
 // InOffice reports whether the server believes that it leads.
 func (s *Server) InOffice() bool { return s.Up() && s.host.replica.InOffice() != 0 }
@@ -151,6 +151,7 @@ func (s *Server) Kill() {
 func (s *Server) Terminate() {
 	if h := s.host; h != nil {
 		s.logf("is asked to stop")
+		h.signalled = true
 		h.after(0, func() {
 			h.replica.Stop()
 			h.stopAskedAt = s.w.now

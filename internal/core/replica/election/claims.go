@@ -9,6 +9,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
@@ -23,11 +24,14 @@ func (t *Timer) supports(id uint64) bool {
 	return t.peers.InTouch(id) && !t.peers.Get(id).Gossip.Refuses
 }
 
-// mayYetVote reports whether a supporter has voted for us in this term, or still can.
+// mayYetVote reports whether a server has voted for us in this term, or is a supporter that still can.
 func (t *Timer) mayYetVote(id uint64) bool {
-	g, term := t.peers.Get(id).Gossip, t.raft.Role().Term
-	free := g.GetTerm() < term || g.GetTerm() == term && (g.Vote == raft.None || g.Vote == t.env.ID)
-	return t.supports(id) && (id == t.env.ID || free)
+	switch g, term := t.peers.Get(id).Gossip, t.raft.Role().Term; {
+	case id == t.env.ID, g.GetTerm() < term, g.GetTerm() == term && g.Vote == raft.None:
+		return t.supports(id)
+	default:
+		return g.Term == term && g.Vote == t.env.ID && t.peers.LatelyInTouch(id)
+	}
 }
 
 // standing reports whether we are a candidate that should wait for its votes. One that needs a stalled
@@ -38,8 +42,13 @@ func (t *Timer) standing() bool {
 	}
 	config := t.peers.Applied()
 	wait := t.disks.QuorumDelay(config, t.mayYetVote)
-	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, t.supports))
+	steady := func(id uint64) bool { return t.supports(id) && t.steady(id, t.campaignedAt) }
+	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, steady))
 }
+
+// steady reports whether a server has not restarted since then. One that keeps doing so is in touch for much of the
+// time, and of no use.
+func (t *Timer) steady(id uint64, since mono.Instant) bool { return t.peers.Get(id).MetAt <= since }
 
 // claim says what others should defer to, and how long a write would wait if we led.
 func (t *Timer) claim() (claim wire.Gossip_Claim, commit time.Duration) {
@@ -62,8 +71,8 @@ func (t *Timer) claim() (claim wire.Gossip_Claim, commit time.Duration) {
 	return claim, t.disks.Proven()
 }
 
-// unelectable reports whether restarted servers may give up waiting for us; see Life.MayVoteFor. That risks
-// data, so we say it only once it has held for a while.
+// unelectable reports whether our log has stopped, or we have lacked a majority for a while. Restarted servers
+// must not then wait for us to be elected; see Life.MayVoteFor.
 func (t *Timer) unelectable() bool {
 	able := func(id uint64) bool {
 		g := t.peers.Get(id).Gossip
@@ -82,6 +91,7 @@ func (t *Timer) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Term = t.raft.Hard().GetTerm()
 	g.Vote = t.life.Vote()
 	g.Leader = t.raft.Role().Leader
+	g.Restless = t.restless(t.peers.Get(g.Leader))
 	g.LogEnd = t.raft.End()
 	if theirs := p.Gossip.GetLogEnd(); theirs != nil {
 		g.Refuses = theirs.Before(g.LogEnd) || !t.life.MayVoteFor(theirs)
@@ -89,7 +99,17 @@ func (t *Timer) Tell(p *peers.Peer, g *wire.Gossip) {
 	claim, commit := t.claim()
 	g.Claim = claim
 	g.CommitNanos = int64(commit)
-	g.Unelectable = t.unelectable()
+	g.OutOfReach = t.unelectable() && !t.passOnLog(p)
+}
+
+// passOnLog gives a recovering server what it would otherwise wait for us to be elected with, if it can.
+func (t *Timer) passOnLog(p *peers.Peer) (can bool) {
+	g := p.Gossip
+	can = g.GetRecovering() && t.peers.Live(p.ID) && t.raft.MayExtend(g.LogEnd)
+	if can && g.Leader == raft.None {
+		t.raft.SendTail(p.ID, g.LogEnd)
+	}
+	return can
 }
 
 // HearClaim acts on what a server's gossip says that it is. We must be a member.
@@ -133,6 +153,10 @@ func (t *Timer) Ignores(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return t.deserted(t.peers.Get(m.GetFrom()))
+	case raftpb.MsgPreVote:
+		// Two rivals that cannot hear each other would take our vote from each other for ever.
+		chosen := t.peers.Get(t.life.Vote())
+		return chosen.ID != m.GetFrom() && chosen.Gossip.GetClaim() == wire.Gossip_CANDIDATE && t.peers.InTouch(chosen.ID) && t.defersTo(chosen)
 	case raftpb.MsgPreVoteResp:
 		return !m.GetReject() && t.deferring()
 	}
@@ -146,10 +170,20 @@ func (t *Timer) deferring() bool {
 	})
 }
 
-// deserted reports whether to stop following a leader. An outclassed one hands over by itself, and gets a
-// head start to do so. But it may not hear the servers that would do better, and its heartbeats would put
-// off every election. A restarted server first catches up with it, or could vote for nobody else.
-func (t *Timer) deserted(p *peers.Peer) bool {
-	return p.Gossip.GetClaim() == wire.Gossip_LEADER &&
-		t.disks.Outclassed(p.ID, time.Duration(p.Gossip.CommitNanos)*2/3, timing.Stall) && t.life.MayStand()
+// deserted reports whether to stop following a leader. An outclassed one hands over by itself, but it may not
+// hear the servers that would do better, and its heartbeats would put off every election. Followers leave it
+// together or not at all: one that left alone might only cost it its majority.
+func (t *Timer) deserted(leader *peers.Peer) bool {
+	leaving := func(id uint64) bool {
+		g := t.peers.Get(id).Gossip
+		return id == t.env.ID || id != leader.ID && t.peers.InTouch(id) && (g.Restless || g.Leader != leader.ID)
+	}
+	return t.restless(leader) && membership.IsQuorum(t.peers.Known(), leaving)
+}
+
+// restless gives the leader a head start to hand over. A restarted server first catches up with it, or could
+// vote for nobody else.
+func (t *Timer) restless(leader *peers.Peer) bool {
+	return leader.Gossip.GetClaim() == wire.Gossip_LEADER &&
+		t.disks.Outclassed(leader.ID, time.Duration(leader.Gossip.CommitNanos)*2/3, timing.Stall) && !t.life.Awaits(leader.ID, t.raft.End())
 }

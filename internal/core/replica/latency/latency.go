@@ -127,7 +127,8 @@ func (g *Gauge) UsualCommit() time.Duration {
 		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
 	}
 	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		if !g.peers.LatelyInTouch(id) {
+		// What is usual for a server says nothing while its log has stopped, or if it keeps restarting.
+		if said := g.peers.Get(id).Gossip; !g.peers.LatelyInTouch(id) || said.GetStuck() || said.GetRecovering() {
 			return membership.Forever
 		}
 		return g.UsualSync(id)

@@ -44,7 +44,7 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 
 // pauses remembers the last few times that this process did not run.
 type pauses struct {
-	recent  [5]time.Duration // The newest first.
+	recent  [12]time.Duration // The newest first.
 	endedAt mono.Instant
 }
 
@@ -56,7 +56,7 @@ func (p *pauses) note(now mono.Instant, sinceLastTick time.Duration) {
 	}
 }
 
-// usual is the shortest of them, for as long as they go on.
+// usual is the shortest of them, for as long as they go on. A few pauses are faults, and not how the server runs.
 func (p *pauses) usual(now mono.Instant) time.Duration {
 	shortest := slices.Min(p.recent[:])
 	if now.Sub(p.endedAt) > 10*shortest {

@@ -43,6 +43,7 @@ type Post struct {
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
+	roundTrip time.Duration // Of the last ReadIndex batch.
 }
 
 // Ahead is how many calls have been refused for having seen a revision that the cluster lacks.

@@ -64,6 +64,7 @@ func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bo
 	r.timeBatch(confirmed)
 	r.confirmedAt = r.Env.Now
 	r.confirmedAsOf = confirmed.begunAt
+	r.roundTrip = r.Env.Since(confirmed.begunAt)
 	behind := batch{index: index}
 	for _, c := range confirmed.calls {
 		switch {

@@ -98,7 +98,7 @@ func (t *transferrer) advance() {
 	waited := t.Env.Since(t.since)
 	drained := t.proposals.none() || waited > timing.TransferDrain || t.Disks.Wait() > timing.Stall
 	// The successor stores what it lacks, is told to campaign, and stores its vote.
-	takes := t.Peers.Timeout()<<min(t.failures, 2) + 3*t.Disks.UsualSync(t.to)
+	takes := t.Peers.Timeout()<<min(t.failures, 2) + 3*(t.roundTrip+t.Disks.UsualSync(t.to))
 	switch {
 	case !t.asked && drained:
 		t.asked = true

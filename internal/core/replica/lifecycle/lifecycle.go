@@ -49,7 +49,7 @@ type Life struct {
 	// The most that each other server's disk has been known to hold.
 	marks map[uint64]*wire.HighWater
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
-	confirmers map[uint64]bool
+	confirmers map[uint64]*confirmation
 	recovery   recovery
 	snapshots  snapshots
 
@@ -73,7 +73,7 @@ type Options struct {
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, identity *wire.Identity, opts Options) *Life {
 	l := &Life{
 		env: env, peers: others, raft: raft, state: state, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
-		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
+		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
 		savedConfig: identity.Configuration,
 	}
 	for _, mark := range identity.HighWater {
@@ -188,7 +188,7 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 	// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
 	if g.HeardBoot == l.env.Boot && g.Own != nil {
 		l.recoverFrom(p)
-		l.confirmers[p.ID] = true
+		l.confirm(p)
 	}
 	switch {
 	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil:
@@ -200,9 +200,8 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 
 // Verify lets a restarted server take part, once enough others have confirmed its disk.
 func (l *Life) Verify() {
-	confirmed := func(id uint64) bool { return l.confirmers[id] }
 	enough := func(c *pb.Configuration) bool {
-		return membership.Verified(c, l.env.ID, confirmed, l.env.Since(l.bootedAt), l.strict)
+		return membership.Verified(c, l.env.ID, l.confirmed, l.env.Since(l.bootedAt), l.strict)
 	}
 	if enough(l.peers.Applied()) || enough(l.peers.Known()) {
 		l.takePart()
@@ -286,6 +285,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	g.Recovering = !l.recovery.caughtUp
 	g.Stored = l.state.StoredIndex()
 	g.AppliedConfig = l.state.Members.Config().Number
 	if own := cmp.Or(l.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > g.CommitHint.GetIndex() {

@@ -7,7 +7,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tenure/internal/core/membership"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -31,7 +33,7 @@ func (l *Life) recoverFrom(p *peers.Peer) {
 	if r.caughtUp || l.peers.Removed(p) {
 		return
 	}
-	if !l.confirmers[p.ID] {
+	if !l.confirmed(p.ID) {
 		r.spentTerm = max(r.spentTerm, g.Term)
 	}
 	l.raft.EnterTerm(r.spentTerm)
@@ -51,8 +53,8 @@ func (l *Life) CheckCaughtUp(inOffice bool) {
 
 // MayVoteFor reports whether a candidate, perhaps ourselves, has all that we may have acknowledged.
 //
-// An honest majority must serve, so a server with a longer log is waited for only while it is there and
-// could be elected. A strict server also needs the word of enough others to meet every majority.
+// An honest majority must serve, so a server with a longer log is waited for only while it is there, and
+// can be elected or else pass its log on to us. A strict server also needs the word of enough others to meet every majority.
 func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 	if l.recovery.caughtUp {
 		return true
@@ -63,16 +65,49 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 		}
 	}
 	for id := range l.confirmers {
-		g := l.peers.Get(id).Gossip
-		if l.peers.Live(id) && g != nil && !g.Unelectable && end.Before(g.LogEnd) {
+		if l.Awaits(id, end) {
 			return false
 		}
 	}
-	noLonger := func(id uint64) bool {
-		g := l.peers.Get(id).Gossip
-		return l.confirmers[id] && g != nil && !end.Before(g.LogEnd)
-	}
+	noLonger := func(id uint64) bool { return l.confirmed(id) && !l.holdsMore(id, end) }
 	return !l.strict || membership.MeetEveryMajority(l.peers.Applied(), noLonger) || membership.MeetEveryMajority(l.peers.Known(), noLonger)
+}
+
+// Awaits reports whether a server is there to give us what a log that ends so may lack.
+func (l *Life) Awaits(id uint64, end *wire.EntryID) bool {
+	g := l.peers.Get(id).Gossip
+	return !l.recovery.caughtUp && l.confirmed(id) && l.peers.Live(id) && g != nil && !g.OutOfReach && l.holdsMore(id, end)
+}
+
+func (l *Life) holdsMore(id uint64, end *wire.EntryID) bool {
+	g := l.peers.Get(id).Gossip
+	return end.Before(l.confirmers[id].end) && (g == nil || end.Before(g.LogEnd))
+}
+
+// A confirmation is another server's word that it has nothing against our disk.
+type confirmation struct {
+	first mono.Instant
+	// Where its log ended about then. What it has been sent since, we cannot have acknowledged before we started.
+	end *wire.EntryID
+}
+
+func (l *Life) confirmed(id uint64) bool { return l.confirmers[id] != nil }
+
+func (l *Life) confirm(p *peers.Peer) {
+	if !l.confirmed(p.ID) {
+		l.confirmers[p.ID] = &confirmation{first: l.env.Now}
+	}
+	// What we did acknowledge may still be on its way there.
+	if c := l.confirmers[p.ID]; l.env.Since(c.first) < timing.RestartGrace && c.end.Before(p.Gossip.LogEnd) {
+		c.end = p.Gossip.LogEnd
+	}
+}
+
+// TakeTail takes entries from such a server.
+func (l *Life) TakeTail(from uint64, encoded []byte) {
+	if l.Member() && !l.recovery.caughtUp {
+		l.raft.TakeTail(from, encoded)
+	}
 }
 
 // MayStand reports whether we may vote for ourselves.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica/effects"
@@ -42,6 +43,9 @@ func (t *Table) Seal() {
 
 // GossipNow makes the next flush gossip, because there is news that should not wait.
 func (t *Table) GossipNow() { t.gossipDue = true }
+
+// Woke takes the time since the last tick.
+func (t *Table) Woke(gap time.Duration) { t.gap = gap }
 
 // Tick reports whether a period of gossip has passed.
 func (t *Table) Tick(retired bool) (due bool) {
@@ -94,7 +98,7 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 	g := &wire.Gossip{
 		RaftAddress: t.Server(t.env.ID).GetRaftAddress(),
 		Removed:     t.Removed(p),
-		Hears:       p.Heard && t.env.Since(p.HeardAt) < t.Timeout()+timing.Gossip,
+		Hears:       p.Heard && t.env.Since(p.HeardAt) < t.Timeout()+timing.Gossip+t.gap,
 		HeardBoot:   p.Boot,
 		CommitHint:  t.hint,
 	}

@@ -31,6 +31,8 @@ type Table struct {
 
 	peers   map[uint64]*Peer
 	timeout adaptiveTimeout
+	// The time between the last two ticks. If we were not running then, what was sent to us may not have been read.
+	gap time.Duration
 
 	outgoing  []*Peer // Those with an envelope begun.
 	gossipDue bool
@@ -170,7 +172,7 @@ func (t *Table) LatelyInTouch(id uint64) bool {
 // InTouch reports whether a server is a member that we could count on at this moment.
 func (t *Table) InTouch(id uint64) bool {
 	p := t.Get(id)
-	return id == t.env.ID || p.TouchedAt != 0 && !p.hungUp && t.env.Since(p.TouchedAt) <= t.Timeout()
+	return id == t.env.ID || p.TouchedAt != 0 && !p.hungUp && t.env.Since(p.TouchedAt) <= t.Timeout()+t.gap
 }
 
 // Removed reports whether a server is out of the cluster for good.

@@ -204,15 +204,15 @@ func (t *Table) Reroute() {
 	}
 }
 
-// timeout stretches only when disks or servers are usually too slow for the promise. Refusing each write just
+// Timeout is how long a call may stay open. It stretches only when disks or servers are usually too slow for the promise. Refusing each write just
 // before it commits would then let none ever be confirmed.
-func (t *Table) timeout() time.Duration {
+func (t *Table) Timeout() time.Duration {
 	return max(timing.CallTimeout, 3*t.disks.UsualCommit())
 }
 
 func (t *Table) overdue(c *Call) bool {
 	waited := t.env.Since(c.Arrived)
-	return waited >= timing.CallTimeout && waited >= t.timeout()
+	return waited >= timing.CallTimeout && waited >= t.Timeout()
 }
 
 // Tick refuses the calls that have waited for too long.

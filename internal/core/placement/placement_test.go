@@ -228,6 +228,17 @@ func TestTheDeadTheUnfitAndTheDrainedAreNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestACanvassStopsWaitingForANodeThatFallsSilent(t *testing.T) {
+	f := held(t)
+	f.silent = []string{"n3"}
+	f.run(time.Second - 10*tick)
+	f.release("a")
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	f.bid("a", 9, 5)
+	f.run(20 * tick)
+	f.expect("n2 invite a")
+}
+
 func TestAShardWithNoLiveCandidateGoesToWhoeverAsks(t *testing.T) {
 	f := newFleet(t)
 	f.stand(&pb.Candidacy{Shard: "a"}, "n1")

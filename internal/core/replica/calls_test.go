@@ -96,6 +96,9 @@ func (s *script) call(node string, c command) *pb.Call {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("%0250d", i), Unfit: true})
 		}
 		return &pb.Call{Request: &pb.Call_Stand{Stand: r}}
+	case "accept": // The first of the shards that it stands for.
+		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{fmt.Sprintf("%0250d", 0)}, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
+		return &pb.Call{Request: &pb.Call_Accept{Accept: r}}
 	case "bid":
 		return &pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard}}}}}
 	case "holder":
@@ -131,6 +134,8 @@ func describeAnswer(a *pb.Answer) string {
 		return r.Refusal.Reason.String()
 	case *pb.Answer_Heartbeat:
 		return "stale"
+	case *pb.Answer_Accept:
+		return fmt.Sprintf("%v at revision %d", r.Accept.Tokens, a.Revision)
 	case *pb.Answer_Lease:
 		return cmp.Or(r.Lease.Holder, "nobody")
 	case *pb.Answer_GetMeta:

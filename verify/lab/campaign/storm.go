@@ -60,18 +60,20 @@ type stormDraft struct {
 }
 
 // A gust is one episode of a storm. It returns the event, and the delay after it, at which shards begin to be
-// granted; and for how long it goes on taking holders away, since a shard may be unlucky each time.
-type gust func(*stormDraft) (granting cue, lasts float64)
+// granted.
+type gust func(*stormDraft) (granting cue)
 
 var storms = []struct {
 	name string
 	gust gust
+	// How many ttls a shard may wait. Where nodes go on failing, it may be granted to one that fails before it hears.
+	ttls float64
 }{
-	{"zone", (*stormDraft).loseZone},
-	{"fleet", (*stormDraft).loseFleet},
-	{"flapping", (*stormDraft).flap},
-	{"crash-loop", (*stormDraft).crashLoop},
-	{"rolling-reboot", (*stormDraft).rollingReboot},
+	{"zone", (*stormDraft).loseZone, 1},
+	{"fleet", (*stormDraft).loseFleet, 1},
+	{"flapping", (*stormDraft).flap, 2},
+	{"crash-loop", (*stormDraft).crashLoop, 2},
+	{"rolling-reboot", (*stormDraft).rollingReboot, 2},
 }
 
 // DrawStorm returns the storm for a seed, sized for a run on so many cores. Successive seeds take the kinds in turn.
@@ -84,15 +86,14 @@ func DrawStorm(seed uint64, faults []string, cores int) []byte {
 	d.ttl = pick(&d.draft, pb.MinTTL.Seconds(), 2, 2, 4, 10)
 	d.refill = float64(shards) / float64(grantsPerCore*serverCores)
 
-	var longest, election float64
+	var election float64
 	if d.IntN(3) > 0 {
 		election = d.ttl // A new leader starts the count again for a node that was not yet suspected.
 	}
 	d.spent = 1
 	d.last = d.event(cue{delay: d.spent}, "set_load, handovers_per_s: 20")
 	for d.spent < stormLength {
-		granting, lasts := storm.gust(d)
-		longest = max(longest, lasts)
+		granting := storm.gust(d)
 		if election > 0 {
 			d.loseLeader(granting)
 		}
@@ -108,7 +109,7 @@ func DrawStorm(seed uint64, faults []string, cores int) []byte {
 	beat := min(0.5, d.ttl/4)
 	writes := writesPerNode * float64(nodes)
 	text := fmt.Sprintf(stormHeader, seed, storm.name, d.spent+healTime, serverCores, nodes, strings.Join(groups, ", "), shards,
-		d.ttl, d.ttl/4, beat, 1+shards*300/1_000_000, writes, writes/10, longest+d.ttl+election+startTime+d.refill)
+		d.ttl, d.ttl/4, beat, 1+shards*300/1_000_000, writes, writes/10, storm.ttls*d.ttl+election+startTime+d.refill)
 	return []byte(text + strings.Join(d.lines, ""))
 }
 
@@ -146,42 +147,39 @@ func (d *stormDraft) away(at cue, kind string, racks []string, lasts float64) (g
 	return gone, d.last
 }
 
-func (d *stormDraft) loseZone() (cue, float64) {
+func (d *stormDraft) loseZone() cue {
 	gone, _ := d.away(cue{d.last, 0}, d.oneOf("power", "crash", "cut", "pause"), rackNames(racks/3), d.between(1.2, 2)*d.ttl+1)
-	return cue{gone, d.ttl}, 0
+	return cue{gone, d.ttl}
 }
 
-func (d *stormDraft) loseFleet() (cue, float64) {
+func (d *stormDraft) loseFleet() cue {
 	_, back := d.away(cue{d.last, 0}, d.oneOf("power", "crash", "cut"), rackNames(racks), d.between(1.2, 1.5)*d.ttl)
-	return cue{back, 0}, 0
+	return cue{back, 0}
 }
 
 // flap takes a zone away again and again, for about as long as its leases last.
-func (d *stormDraft) flap() (granting cue, lasts float64) {
-	began := d.spent
+func (d *stormDraft) flap() (granting cue) {
 	kind := d.oneOf("cut", "pause")
 	for range 4 {
 		gone, _ := d.away(cue{d.last, d.between(0.2, 1.5)}, kind, rackNames(racks/3), d.between(0.6, 1.3)*d.ttl)
 		granting = cue{gone, d.ttl}
 	}
-	return granting, d.spent - began
+	return granting
 }
 
 // crashLoop kills a zone again and again, soon after it has started.
-func (d *stormDraft) crashLoop() (granting cue, lasts float64) {
-	began := d.spent
+func (d *stormDraft) crashLoop() (granting cue) {
 	for i := range 5 {
 		gone, _ := d.away(cue{d.last, d.between(0.3, 2)}, "crash", rackNames(racks/3), d.between(0.1, 0.5))
 		if i == 0 {
 			granting = cue{gone, d.ttl}
 		}
 	}
-	return granting, d.spent - began
+	return granting
 }
 
 // rollingReboot restarts each rack in turn, without waiting for the last one's shards.
-func (d *stormDraft) rollingReboot() (granting cue, lasts float64) {
-	began := d.spent
+func (d *stormDraft) rollingReboot() (granting cue) {
 	kind := d.oneOf("term", "crash", "power")
 	for i, rack := range rackNames(racks) {
 		gone, _ := d.away(cue{d.last, d.between(0.2, 1)}, kind, []string{rack}, d.between(0.5, 2))
@@ -189,7 +187,7 @@ func (d *stormDraft) rollingReboot() (granting cue, lasts float64) {
 			granting = cue{gone, 0}
 		}
 	}
-	return granting, d.spent - began
+	return granting
 }
 
 // loseLeader does so while shards are being granted.

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 
 	"tenure/verify/history"
@@ -28,8 +29,8 @@ const (
 
 func TestANodeHoldsAShardWhoseAcquireOutlastsTheTTL(t *testing.T) {
 	var acquires atomic.Int64
-	r := newRig(t, func(txn *pb.TxnRequest) error {
-		if acquiring(txn) && acquires.Add(1) == 1 {
+	r := newRig(t, func(request *pb.TxnRequest) error {
+		if acquiring(request) && acquires.Add(1) == 1 {
 			time.Sleep(2 * testTTL)
 		}
 		return nil
@@ -42,8 +43,8 @@ func TestANodeHoldsAShardWhoseAcquireOutlastsTheTTL(t *testing.T) {
 
 func TestANodeClaimsTheKeyOfACopyThatLandsLate(t *testing.T) {
 	var delayed atomic.Pointer[pb.TxnRequest]
-	r := newRig(t, func(txn *pb.TxnRequest) error {
-		if acquiring(txn) && delayed.CompareAndSwap(nil, txn) {
+	r := newRig(t, func(request *pb.TxnRequest) error {
+		if acquiring(request) && delayed.CompareAndSwap(nil, request) {
 			return rpctypes.ErrGRPCTimeout
 		}
 		return nil
@@ -76,33 +77,35 @@ func TestAReleaseThatIsGivenUpStillFreesTheShard(t *testing.T) {
 
 func TestACopyOfAWriteThatLandsLateUndoesNothing(t *testing.T) {
 	var delayed atomic.Pointer[pb.TxnRequest]
-	r := newRig(t, func(txn *pb.TxnRequest) error {
-		if len(txn.Compare) > 0 && delayed.CompareAndSwap(nil, txn) {
+	r := newRig(t, func(request *pb.TxnRequest) error {
+		if len(request.Compare) > 0 && delayed.CompareAndSwap(nil, request) {
 			return rpctypes.ErrGRPCTimeout
 		}
 		return nil
 	})
 	lease := r.awaitToken(t, 0)
-	do := func(op history.Op) history.Value {
-		await(t, "etcd never answered", func() bool {
-			op.Due = r.Now()
-			r.node.Do(&op)
-			return op.Outcome == history.OK
-		})
-		return op.Value
-	}
-	do(history.Op{Kind: history.Write, Token: lease.Token, Value: r.journal.NewValue(0, r.Now())})
-	last := do(history.Op{Kind: history.Write, Token: lease.Token, Value: r.journal.NewValue(0, r.Now())})
+	r.do(t, history.Op{Kind: history.Write, Token: lease.Token, Value: r.journal.NewValue(0, r.Now())})
+	last := r.do(t, history.Op{Kind: history.Write, Token: lease.Token, Value: r.journal.NewValue(0, r.Now())})
 	if _, err := r.etcd.Server.Txn(t.Context(), delayed.Load()); err != nil {
 		t.Fatal(err)
 	}
-	if got := do(history.Op{Kind: history.Read}); got != last {
+	if got := r.do(t, history.Op{Kind: history.Read}); got != last {
 		t.Errorf("read %v after writing %v", got, last)
 	}
 }
 
-func acquiring(txn *pb.TxnRequest) bool {
-	return len(txn.Compare) == 0 && txn.Success[0].GetRequestTxn() != nil
+func TestATokenIsNotCheckedAgainstAStaleCopy(t *testing.T) {
+	r := newRig(t, func(request *pb.TxnRequest) error {
+		if txn.IsTxnSerializable(request) {
+			t.Errorf("any server would answer this from its own state: %v", request)
+		}
+		return nil
+	})
+	r.do(t, history.Op{Kind: history.Renew, Token: r.awaitToken(t, 0).Token})
+}
+
+func acquiring(request *pb.TxnRequest) bool {
+	return len(request.Compare) == 0 && request.Success[0].GetRequestTxn() != nil
 }
 
 // A rig is one etcd server, and the host of one node that stands for shard 0.
@@ -173,6 +176,16 @@ func freeAddress(t *testing.T) netip.AddrPort {
 	}
 	defer listener.Close()
 	return netip.MustParseAddrPort(listener.Addr().String())
+}
+
+// do sends a request until it succeeds, and returns its value.
+func (r *rig) do(t *testing.T, op history.Op) history.Value {
+	await(t, "the request never succeeded", func() bool {
+		op.Due = r.Now()
+		r.node.Do(&op)
+		return op.Outcome == history.OK
+	})
+	return op.Value
 }
 
 func (r *rig) awaitToken(t *testing.T, above uint64) (held system.Lease) {

@@ -119,7 +119,8 @@ func (n *node) send(ctx context.Context, l *link, op *history.Op, again bool) er
 	case op.Kind == history.Read, op.Kind == history.Lookup:
 		return l.read(ctx, op)
 	case op.Kind == history.Renew:
-		answer, err = l.txn(ctx, fenced(leaseOf(op)))
+		// Without the read, etcd would take the transaction for a serializable one, which a server that lags may answer.
+		answer, err = l.txn(ctx, fenced(leaseOf(op), get(holderKey(op.Shard))))
 	case op.Kind == history.Release:
 		answer, err = l.txn(ctx, release(leaseOf(op)))
 	default:

@@ -1,7 +1,7 @@
 # Ten bugs chosen blind
 
 Chosen from the host's source and docs/guarantees.md alone, before any test, harness or earlier planted bug was read.
-If one turns out to be planted already, the first unused reserve takes its place.
+If one turns out to be planted already, the first unused reserve takes its place. [What came of them](power-cuts.md#ten-bugs-chosen-blind) is recorded with the power cuts.
 
 1. `Log.Append` stores the HardState even when it is nil. A server votes, appends entries with no new HardState, and restarts
    with term, vote and commit at zero. It can vote twice in a term.
@@ -12,11 +12,11 @@ If one turns out to be planted already, the first unused reserve takes its place
    never fetches it. A reshape or a majority that needs this server waits for good.
 5. `staging.discard` keeps the files of the earlier checkpoint. A download changes source, and the files of two checkpoints, which can have the same
    names, make up one store.
-6. `Condemn` keeps its verdict in memory only. A disk is caught having forgotten, the process dies before it is set aside, and it comes back under its old id.
+6. `Quarantine` keeps its verdict in memory only. A disk is caught having forgotten, the process dies before it is set aside, and it comes back under its old id.
 7. The watch feed starts at revision 0, not at the state's. A server restarts or installs a snapshot, and leads. A watcher resumes from an older
    revision, and silently misses the changes between.
 8. `prepare` answers as soon as the loop has taken the step. A reservation or a founding is acknowledged, the power goes, and the server is a spare again, free to found another cluster.
-9. `settle` condemns the data for any fault, not only for damage. A full disk or a failed write strikes every server, and all give up their ids.
+9. `settle` quarantines the data for any fault, not only for damage. A full disk or a failed write strikes every server, and all give up their ids.
 10. Pebble's `Fatalf` only logs. A sync of the log fails, the write is acknowledged, and the power goes.
 
 Reserves, in order:

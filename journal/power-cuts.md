@@ -66,8 +66,63 @@ Seventeen more were planted for this search, to look for blind spots, and four w
 - *The replica not told of a cut* was missed because followers were always served from the 16 MB of log in memory, which also meant that the host seldom read its log from disk.
   The cache is now a knob, and it is found.
 - *A snapshot that always empties the log* needs a follower whose log has passed the snapshot while its commit index has not. It is left to a test of the directory.
-- *A needless snapshot installed all the same* is not found, and is not among the planted bugs. Slow downloads and logs of different lengths were added to reach it,
-  and a snapshot was needless only 3 times in 600 seeds.
+- *A needless snapshot installed all the same* was not found. Slow downloads and logs of different lengths were added to reach it,
+  and a snapshot was still needless only 3 times in 600 seeds. It is [found now](#the-needless-snapshot).
+
+## Ten bugs chosen blind
+
+Whoever has written a harness plants the bugs that it can find. So ten more were [chosen from the host's source alone](blind-bugs.md), and written down before any
+test was read. Two of them, and one reserve, turned out to be planted already, and the next reserves took their places. Each was then given 200 seeds of the search as it stood,
+and the tests of `internal/storage` and `internal/server`. The four that those tests missed were also given `verify/e2e`.
+
+| planted bug | the search, at the first try | an ordinary test |
+|---|---|---|
+| `append-wipes-hard-state` | seed 12 | of the directory |
+| `conflict-keeps-last-entry` | seed 34 | of the log |
+| `feed-starts-at-zero` | seed 1 | end to end |
+| `founding-not-awaited` | seed 34 | **none** |
+| `unsynced-writes-counted` | seed 75 | **none** |
+| `two-checkpoints-mixed` | seed 85, doubtfully | of snapshots |
+| `failed-sync-only-logged` | **missed** | of the log |
+| `rot-sent-in-a-snapshot` | **missed** | of snapshots |
+| `verdict-not-recorded` | **missed** | of the directory |
+| `download-not-forgotten` | **missed** | **none** |
+
+So the search found six, the tests seven, and one survived both. The doubtful one ended a seed's process without naming a promise. The hunt keeps no trace, and twenty more runs
+of that seed passed, so we do not know that the bug was the cause.
+
+**The storm cures what it should expose.** `download-not-forgotten` leaves a process unable to begin a second download. It takes a first download that ends without an install,
+which was rare, and then a second need before the next restart, and the storm restarts every server every few seconds. More faults would only have meant more restarts. What was missing
+was a process that lives long through rare events. Half of the runs now end in calm weather with a straggler, which is left behind twice. Each of its downloads is held at a sync while something
+happens: a leader with a longer log overtakes it, or the power fails there, or everywhere. Holding a download until the mishap is over does what slowing it and hoping did not. Snapshots were discarded 75 times in 200 seeds.
+
+**Three were left to coincidence,** against the rule above, since each is a fact about a disk at one instant.
+
+- `founding-not-awaited` was found only because a founder lost power just after it had answered, and then a second founder's disk was wiped. That seed failed again in 2 of 24 runs.
+  Votes were held against the disk, but the operator's answers were not. Half of the runs now found their cluster step by step, with an autopsy at each answer.
+- `unsynced-writes-counted` needs the identity to be saved during one sync of the log. A slow disk slowed both alike, and so kept them in order. Now one part of a directory can be slow by itself, and
+  each of its syncs ends with an autopsy.
+- `verdict-not-recorded` does harm only if the witnesses are away when the server comes back, and a rollback waits until they are all there. Now data that is about to be set aside must
+  already be unfit to start from.
+
+Those three and `download-not-forgotten` are now found within the first 16 seeds. The last takes a minute and a half, because progress is given a minute.
+
+**Two are still beyond the search,** and name the tests that find them. It fails no sync of Pebble's, for the reason above, and its rot seldom meets a download. `conflict-keeps-last-entry`
+and `two-checkpoints-mixed` name tests too, which take seconds where the search took a minute or two.
+
+**Two wrong turns.** `feed-starts-at-zero` needs a watcher that is behind a restarted leader, so we wrote a second watcher that resumes from old revisions. When the search found the bug without it, twice, within 16 seeds,
+we took it out as needless. A later hunt, on newer code and a busier machine, missed the bug in 200 seeds. One lucky find does not show that a case is covered, and the watcher is back.
+
+The nodes at first went on writing after the storm, to leave the straggler behind. That made progress depend on speed: under the race detector on a busy machine a reshape did not finish in its minute. With two such runs
+to a core all four failed, since leaders lost office or learners never kept up for 2 s on end. Now the load ends with the storm, as it always had, and the log grows only when a step needs it to. All four pass so.
+
+### The needless snapshot
+
+A server that installs a snapshot from before its commit index breaks no promise to a caller, because the directory does not rely on the replica's word. If the snapshot is older than the log's base, `vet` refuses it.
+Otherwise the log holds its last entry, and is kept whole with its term and vote. What is left is an earlier state and all the entries after it, which is what any power cut leaves, since the state is flushed late.
+The server loses time, and its office if it leads. With the bug planted and the nodes still writing, 96 seeds with storms of 4 s took a state back 40 times, and every other check passed.
+
+It is still work thrown away, and `Wants` is there to prevent it. So the search now requires that no state is replaced by an earlier one, and finds the bug within 16 seeds.
 
 ## Rules that both hosts need
 

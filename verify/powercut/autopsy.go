@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/state"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
+	"tenure/internal/storage/store"
 	"tenure/verify/history"
 )
 
@@ -28,8 +29,7 @@ type claim struct {
 // It costs the cluster nothing, so a run has hundreds of these for its few real cuts.
 func (r *run) autopsy(of fmt.Stringer, left *volume, when string, check func(*datadir.Dir)) {
 	r.count(Autopsies)
-	d := disk.Disk{FS: left.mount(), Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
-	dir, err := datadir.Open(d, dataDir)
+	dir, err := datadir.Open(left.quiet(), dataDir)
 	if err != nil {
 		r.violate(keepsRunning, "%s could not start after a power cut %s: %v", of, when, err)
 		return
@@ -41,6 +41,11 @@ func (r *run) autopsy(of fmt.Stringer, left *volume, when string, check func(*da
 	case !r.mayGiveUp(dir.Identity().Id):
 		r.violate(honestDisk, "%s would quarantine its disk after a power cut %s: %v", of, when, err)
 	}
+}
+
+// quiet returns a disk that is only there to be examined.
+func (v *volume) quiet() disk.Disk {
+	return disk.Disk{FS: v.mount(), Log: slog.New(slog.DiscardHandler), Fatal: func(err error) { panic(err) }}
 }
 
 // loadAll reads what a replica starts from.
@@ -81,6 +86,26 @@ func (r *run) checkClaim(p *process, c claim) {
 		case hard.GetTerm() < c.term || last.Index < c.index:
 			r.violate(synced, "%s acknowledges entry %d in term %d, and its disk has entry %d and term %d", p, c.index, c.term, last.Index, hard.GetTerm())
 		}
+	})
+}
+
+// checkInstall requires that a state which is about to be replaced is no further on than its replacement. One
+// that cannot be read has rotted, and is left to the other checks.
+func (r *run) checkInstall(p *process) {
+	d := p.volume.afterPowerCut(100).quiet()
+	outgoing, outgoingErr := store.Inspect(d, stateDir)
+	incoming, incomingErr := store.Inspect(d, incomingDir)
+	if errors.Join(outgoingErr, incomingErr) == nil && incoming.Applied.Index < outgoing.Applied.Index {
+		r.violate(forwards, "%s replaces a state at entry %d with one at entry %d", p, outgoing.Applied.Index, incoming.Applied.Index)
+	}
+}
+
+// checkVerdict requires that data which is about to be set aside would not be used again if the server died
+// first. Those who testified against it may not be there a second time.
+func (r *run) checkVerdict(p *process) {
+	r.count(VerdictsChecked)
+	r.imagineCut(p, 0, "as its data was set aside", func(dir *datadir.Dir) {
+		r.violate(diskChecked, "%s has quarantined the disk of %x, and would start from it after a power cut", p, dir.Identity().Id)
 	})
 }
 
@@ -130,15 +155,23 @@ func (r *run) watchID(m *machine) {
 }
 
 // describe returns nil if the server does not answer.
-func (r *run) describe(m *machine) *pb.Description {
+func (r *run) describe(m *machine) (d *pb.Description) {
+	_ = r.callAt(m, func(ctx context.Context, server pb.ClusterServiceClient) (err error) {
+		d, err = server.Describe(ctx, &pb.DescribeRequest{})
+		return err
+	})
+	return d
+}
+
+// callAt gives one server a second for a call.
+func (r *run) callAt(m *machine, call func(context.Context, pb.ClusterServiceClient) error) error {
 	conn, err := r.operator.Conn.Server(m.address())
 	if err != nil {
-		return nil
+		return err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, time.Second)
 	defer cancel()
-	d, _ := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
-	return d
+	return call(ctx, pb.NewClusterServiceClient(conn))
 }
 
 // excuse lets a server give up an id: its disk is about to be spoilt, or the change that it joined for cancelled.

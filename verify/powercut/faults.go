@@ -47,7 +47,7 @@ type fault func(r *run, dice *rand.Rand) func()
 
 var faults = []fault{
 	(*run).powerCut, (*run).powerCut, (*run).powerCut, (*run).powerCut,
-	(*run).kill, (*run).restart, (*run).failDisk, (*run).partition, (*run).slowDisk,
+	(*run).kill, (*run).restart, (*run).failDisk, (*run).partition, (*run).slowDisk, (*run).slowPart,
 }
 
 // storm starts faults until the context ends. They overlap, so some strike a server that is recovering.
@@ -93,7 +93,7 @@ func (r *run) syncTime(c change) time.Duration {
 	switch {
 	case r.calmSince.Load() != nil:
 		return min(r.maxSync, time.Millisecond)
-	case strings.HasSuffix(c.path, "/download/partial"):
+	case c.path == downloading:
 		return r.maxDownloadSync
 	}
 	return r.maxSync
@@ -104,12 +104,21 @@ var numbers = regexp.MustCompile(`[0-9a-f]*[0-9][0-9a-f]*`)
 
 func (c change) String() string { return c.call + " " + strings.ReplaceAll(c.path, dataDir+"/", "") }
 
+// renames reports whether the change moves a path to one that begins as given.
+func (c change) renames(from, to string) bool {
+	return c.call == "rename" && strings.HasPrefix(c.path, from+" to "+to)
+}
+
 // beforeChange is where a disk's every change can be the last. A sync has taken its time by now.
 func (r *run) beforeChange(p *process, c change) {
 	counter, _ := r.made.LoadOrStore(numbers.ReplaceAllString(c.String(), "N"), new(atomic.Int64))
 	n := float64(counter.(*atomic.Int64).Add(1))
-	if c.call == "rename" && strings.HasPrefix(c.path, stateDir+" to ") {
+	switch {
+	case c.renames(stateDir, ""):
 		r.count(StatesReplaced)
+		r.checkInstall(p)
+	case c.renames(homeDir, asideDir):
+		r.checkVerdict(p)
 	}
 	if rand.Float64() < autopsyChance/n {
 		percent := survivals[rand.IntN(len(survivals))]
@@ -249,6 +258,26 @@ func (r *run) slowDisk(dice *rand.Rand) func() {
 		r.count(SlowDisks)
 		m.slowBy.Add(int64(by))
 		defer m.slowBy.Add(-int64(by))
+		sleep(r.ctx, lasts)
+	}
+}
+
+// A lag slows the syncs of one part of a data directory.
+type lag struct {
+	part string
+	by   time.Duration
+}
+
+// slowPart lets the other parts of a directory get well ahead of one, as a disk that is slow all over never
+// does. Each of its syncs ends with an autopsy, since that is when the parts are furthest apart.
+func (r *run) slowPart(dice *rand.Rand) func() {
+	l := &lag{part: pick(dice, logDir, logDir, stateDir, identityFile), by: upTo(dice, time.Second)}
+	lasts, own := upTo(dice, 3*time.Second), fork(dice)
+	return func() {
+		m := pick(own, r.machines()...)
+		r.logf("the syncs of %s on %s take %v longer, for %v", l.part, m, l.by, lasts)
+		m.lag.Store(l)
+		defer m.lag.CompareAndSwap(l, nil)
 		sleep(r.ctx, lasts)
 	}
 }

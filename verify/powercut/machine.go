@@ -1,6 +1,7 @@
 package powercut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,7 +21,13 @@ import (
 
 const (
 	dataDir            = "/tenure"
-	stateDir           = dataDir + "/data/state"
+	homeDir            = dataDir + "/data"
+	asideDir           = dataDir + "/aside"
+	identityFile       = homeDir + "/identity"
+	logDir             = homeDir + "/log"
+	stateDir           = homeDir + "/state"
+	incomingDir        = homeDir + "/incoming"
+	downloading        = homeDir + "/download/partial"
 	grpcPort, raftPort = "7400", "7401"
 )
 
@@ -31,11 +39,21 @@ type machine struct {
 	name string
 	// slowBy is added to each sync, in nanoseconds.
 	slowBy atomic.Int64
+	lag    atomic.Pointer[lag]
+	hold   atomic.Pointer[hold]
 
 	mu       sync.Mutex
+	tuning   *tuning // If nil, each process draws its own.
 	volume   *volume
 	process  *process // The newest, which may be dead.
 	scrapped bool
+}
+
+// A tuning is how much log a server keeps. Zero values mean the defaults, with which a run never fills one.
+type tuning struct {
+	logLimit   int64
+	logCache   int
+	flushEvery time.Duration
 }
 
 // A process is one call of server.Run.
@@ -71,18 +89,31 @@ func (m *machine) start() {
 	p.endpoint = m.run.network.join(m.name, p)
 	m.process = p
 	m.run.count(Starts)
-	go p.serve()
+	go p.serve(*cmp.Or(m.tuning, m.run.drawTuning()))
 }
 
-func (p *process) serve() {
+func (k knobs) drawTuning() *tuning {
+	return &tuning{logLimit: k.logLimits[rand.IntN(len(k.logLimits))], logCache: k.logCache, flushEvery: k.flushEvery}
+}
+
+// retune restarts the server with a tuning that it keeps from then on.
+func (m *machine) retune(t tuning) {
+	m.stop()
+	m.mu.Lock()
+	m.tuning = &t
+	m.mu.Unlock()
+	m.start()
+}
+
+func (p *process) serve(t tuning) {
 	m, r := p.machine, p.machine.run
 	files := p.volume.mount()
 	files.before = p.beforeChange
 	files.dead = p.dead
 	err := server.Run(p.terminated, server.Options{
 		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint,
-		Disk:     disk.Disk{FS: files, FlushEvery: r.flushEvery, Fatal: p.exit},
-		LogLimit: r.logLimits[rand.IntN(len(r.logLimits))], LogCache: r.logCache, Linger: r.linger,
+		Disk:     disk.Disk{FS: files, FlushEvery: t.flushEvery, Fatal: p.exit},
+		LogLimit: t.logLimit, LogCache: t.logCache, Linger: r.linger,
 		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),
 	})
 	p.ended(err)
@@ -108,7 +139,7 @@ func (p *process) ended(err error) {
 func (p *process) beforeChange(c change) error {
 	r := p.machine.run
 	if c.call == syncCall {
-		time.Sleep(rand.N(r.syncTime(c)+1) + time.Duration(p.machine.slowBy.Load()))
+		p.awaitSync(c)
 	}
 	if !p.dead() {
 		r.beforeChange(p, c)
@@ -119,6 +150,20 @@ func (p *process) beforeChange(c change) error {
 		return syscall.EIO
 	}
 	return nil
+}
+
+// awaitSync takes as long as a sync does.
+func (p *process) awaitSync(c change) {
+	m, r := p.machine, p.machine.run
+	time.Sleep(rand.N(r.syncTime(c)+1) + time.Duration(m.slowBy.Load()))
+	if h := m.hold.Load(); h != nil && c.path == downloading {
+		h.beforeSync()
+	}
+	if l := m.lag.Load(); l != nil && strings.HasPrefix(c.path, l.part) {
+		time.Sleep(l.by)
+		r.count(SyncsOvertaken)
+		r.imagineCut(p, 0, fmt.Sprintf("just before %q, which took %v", c, l.by), r.countTrimmed)
+	}
 }
 
 // kill is SIGKILL. The kernel keeps what was written, unsynced as it is, and closes the connections.

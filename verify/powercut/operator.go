@@ -18,6 +18,9 @@ var errands = []errand{(*run).reshape, (*run).reshape, (*run).transfer, (*run).w
 
 // operate founds the cluster, and runs errands until the context ends. The last may need the storm to be over.
 func (r *run) operate(ctx context.Context) {
+	if r.foundsByHand {
+		r.foundByHand()
+	}
 	r.await("the cluster is founded", func() bool {
 		_, err := r.operator.Init(r.ctx)
 		return err == nil
@@ -31,6 +34,49 @@ func (r *run) operate(ctx context.Context) {
 		pick(dice, errands...)(r, fork(dice), voters)
 		sleep(ctx, upTo(dice, time.Second))
 	}
+}
+
+// foundByHand takes the steps of Init one at a time, and holds each answer against the disk of the server that gave it.
+func (r *run) foundByHand() {
+	founders := r.machines()
+	first := &pb.Configuration{ClusterId: "founded-by-hand", Number: 1}
+	for _, m := range founders {
+		var self *pb.Server
+		up := r.await(m.name+" answers", func() bool {
+			self = r.describe(m).GetServer()
+			return self != nil
+		})
+		if !up {
+			return
+		}
+		self.Role = pb.Voter
+		first.Servers = append(first.Servers, self)
+	}
+	for _, m := range founders {
+		r.takeStep(m, "reserved", func(ctx context.Context, server pb.ClusterServiceClient) error {
+			_, err := server.Reserve(ctx, &pb.ReserveRequest{Configuration: first})
+			return err
+		}, func(dir *datadir.Dir) bool { return dir.Identity().Configuration.GetClusterId() == first.ClusterId })
+	}
+	for _, m := range founders {
+		r.takeStep(m, "founded", func(ctx context.Context, server pb.ClusterServiceClient) error {
+			_, err := server.Found(ctx, &pb.FoundRequest{ClusterId: first.ClusterId})
+			return err
+		}, func(dir *datadir.Dir) bool { return dir.Store() != nil })
+	}
+}
+
+// takeStep repeats a call until it is acknowledged, and requires that a power cut at that moment would keep its effect.
+func (r *run) takeStep(m *machine, effect string, call func(context.Context, pb.ClusterServiceClient) error, shows func(*datadir.Dir) bool) {
+	if !r.await(m.name+" is "+effect, func() bool { return r.callAt(m, call) == nil }) {
+		return
+	}
+	r.count(FoundingsChecked)
+	r.autopsy(m, m.image(), "once it was "+effect, func(dir *datadir.Dir) {
+		if !shows(dir) {
+			r.violate(synced, "%s says that it is %s, and its disk does not", m, effect)
+		}
+	})
 }
 
 // await waits through any storm, and then for as long as its patience lasts.
@@ -191,7 +237,7 @@ func (r *run) rollBack(dice *rand.Rand, voters []*pb.Server) {
 	defer r.shelter()()
 	r.forgetHighWater()
 	ready := r.await("every voter knows that "+victim.Name+" has stored more", func() bool {
-		_, _ = r.operator.Nodes.Register(r.ctx, &pb.RegisterRequest{Node: "one-more-entry"})
+		r.addEntries(1)
 		return all(voters, func(s *pb.Server) bool { return s == victim || r.knowsOf(s.Id, victim.Id, held) })
 	})
 	if !ready {
@@ -204,18 +250,30 @@ func (r *run) rollBack(dice *rand.Rand, voters []*pb.Server) {
 	})
 }
 
+// addEntries lengthens the log by as many as get through.
+func (r *run) addEntries(n int) {
+	for range n {
+		_, _ = r.operator.Nodes.Register(r.ctx, &pb.RegisterRequest{Node: "one-more-entry"})
+	}
+}
+
 func all[T any](items []T, is func(T) bool) bool {
 	return !slices.ContainsFunc(items, func(item T) bool { return !is(item) })
 }
 
 // awaitAllApplied requires that every voter catches up, and not merely a majority.
 func (r *run) awaitAllApplied(voters []*pb.Server) {
+	for _, s := range voters {
+		r.await(s.Name+" has caught up", r.hasCaughtUp(r.machine(s.Name)))
+	}
+}
+
+// hasCaughtUp returns a test of whether a server has applied all that the leader has by now.
+func (r *run) hasCaughtUp(m *machine) func() bool {
 	var status *pb.StatusResponse
 	r.await("there is a leader", func() bool {
 		status = r.status()
 		return status != nil
 	})
-	for _, s := range voters {
-		r.await(s.Name+" has caught up", func() bool { return r.describe(r.machine(s.Name)).GetRevision() >= status.Revision })
-	}
+	return func() bool { return r.describe(m).GetRevision() >= status.GetRevision() }
 }

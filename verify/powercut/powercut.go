@@ -6,8 +6,10 @@
 //     fails, mostly just before some change to a disk (faults.go).
 //  2. Every envelope is read as it leaves (wiretap.go). Votes and acknowledgements are held against what the
 //     sender's disk would keep at that instant, and a server must be able to start from that (autopsy.go).
-//  3. The faults end, and the cluster must become whole and serve. Every key is read back, every answer is
-//     judged, and every voter's state is searched for every write.
+//  3. The faults end, and the cluster must become whole. In some runs a voter then needs one snapshot after
+//     another, and something befalls each download (straggler.go).
+//  4. The cluster must serve. Every key is read back, every answer is judged, and every voter's state is
+//     searched for every write.
 //
 // A seed chooses the knobs and the order of faults and errands. It does not replay: goroutines run on the real
 // clock, for the reason in journal/power-cuts.md. Only the waits for progress depend on speed, and each allows a minute.
@@ -34,6 +36,7 @@ const (
 	linearizable = "linearizable answers"
 	oneLeader    = "one leader a term"
 	oneValue     = "one value an index"
+	forwards     = "a snapshot takes no state back"
 	diskChecked  = "a restarted disk is checked first"
 	honestDisk   = "an honest server keeps its place"
 	keepsRunning = "a server starts and keeps running"
@@ -69,6 +72,8 @@ type knobs struct {
 	maxDownloadSync time.Duration
 	logLimits       []int64 // Each process draws one.
 	logCache        int
+	// Whether the founding's steps are checked one by one, and whether a voter is stranded after the storm.
+	foundsByHand, strands bool
 }
 
 func drawKnobs(dice *rand.Rand) knobs {
@@ -84,6 +89,8 @@ func drawKnobs(dice *rand.Rand) knobs {
 		logLimits:       pick(dice, []int64{4 << 10}, []int64{32 << 10}, []int64{4 << 10, 1 << 20}),
 		logCache:        pick(dice, 1<<10, 1<<10, 1<<20),
 		maxDownloadSync: pick(dice, 1*ms, 20*ms, 100*ms),
+		foundsByHand:    pick(dice, false, true),
+		strands:         pick(dice, false, true),
 	}
 }
 
@@ -164,21 +171,25 @@ func (r *run) play(storm time.Duration) {
 	var busy sync.WaitGroup
 	busy.Go(func() { r.work(stormy) })
 	busy.Go(func() { r.operate(stormy) })
-	var watches []*watch
+	var watches, resumed []*watch
 	busy.Go(func() { watches = r.watch(stormy) })
+	busy.Go(func() { resumed = r.watchFromThePast(stormy) })
 	r.storm(stormy)
 	r.shelter()
 	r.logf("the faults are over")
 	busy.Wait()
 
 	voters := r.awaitWhole()
+	if r.strands && voters != nil {
+		r.strand(voters)
+	}
 	r.readBack()
 	r.awaitAllApplied(voters)
 	if r.ctx.Err() != nil {
 		return
 	}
 	r.judge()
-	r.checkWatches(watches)
+	r.checkWatches(append(watches, resumed...))
 	for _, s := range voters {
 		busy.Go(func() {
 			m := r.machine(s.Name)
@@ -206,7 +217,7 @@ func (r *run) violate(promise, format string, args ...any) {
 }
 
 // Each part of a run draws from a stream of its own, so that what it draws does not depend on the others' pace.
-const knobStream, faultStream, errandStream, loadStream = 0, 1, 2, 3
+const knobStream, faultStream, errandStream, loadStream, strandingStream, watchStream = 0, 1, 2, 3, 4, 5
 
 func (r *run) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(r.seed, stream)) }
 

@@ -8,7 +8,7 @@ import (
 	"tenure/verify/history"
 )
 
-// A watch is what a watcher was told, from its opening list for as long as it could resume.
+// A watch is what a watcher was told, from its opening list or an earlier revision, for as long as it could resume.
 type watch struct {
 	after, through uint64            // Revisions.
 	holders        map[uint64]string // By token, which is the revision of its grant.
@@ -19,12 +19,40 @@ func (r *run) watch(ctx context.Context) (watches []*watch) {
 	for ; ctx.Err() == nil; sleep(ctx, 50*time.Millisecond) {
 		w := &watch{holders: map[uint64]string{}}
 		watches = append(watches, w)
-		_ = r.operator.Conn.Watch(ctx, "", 0, func(news *pb.WatchResponse) error {
-			r.takeNews(w, news)
-			return nil
-		})
+		r.follow(ctx, w)
 	}
 	return watches
+}
+
+// watchFromThePast is routers that come back after an absence of any length. A server may refuse them, but the
+// one that follows all the time is never behind enough to show whether it should have.
+func (r *run) watchFromThePast(ctx context.Context) (watches []*watch) {
+	const stay = 100 * time.Millisecond
+	dice := r.dice(watchStream)
+	for ; ctx.Err() == nil; sleep(ctx, 2*stay) {
+		latest := r.status().GetRevision()
+		if latest == 0 {
+			continue
+		}
+		after := 1 + dice.Uint64N(latest)
+		w := &watch{after: after, through: after, holders: map[uint64]string{}}
+		brief, cancel := context.WithTimeout(ctx, stay)
+		r.follow(brief, w)
+		cancel()
+		if w.through > after {
+			r.count(WatchesResumed)
+			watches = append(watches, w)
+		}
+	}
+	return watches
+}
+
+// follow returns when the context ends or the watch is refused.
+func (r *run) follow(ctx context.Context, w *watch) {
+	_ = r.operator.Conn.Watch(ctx, "", w.through, func(news *pb.WatchResponse) error {
+		r.takeNews(w, news)
+		return nil
+	})
 }
 
 func (r *run) takeNews(w *watch, news *pb.WatchResponse) {

@@ -189,7 +189,7 @@ func (l *Ledger) proposed(h *host, e *raftpb.Entry) {
 
 func (l *Ledger) checkNewcomers(leader *host, term uint64) {
 	// The leader cannot have watched while it was paused, nor can it know what a later one has committed.
-	since := leader.runningTime() - maxNewcomerLag - 8*(l.world.slowest+l.world.frozen)
+	since := leader.runningTime() - maxNewcomerLag - 12*(l.world.slowest+l.world.frozen)
 	due := sort.Search(len(l.committed), func(i int) bool { return l.committed[i].at > since || l.committed[i].term > term })
 	for _, s := range l.Config().Servers {
 		if s.Joining && l.stores[s.Id] < uint64(max(due-1, 1)) {

@@ -9,7 +9,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
-	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
@@ -42,13 +41,16 @@ func (t *Timer) standing() bool {
 	}
 	config := t.peers.Applied()
 	wait := t.disks.QuorumDelay(config, t.mayYetVote)
-	steady := func(id uint64) bool { return t.supports(id) && t.steady(id, t.campaignedAt) }
+	steady := func(id uint64) bool { return t.supports(id) && t.steady(id) }
 	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, steady))
 }
 
-// steady reports whether a server has not restarted since then. One that keeps doing so is in touch for much of the
-// time, and of no use.
-func (t *Timer) steady(id uint64, since mono.Instant) bool { return t.peers.Get(id).MetAt <= since }
+// steady reports whether a server has been up for a while, or since before we campaigned. One that keeps
+// restarting is in touch for much of the time, and of no use.
+func (t *Timer) steady(id uint64) bool {
+	metAt := t.peers.Get(id).MetAt
+	return metAt <= t.campaignedAt || t.env.Since(metAt) >= timing.RestartGrace
+}
 
 // claim says what others should defer to, and how long a write would wait if we led.
 func (t *Timer) claim() (claim wire.Gossip_Claim, commit time.Duration) {

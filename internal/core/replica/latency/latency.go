@@ -28,6 +28,7 @@ type Gauge struct {
 	state *applier.Applier
 
 	syncs         syncTimes
+	tickedAt      mono.Instant
 	pauses        pauses
 	watchedWait   time.Duration // How much of the present wait this process has been running for.
 	stopping      bool
@@ -40,6 +41,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 
 // Tick takes the time since the last tick.
 func (g *Gauge) Tick(gap time.Duration) {
+	g.tickedAt = g.env.Now
 	g.pauses.note(g.env.Now, gap)
 	g.watchedWait = min(g.Wait(), g.watchedWait+min(gap, 4*timing.Tick))
 }
@@ -70,13 +72,14 @@ func (g *Gauge) Wait() time.Duration {
 // Stuck tells a log that has stopped from one that is slow.
 func (g *Gauge) Stuck() bool { return g.logWait() > timing.Stall+SlowerBy*g.syncs.usual }
 
-// Proven is the delay that may be held against this server. A wait counts only while the process runs, since
-// its end may be waiting to be read. A server that is stopping is as good as stalled.
+// Proven is the delay that may be held against this server. A wait does not count while the process is paused,
+// since its end may be waiting to be read, but two pauses are all that it can have been held up by. A server that is stopping is as good as stalled.
 func (g *Gauge) Proven() time.Duration {
 	if g.stopping {
 		return timing.Stall + g.env.Since(g.stoppingSince)
 	}
-	return min(g.Wait(), g.watchedWait)
+	wait := g.Wait()
+	return max(min(wait, g.watchedWait), wait-2*max(g.pauses.longest(), g.env.Since(g.tickedAt)))
 }
 
 // Delay is how long a server may well keep a write waiting.

@@ -64,3 +64,5 @@ func (p *pauses) usual(now mono.Instant) time.Duration {
 	}
 	return shortest
 }
+
+func (p *pauses) longest() time.Duration { return slices.Max(p.recent[:]) }

@@ -10,7 +10,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/timing"
 )
 
@@ -62,10 +61,11 @@ func (f *followers) keepsUp(id uint64) bool {
 	return is
 }
 
-// maxLag asks of a server that it does not fall behind, and not that it is quick.
+// maxLag asks of a server that it does not fall behind, and not that it is quick. One that is being
+// probed takes an entry in about four syncs.
 func (f *followers) maxLag(id uint64) time.Duration {
 	sync := max(f.Disks.UsualCommit(), f.Disks.UsualSync(id))
-	return max(membership.MaxLag, latency.SlowerBy*sync)
+	return max(membership.MaxLag, 6*sync)
 }
 
 // lag says how long ago the commit index passed a position, up to about a minute. If that was before

@@ -61,13 +61,13 @@ func (t *Table) Tick(retired bool) (due bool) {
 }
 
 // Gossip sends each server what the replica has to tell it, if that is due, and reports whether it was.
-func (t *Table) Gossip(leading bool, tell func(*Peer, *wire.Gossip)) bool {
+func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 	if !t.gossipDue || t.known == nil {
 		return false
 	}
 	t.gossipDue = false
 	t.gossipAt = t.env.Now
-	for _, s := range t.involved(leading) {
+	for _, s := range t.involved(member) {
 		t.Get(s.Id).owed = true
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
@@ -84,11 +84,11 @@ func (t *Table) Gossip(leading bool, tell func(*Peer, *wire.Gossip)) bool {
 }
 
 // involved returns the servers to gossip with.
-func (t *Table) involved(leading bool) []*pb.Server {
+func (t *Table) involved(member bool) []*pb.Server {
 	switch {
 	case t.applied != nil && t.applied.Config().Number == t.known.Number:
 		return t.applied.Involved()
-	case leading: // It counts by the configuration that it has applied, and may need any voter of that.
+	case member: // It counts by the configuration that it has applied, and may need any voter of that.
 		return slices.Concat(t.known.Servers, t.applied.Involved())
 	}
 	return t.known.Servers

@@ -24,6 +24,7 @@ type adaptiveTimeout struct {
 	base      time.Duration
 	stretched time.Duration // As of learntAt.
 	learntAt  mono.Instant
+	grownAt   mono.Instant
 	life      time.Duration
 }
 
@@ -39,13 +40,16 @@ func (t *adaptiveTimeout) learn(now mono.Instant, silence time.Duration) {
 		return // It gives no reason to keep the present stretch.
 	}
 	most := current * 7 / 6
-	if now.Add(-silence) < t.learntAt {
+	if now.Add(-silence) < t.grownAt {
 		most = current // It has been counted, as the silence of some other server.
 	}
 	if silence < maxHiccup {
 		most = max(most, timing.MaxStretchAtOnce*t.base)
 	}
 	t.stretched = max(current, min(enough, most))
+	if t.stretched > current {
+		t.grownAt = now
+	}
 	t.learntAt = now
 	t.life = 4 * silence
 }

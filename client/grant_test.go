@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
@@ -178,6 +180,23 @@ func TestABareReleaseCannotGoRoundALease(t *testing.T) {
 	op := &client.Op{Call: release}
 	node.Submit(op)
 	wantError(t, op.Err, client.ErrInvalid)
+	check(t, node.Check(patient(t), "s", lease.Token()))
+}
+
+func TestNoBareCallWinsOrEndsALeaseBehindTheNodesBack(t *testing.T) {
+	node := newCluster(t).join(t, unhurried)
+	lease := acquire(t, node, "s")
+	name, incarnation, ttl := node.Name(), node.Incarnation(), durationpb.New(time.Minute)
+	for _, call := range []*pb.Call{
+		{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: "t", Node: name, Incarnation: incarnation, Ttl: ttl}}},
+		{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{Shards: []string{"t"}, Node: name, Incarnation: incarnation, Ttl: ttl, RequestId: 1}}},
+		{Request: &pb.Call_Deregister{Deregister: &pb.DeregisterRequest{
+			Node: name, Incarnation: incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true},
+		}}},
+	} {
+		_, err := node.Do(patient(t), call)
+		wantError(t, err, client.ErrInvalid)
+	}
 	check(t, node.Check(patient(t), "s", lease.Token()))
 }
 

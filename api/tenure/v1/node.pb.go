@@ -291,7 +291,8 @@ type HeartbeatRequest struct {
 	Tokens []uint64 `protobuf:"varint,3,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	// Renew every lease of the incarnation, named or not, at a cost that does not depend on how many there are.
 	// It cannot bring back one that has expired. So the caller may count it only for leases whose time has not run out
-	// when the answer arrives, and must name any other before it uses that again.
+	// when the answer arrives, and must name any other before it uses that again. It must also know of every lease that is
+	// acquired under its incarnation, or it will take that one for an orphan.
 	KeepAll bool `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
 	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans.
 	Complete *TokenRange `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
@@ -434,7 +435,9 @@ type HeartbeatResponse struct {
 	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever: send a complete list.
 	TokenSum uint64 `protobuf:"varint,2,opt,name=token_sum,json=tokenSum,proto3" json:"token_sum,omitempty"`
 	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Release them.
-	Orphans       []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
+	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
+	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named.
+	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +491,13 @@ func (x *HeartbeatResponse) GetOrphans() []*HeartbeatResponse_Orphan {
 		return x.Orphans
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 type Candidacy struct {
@@ -1071,11 +1081,12 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbb\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xcf\x01\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x03(\x04R\x05stale\x12\x1b\n" +
 	"\ttoken_sum\x18\x02 \x01(\x04R\btokenSum\x12=\n" +
-	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x1a4\n" +
+	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\bR\x04kept\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"S\n" +

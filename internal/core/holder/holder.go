@@ -177,10 +177,23 @@ func (n *Node) refusal(now mono.Instant, op *Op, before state) error {
 	if _, renewing := n.leases.Find(Token(op.Call.GetRelease().GetToken())); renewing {
 		return pb.Refuse(pb.Reason_INVALID, "the node is acting on that token; release it through its lease")
 	}
+	if n.bypassesBook(op.Call) {
+		return pb.Refuse(pb.Reason_INVALID, "the node must know of every lease that it has; use Acquire, Stand or Close")
+	}
 	if refusal := n.calls.Refusal(now, op); refusal != nil {
 		return refusal
 	}
 	return nil
+}
+
+// bypassesBook reports whether a call would win or end this node's leases without the Book's knowing. One that it
+// won would be released as an orphan, and those that it ended would still be acted on.
+func (n *Node) bypassesBook(call *pb.Call) bool {
+	if call.GetAcquire() == nil && call.GetAccept() == nil && call.GetDeregister() == nil {
+		return false
+	}
+	name, incarnation := call.Actor()
+	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
 }
 
 // Abandon finishes an Op whose caller no longer waits. A release or a change of candidacies goes

@@ -337,7 +337,7 @@ func (w *world) reflex(state string, view *pb.View, call *pb.Call) *pb.Answer {
 }
 
 func (w *world) heartbeat(r *pb.HeartbeatRequest) *pb.Answer {
-	response := &pb.HeartbeatResponse{Stale: slices.DeleteFunc(slices.Clone(r.Tokens), func(t uint64) bool { return w.live[t] != "" })}
+	response := &pb.HeartbeatResponse{Kept: r.KeepAll, Stale: slices.DeleteFunc(slices.Clone(r.Tokens), func(t uint64) bool { return w.live[t] != "" })}
 	for _, token := range slices.Sorted(maps.Keys(w.live)) {
 		response.TokenSum += token
 		if r.Complete != nil && r.Complete.Has(token) && !slices.Contains(r.Tokens, token) {

@@ -29,6 +29,7 @@ type Office struct {
 	// A renewal waits for those, and for no others, so it does not wait for a disk.
 	ending   map[Token]int
 	changing map[string]int
+	dying    map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	lifting  bool
 	backlog  backlog
 
@@ -38,12 +39,17 @@ type Office struct {
 	expiringLeases int
 }
 
+type process struct {
+	node        string
+	incarnation uint64
+}
+
 // TakeOffice costs a step for each node, and none for a shard.
 func (t *Table) TakeOffice(now mono.Instant) *Office {
 	if t.office != nil {
 		panic("a leader takes office before the last has left")
 	}
-	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, expiring: map[string]int{}}
+	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
 	t.office.backlog = newBacklog()
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
@@ -96,7 +102,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case call.GetRegister() != nil:
 		add(o.changing, call.GetRegister().Node, by)
 	case call.GetDeregister() != nil:
-		add(o.changing, call.GetDeregister().Node, by)
+		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetClear() != nil:
@@ -131,10 +137,15 @@ func (n *Node) silentAfter() mono.Instant {
 	return n.heard.Add(interval + max(interval, maxCredit))
 }
 
+// inFlux reports whether a proposal may yet change an incarnation's standing.
+func (o *Office) inFlux(node string, incarnation uint64) bool {
+	return o.changing[node] > 0 || o.dying[process{node, incarnation}] > 0
+}
+
 // hear notes a sign of life, and returns the node if its leases may be renewed now. With neither a node
 // nor a refusal, the call must wait for a proposal.
 func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node, *pb.Refusal) {
-	if o.changing[node] > 0 {
+	if o.inFlux(node, incarnation) {
 		return nil, nil
 	}
 	n, refusal := o.Current(node, incarnation)
@@ -180,6 +191,7 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 	if r.KeepAll {
 		// This need not wait for a release or an expiry: by the time that one is proposed, the holder has stopped.
 		n.kept = now
+		response.Kept = true
 		response.TokenSum = n.tokenSum
 	}
 	if r.Complete != nil {

@@ -89,7 +89,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 			o.proposeExpiry(now, n)
 			swept += len(n.Held)
 		}
-		if n.silent(now) && n.expected() && !slowLog && o.changing[n.Name] == 0 {
+		if n.silent(now) && n.expected() && !slowLog && !o.inFlux(n.Name, n.Incarnation) {
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}

@@ -1,6 +1,6 @@
 // Package datadir owns a server's directory, and decides whether what is in it may be trusted.
 //
-//	tenure-format-2    empty; its name is the format's version, and its lock is the directory's
+//	tenure-format-N    empty; its name is the format's version, and its lock is the directory's
 //	data/              everything that belongs to one server id
 //	  identity         the id, and a seal that a copy of the file does not match
 //	  log/  state/     state/ is absent until the server founds or joins a cluster

@@ -81,7 +81,7 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 		o.effect = granted
 	case *pb.Call_Accept:
 		o = s.accept(p, r.Accept)
-		o.effect = granted
+		o.effect = granted && s.winsAfresh(identify(call), r.Accept.Shards)
 	case *pb.Call_Release:
 		o = s.release(p, r.Release)
 	case *pb.Call_Put:
@@ -102,6 +102,16 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 		s.copiesOf(last.request).effects++
 		s.checkEffects(call, last.request)
 	}
+}
+
+// winsAfresh reports whether a copy of an accept that has just won something counts as another effect. Two copies
+// may each win some of its shards, and only to win one of them twice is to take effect twice.
+func (s *Spec) winsAfresh(request string, shards []string) bool {
+	c, before := s.copiesOf(request), s.steps[len(s.steps)-2].revision
+	won := slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return s.latest().leases[shard].token <= before })
+	afresh := c.won == nil || slices.ContainsFunc(won, func(shard string) bool { return slices.Contains(c.won, shard) })
+	c.won = append(c.won, won...)
+	return afresh
 }
 
 func (s *Spec) register(r *pb.RegisterRequest) outcome {

@@ -75,6 +75,7 @@ type tenure struct {
 type copies struct {
 	sent, refused, effects int
 	firstArrived           time.Duration
+	won                    []string // The shards that an accept has been granted.
 }
 
 // New returns a spec that reports each broken promise to violate.

@@ -137,7 +137,7 @@ func (s *state) renews(p process, a *pb.Answer, rightResponse bool) bool {
 }
 
 func (s *state) heartbeat(p process, r *pb.HeartbeatRequest) *pb.HeartbeatResponse {
-	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens)}
+	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens), Kept: r.KeepAll}
 	for shard, l := range s.leases {
 		if l.by == p && r.KeepAll {
 			response.TokenSum += l.token

@@ -229,7 +229,7 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 			resumed = append(resumed, l.Lease)
 		}
 	}
-	if beat.KeepAll {
+	if beat.KeepAll && response.GetKept() {
 		b.keep(now, until)
 	}
 	return resumed

@@ -143,7 +143,7 @@ func (a *adversary) keepAll() {
 		if a.leader.live != 0 {
 			a.leader.grant(a.now)
 		}
-		a.may(func() { a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{}) })
+		a.may(func() { a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{Kept: true}) })
 	})
 }
 
@@ -193,5 +193,17 @@ func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {
 		if seen[c] < 100 {
 			t.Errorf("only %d leases were %v", seen[c], c)
 		}
+	}
+}
+
+func TestAHeartbeatKeepsNothingUnlessTheServerSaysSo(t *testing.T) {
+	var events []leases.Event
+	book := leases.New(leases.Terms{TTL: time.Second}, &events)
+	book.Seek("s")
+	book.Take(0, leases.Grant{Lease: leases.Lease{Shard: "s", Token: 1}})
+	half := mono.Instant(500 * time.Millisecond)
+	book.Renewed(half, half, &pb.HeartbeatRequest{KeepAll: true}, nil)
+	if _, held := book.Held(2*half, "s"); held {
+		t.Error("a server that knows nothing of keep_all has kept the lease")
 	}
 }

@@ -143,7 +143,9 @@ func (a *adversary) keepAll() {
 		if a.leader.live != 0 {
 			a.leader.grant(a.now)
 		}
-		a.may(func() { a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{Kept: true}) })
+		a.may(func() {
+			a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{Kept: true})
+		})
 	})
 }
 

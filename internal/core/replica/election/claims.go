@@ -41,15 +41,8 @@ func (t *Timer) standing() bool {
 	}
 	config := t.peers.Applied()
 	wait := t.disks.QuorumDelay(config, t.mayYetVote)
-	steady := func(id uint64) bool { return t.supports(id) && t.steady(id) }
+	steady := func(id uint64) bool { return t.supports(id) && !t.peers.Flapping(id) }
 	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, steady))
-}
-
-// steady reports whether a server has been up for a while, or since before we campaigned. One that keeps
-// restarting is in touch for much of the time, and of no use.
-func (t *Timer) steady(id uint64) bool {
-	metAt := t.peers.Get(id).MetAt
-	return metAt <= t.campaignedAt || t.env.Since(metAt) >= timing.RestartGrace
 }
 
 // claim says what others should defer to, and how long a write would wait if we led.

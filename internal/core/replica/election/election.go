@@ -136,7 +136,7 @@ func (t *Timer) watchQuorum() {
 		switch p := t.peers.Get(id); {
 		case id == t.env.ID:
 			return 0
-		case t.raft.Leads() && !t.steady(id):
+		case t.raft.Leads() && t.peers.Flapping(id):
 		case p.TouchedAt != 0:
 			return t.env.Since(p.TouchedAt)
 		}

@@ -58,6 +58,8 @@ type Peer struct {
 	hungUp  bool   // It has closed its connection since.
 	owed    bool   // It is owed gossip, whether or not it is a member.
 
+	restartedAt [2]mono.Instant // The last two times, the newer first.
+
 	stranger   *pb.Server
 	strangerAt mono.Instant
 
@@ -121,6 +123,9 @@ func (t *Table) Hear(e *wire.Envelope, leader uint64) (p *Peer, restarted bool) 
 }
 
 func (t *Table) meet(p *Peer, boot uint64) {
+	if p.Boot != 0 {
+		p.restartedAt = [2]mono.Instant{t.env.Now, p.restartedAt[0]}
+	}
 	p.Boot = boot
 	p.MetAt = t.env.Now
 	p.Gossip = nil
@@ -173,6 +178,12 @@ func (t *Table) LatelyInTouch(id uint64) bool {
 func (t *Table) InTouch(id uint64) bool {
 	p := t.Get(id)
 	return id == t.env.ID || p.TouchedAt != 0 && !p.hungUp && t.env.Since(p.TouchedAt) <= t.Timeout()+t.gap
+}
+
+// Flapping reports whether a server keeps restarting. It is then in touch for much of the time, and of no use.
+func (t *Table) Flapping(id uint64) bool {
+	at := t.Get(id).restartedAt
+	return at[1] != 0 && at[0].Sub(at[1]) < 2*timing.RestartGrace && t.env.Since(at[0]) < timing.RestartGrace
 }
 
 // Removed reports whether a server is out of the cluster for good.

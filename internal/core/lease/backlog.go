@@ -9,20 +9,27 @@ type Backlog struct {
 }
 
 type backlog struct {
-	weight  int
-	asking  map[string]int // Accepts and acquires, by node.
-	accepts map[acceptID]int
+	weight int
+	asking map[string]int // Accepts and acquires, by node.
+	bulk   map[bulkID]int
 }
 
-// An acceptID is what all copies of an accept have in common.
-type acceptID struct {
-	node                 string
-	incarnation, request uint64
+// A bulkID is what all copies of an accept or a stand have in common. Those are the calls that can name thousands of
+// shards. It is zero for any other call, and for one whose copies cannot be told from new calls.
+type bulkID struct {
+	node                       string
+	incarnation, accept, stand uint64
 }
 
-func idOf(r *pb.AcceptRequest) acceptID { return acceptID{r.Node, r.Incarnation, r.RequestId} }
+func bulkIDOf(call *pb.Call) bulkID {
+	id := bulkID{accept: call.GetAccept().GetRequestId(), stand: call.GetStand().GetRequestId()}
+	if id != (bulkID{}) {
+		id.node, id.incarnation = call.Actor()
+	}
+	return id
+}
 
-func newBacklog() backlog { return backlog{asking: map[string]int{}, accepts: map[acceptID]int{}} }
+func newBacklog() backlog { return backlog{asking: map[string]int{}, bulk: map[bulkID]int{}} }
 
 func (b *backlog) count(call *pb.Call, by int) {
 	if kind := call.Kind(); call != nil && kind.Class == pb.Grants {
@@ -32,8 +39,8 @@ func (b *backlog) count(call *pb.Call, by int) {
 		node, _ := call.Actor()
 		add(b.asking, node, by)
 	}
-	if accept := call.GetAccept(); accept != nil {
-		add(b.accepts, idOf(accept), by)
+	if id := bulkIDOf(call); id != (bulkID{}) {
+		add(b.bulk, id, by)
 	}
 }
 
@@ -43,18 +50,31 @@ func (o *Office) Backlog() Backlog { return Backlog{o.backlog.weight, len(o.back
 // Accepting reports whether an accept or an acquire of the node's is on its way through the log.
 func (o *Office) Accepting(n *Node) bool { return o.backlog.asking[n.Name] > 0 }
 
-// Repeats reports whether an accept is plainly a copy of one that is in the log. Copies come when the log is slow, so
-// they are kept out of it, and wait for Recall. One that this misses is judged by the log like the first.
-func (o *Office) Repeats(r *pb.AcceptRequest) bool {
-	n, _ := o.Current(r.Node, r.Incarnation)
-	return n != nil && (o.backlog.accepts[idOf(r)] > 0 || len(r.Shards) > 0 && o.Shard(o.shardIDs[r.Shards[0]]).wonBy(n, r))
+// Repeats reports whether a call is plainly a copy of an accept or a stand that is in the log. Copies come when the
+// log is slow, so they are kept out of it, and wait for Recall. One that this misses is judged by the log like the first.
+func (o *Office) Repeats(call *pb.Call) bool {
+	id := bulkIDOf(call)
+	n, _ := o.Current(id.node, id.incarnation)
+	switch shards := call.GetAccept().GetShards(); {
+	case n == nil:
+		return false
+	case o.backlog.bulk[id] > 0:
+		return true
+	case len(shards) > 0:
+		return o.Shard(o.shardIDs[shards[0]]).wonBy(n, call.GetAccept())
+	}
+	return id.stand != 0 && id.stand == n.LastStand
 }
 
-// Recall answers an accept that Repeats with what the earlier copy won. It returns nil if the call must wait for that
+// Recall answers a call that Repeats with what the earlier copy did. It returns nil if the call must wait for that
 // to be applied.
-func (o *Office) Recall(r *pb.AcceptRequest) *pb.Answer {
-	if o.backlog.accepts[idOf(r)] > 0 {
+func (o *Office) Recall(call *pb.Call) *pb.Answer {
+	r := call.GetAccept()
+	switch {
+	case o.backlog.bulk[bulkIDOf(call)] > 0:
 		return nil
+	case r == nil:
+		return &pb.Answer{}
 	}
 	n := o.NodeNamed(r.Node)
 	tokens := make([]uint64, len(r.Shards))

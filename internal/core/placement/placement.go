@@ -41,7 +41,7 @@ type Chooser struct {
 	office *lease.Office
 	// Whether a notice for the node has anywhere to go.
 	reachable func(lease.NodeID) bool
-	surveyed  lease.ShardID // The shards above this have not been looked at since the election.
+	unseen    lease.ShardID // The shards up to this one were there at the election, and have yet to be surveyed.
 
 	vacancies vacancies
 	// A vacancy that has no bids is in one of these: it has nobody to ask, or it is about to ask.
@@ -66,7 +66,7 @@ type wait struct {
 
 // New returns a Chooser that will find the table's vacancies and moves over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
-	return &Chooser{office: office, reachable: reachable, meter: meter{keptUpAt: now}, moving: map[lease.ShardID]bool{}}
+	return &Chooser{office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now}, moving: map[lease.ShardID]bool{}}
 }
 
 // Changed takes note of applied commands.
@@ -127,12 +127,13 @@ func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Noti
 	}
 }
 
-// survey reviews the next shards that were there before this leader. A later one is reviewed by Changed first.
+// survey reviews the next few of the shards that were there before this leader.
 func (c *Chooser) survey(now mono.Instant) {
-	for budget := sliceSize * skipsPerStep; budget > 0 && c.surveyed < c.office.LastShard(); budget-- {
-		c.surveyed++
-		if s := c.office.Shard(c.surveyed); (vacant(s) || s.Successor != 0) && c.vacancies.at(c.surveyed) == nil {
-			c.review(now, c.surveyed, true, 0)
+	for budget := sliceSize * skipsPerStep; budget > 0 && c.unseen > 0; budget-- {
+		id := c.unseen
+		c.unseen--
+		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0) && c.vacancies.at(id) == nil {
+			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		}
 	}

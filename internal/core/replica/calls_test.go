@@ -90,8 +90,8 @@ func (s *script) call(node string, c command) *pb.Call {
 		return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: node, Incarnation: incarnation, Tokens: []uint64{s.token}}}}
 	case "release":
 		return &pb.Call{Request: &pb.Call_Release{Release: &pb.ReleaseRequest{Shard: shard, Token: s.token, Node: node, Incarnation: incarnation}}}
-	case "stand": // [step=N]: for as many shards as one call may name, or every Nth of those. The names are long.
-		r := &pb.StandRequest{Node: node, Incarnation: incarnation}
+	case "stand": // [step=N] [id=REQUEST]: for as many shards as one call may name, or every Nth of those. The names are long.
+		r := &pb.StandRequest{Node: node, Incarnation: incarnation, RequestId: s.number(c.options["id"])}
 		for i := 0; i < pb.MaxShards; i += int(max(1, s.number(c.options["step"]))) {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("%0250d", i), Unfit: true})
 		}

@@ -15,8 +15,7 @@ const rememberedRegistrations = 16
 // memory is what the model knows of earlier requests, in order to recognize their copies.
 type memory struct {
 	registrations map[string][]registration // By node.
-	lastStand     map[process]uint64
-	receipts      map[numbered]uint64 // The revision of a write, or zero if its condition failed.
+	receipts      map[numbered]uint64       // The revision of a write, or zero if its condition failed.
 	settledBelow  map[process]uint64
 }
 
@@ -28,7 +27,7 @@ type numbered struct {
 }
 
 func newMemory() memory {
-	return memory{map[string][]registration{}, map[process]uint64{}, map[numbered]uint64{}, map[process]uint64{}}
+	return memory{map[string][]registration{}, map[numbered]uint64{}, map[process]uint64{}}
 }
 
 // An outcome is whether a call took effect, and what it may be answered beyond what some state gives.
@@ -178,12 +177,14 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 	switch {
 	case !st.current(p):
 		return refusedAs(pb.Reason_STALE_INCARNATION)
-	case r.RequestId != 0 && r.RequestId == s.lastStand[p]:
+	case r.RequestId != 0 && r.RequestId == st.nodes[p.name].lastStand:
 		return outcome{allows: succeeded}
-	case r.RequestId != 0 && r.RequestId < s.lastStand[p]:
+	case r.RequestId != 0 && r.RequestId < st.nodes[p.name].lastStand:
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
-	s.lastStand[p] = max(s.lastStand[p], r.RequestId)
+	n := st.nodes[p.name]
+	n.lastStand = max(n.lastStand, r.RequestId)
+	st.nodes[p.name] = n
 	for _, shard := range r.Withdrawn {
 		st.withdraw(candidacy{shard, p.name})
 	}

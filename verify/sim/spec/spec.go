@@ -152,8 +152,12 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 	return false
 }
 
-// recalls reports whether a is the answer to an accept that tells of just those leases that its copies have won.
+// recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that tells of
+// just those leases that its copies have won.
 func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
+	if id := call.GetStand().GetRequestId(); id != 0 {
+		return st.current(actor(call)) && id == st.nodes[call.GetStand().Node].lastStand && a.GetRefusal() == nil
+	}
 	r := call.GetAccept()
 	tokens := a.GetAccept().GetTokens()
 	return r != nil && st.current(actor(call)) && len(tokens) > 0 && slices.Max(tokens) > 0 &&

@@ -34,6 +34,7 @@ type node struct {
 	address, zone string
 	drained       bool
 	deregistered  bool
+	lastStand     uint64
 	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
 }
 

@@ -71,8 +71,8 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 	switch req := c.Request.(type) {
 	case *pb.Call_Acquire:
 		return d.mayGrant(req.Acquire)
-	case *pb.Call_Accept:
-		return !d.office.Repeats(req.Accept)
+	case *pb.Call_Accept, *pb.Call_Stand:
+		return !d.office.Repeats(c.Call)
 	case *pb.Call_Release: // Once proposed it holds up the lease's renewals, so it must come from the holder.
 		return d.office.Fence(req.Release) == nil
 	case *pb.Call_Move:
@@ -158,8 +158,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.answerOrBlock(c, d.office.Renew(d.now(), c.Call))
 	case *pb.Call_Acquire:
 		d.acquire(c, req.Acquire)
-	case *pb.Call_Accept:
-		d.accept(c, req.Accept)
+	case *pb.Call_Accept, *pb.Call_Stand:
+		d.recallOrPropose(c)
 	case *pb.Call_Bid:
 		d.Requests.Answer(c, &pb.Answer{})
 	case *pb.Call_Release:
@@ -204,9 +204,9 @@ func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {
 	}
 }
 
-func (d *desk) accept(c *requests.Call, req *pb.AcceptRequest) {
-	if d.office.Repeats(req) {
-		d.answerOrBlock(c, d.office.Recall(req))
+func (d *desk) recallOrPropose(c *requests.Call) {
+	if d.office.Repeats(c.Call) {
+		d.answerOrBlock(c, d.office.Recall(c.Call))
 	} else {
 		d.propose(c)
 	}

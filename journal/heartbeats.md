@@ -80,3 +80,10 @@ a fifth of a ttl, for twice the heartbeats, and `Tuning.HeartbeatInterval` is th
 
 How near nodes come to lapsing is reported by the nodes. The leader could have timed the gaps between heartbeats, but it starts every count again when it
 takes office, and so would have missed the gaps that matter most.
+
+## What the simulator found
+
+Two faults, both in the new checks. One took a lease for an orphan because it asked only the newest process of that name, and an older one had registered last.
+The other required the sum and the orphans to be linearizable. A leader whose log had stalled answered without a grant that its followers had committed.
+Waiting for that would put heartbeats behind the disk, for the sake of a hint that the next heartbeat repeats. So the contract now says that they may lag, and the
+check requires them to be exactly those of the answer's revision. Which named tokens are stale is checked as before.

@@ -435,6 +435,7 @@ type HeartbeatResponse struct {
 	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever: send a complete list.
 	TokenSum uint64 `protobuf:"varint,2,opt,name=token_sum,json=tokenSum,proto3" json:"token_sum,omitempty"`
 	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Release them.
+	// Like the sum, they may not yet show a grant, release or expiry of which the caller has not been told.
 	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named.
 	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`

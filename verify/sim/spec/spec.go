@@ -16,6 +16,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -137,6 +138,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 		s.violate(rightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
 	case !s.explains(w, a):
 		s.violate(rightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
+	case reason == 0 && !s.tallies(w.call, a):
+		s.violate(rightAnswer, "{%v} was answered {%v}, in the state\n%#v", w.call, a, s.steps[s.stepAt(a.Revision)].state)
 	case reason == 0:
 		s.notePromises(now, w, a)
 	}
@@ -168,6 +171,17 @@ func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 			}
 			return token == l.token || token == 0 && st.nodes[r.Node].lastAcquire > r.RequestId // An acquire has renewed it since.
 		})
+}
+
+// tallies reports whether a heartbeat's sum and orphans are those of the very revision that it was answered at. They need
+// not be the latest, since a heartbeat waits for no grant or release, but they are no older than its caller has seen.
+func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
+	r := call.GetHeartbeat()
+	if r == nil {
+		return true
+	}
+	want := s.steps[s.stepAt(a.Revision)].heartbeat(actor(call), r)
+	return a.Revision >= call.SeenRevision && proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), want)
 }
 
 // notePromises takes a success. A caller counts a ttl from before the call arrived, so it may act until then.

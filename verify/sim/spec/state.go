@@ -93,7 +93,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	p, reason := actor(call), a.GetRefusal().GetReason()
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
-		return s.renews(p, a, proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), s.heartbeat(p, r.Heartbeat)))
+		return s.renews(p, a, slices.Equal(a.GetHeartbeat().GetStale(), s.staleTokens(p, r.Heartbeat.Tokens)))
 	case *pb.Call_Renew:
 		return s.renews(p, a, a.GetRenew() != nil && slices.Equal(a.GetRenew().Stale, s.staleShards(p, r.Renew.Leases)))
 	case *pb.Call_Acquire:
@@ -130,13 +130,14 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
 }
 
-func (s *state) renews(p process, a *pb.Answer, rightResponse bool) bool {
+func (s *state) renews(p process, a *pb.Answer, rightOnesStale bool) bool {
 	if !s.current(p) {
 		return a.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION
 	}
-	return a.GetRefusal() == nil && rightResponse
+	return a.GetRefusal() == nil && rightOnesStale
 }
 
+// heartbeat returns the whole response that the state gives.
 func (s *state) heartbeat(p process, r *pb.HeartbeatRequest) *pb.HeartbeatResponse {
 	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens), Kept: r.KeepAll}
 	for shard, l := range s.leases {

@@ -64,3 +64,13 @@ seconds, so many nodes turned to a standby that was dead, gave it the 0.7 s that
 Trying standbys more often would cost every server all the time, for a rare event. But the servers know within half a second that one of them is silent. Now they say so
 in their view, and a node tries its session to that server at once. It is only a hint: a server that is itself cut off would name all the others, and costs a node one probe for each.
 In the scripted story the dead standby is replaced after 3.1 s, where it took 7.6.
+
+## A budget for copies
+
+In [the collapse of a cold start](pacing.md) copies were only 8% of all calls, but in its worst second there were two for every three new calls. Nothing bounded them.
+
+The usual budget lets retries be a fixed share of successes. On paper that fails here: a failover must move every open call at once, writes are sent in order, and a copy
+that waits for the budget holds up the very calls that would earn it. So a copy that gets its call's final answer is given back. The budget is then a window of 16 copies, or more for a busy node,
+and only those that were refused, lost or needless use it up. Heartbeats are exempt, and so is a call that was refused as overloaded, which has [its own backpressure](overload.md).
+
+With 200 writes open at a leader that answers every one with `OUTCOME_UNKNOWN`, a node sends fewer than 30 more copies in five seconds. When the leader dies, it moves all 200 without a pause (`budget_test.go`).

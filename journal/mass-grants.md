@@ -55,6 +55,8 @@ answers are awaited, notices are held for up to about 30 ms, so that a node hear
 This uncovered a fault of another kind. A shard whose candidates had all been dead was canvassed the moment that the first came back, so the
 first node to return took all of its shards, whatever its position. Such a shard now gathers its candidates like a new one.
 
+That queue still let the leader ask for more than it could finish, and has been replaced: see [pacing.md](pacing.md).
+
 ## Handshakes went ahead of the loop
 
 See [handshakes.md](handshakes.md#taking-turns).

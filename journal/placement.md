@@ -28,4 +28,4 @@ successor and skips the canvass.
   and would get the shard straight back.
 - A node that is not invited is refused (`RESERVED`) while the shard has a live candidate, or the choice would
   mean nothing.
-- A fleet's worth of vacancies at once needed a design of its own: [mass-grants.md](mass-grants.md).
+- A fleet's worth of vacancies at once needed a design of its own: [mass-grants.md](mass-grants.md), and then [pacing.md](pacing.md).

@@ -1,10 +1,10 @@
 # The baseline
 
-The tag `baseline` is `cd13f83`, the version from which tuning began. It was measured against `adaf14d` on a quiet 32-core
+The baseline is `cd13f83`, the version from which tuning began. It was measured against `adaf14d` on a quiet 32-core
 AMD EPYC VM: `main-job.yaml`, three runs each, in turn, with fresh seeds, each commit under its own lab. All six passed,
 and none lost a lease.
 
-| each run | `baseline` | `adaf14d` |
+| each run | `cd13f83` | `adaf14d` |
 |---|---|---|
 | seed | 32505, 32595, 13506 | 6164, 31623, 18364 |
 | median renewal wait, ms | 20.9, 28.8, 18.6 | 4.4, 4.7, 4.2 |

@@ -1,5 +1,7 @@
 # How long to wait for a silent leader
 
+Taking turns and the default of 100 ms stand. The limit on the stretch, and all that times an election, are superseded by [slow-servers.md](slow-servers.md).
+
 ## The problem
 
 When the leader loses power, every renewal waits for the election, so the timeout is most of the main job's longest wait. But a short timeout

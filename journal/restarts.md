@@ -1,5 +1,7 @@
 # Restarts, and disks that forget
 
+This stands, but it was not enough: see [recovery.md](recovery.md). What it calls *proving*, *testimony* and *condemned* are now *verifying*, *high-water marks* and *quarantined*.
+
 ## The problem
 
 A and B commit an entry while C lags. A comes back with an older disk and B stays down. A and C look exactly like an

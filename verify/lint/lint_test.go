@@ -128,3 +128,16 @@ func pathOf(spec *ast.ImportSpec) string {
 func under(roots []string, path string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return path == root || strings.HasPrefix(path, root+"/") })
 }
+
+func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
+	index, err := os.ReadFile("../../journal/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := filepath.Glob("../../journal/*.md")
+	for _, entry := range entries {
+		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
+			t.Errorf("journal/README.md has no line for %s", name)
+		}
+	}
+}

@@ -42,8 +42,9 @@ type Timer struct {
 	tickedAt     mono.Instant
 	campaignedAt mono.Instant
 	lastLeader   uint64 // The last that was not raft.None.
-	// When we were last in touch with a majority; zero if a restart has come between.
+	// When we were last in touch with a majority, and whether no server has restarted since.
 	quorumAt mono.Instant
+	unbroken bool
 	// When we last could have been elected, or had reason to think again.
 	electableAt mono.Instant
 	askedAt     map[uint64]mono.Instant // When each server last asked for our pre-vote.
@@ -136,7 +137,6 @@ func (t *Timer) watchQuorum() {
 		switch p := t.peers.Get(id); {
 		case id == t.env.ID:
 			return 0
-		case t.raft.Leads() && t.peers.Flapping(id):
 		case p.TouchedAt != 0:
 			return t.env.Since(p.TouchedAt)
 		}
@@ -146,10 +146,11 @@ func (t *Timer) watchQuorum() {
 	if silence == membership.Forever || at <= t.quorumAt {
 		return
 	}
-	if t.quorumAt != 0 {
+	if t.unbroken {
 		t.peers.LearnSilence(at.Sub(t.quorumAt))
 	}
 	t.quorumAt = at
+	t.unbroken = true
 	if t.raft.Leads() {
 		t.patience = t.peers.Timeout() + timing.QuorumGrace
 	}
@@ -157,7 +158,7 @@ func (t *Timer) watchQuorum() {
 
 // PeerRestarted notes a silence that was a death, and teaches nothing.
 func (t *Timer) PeerRestarted() {
-	t.quorumAt = 0
+	t.unbroken = false
 	t.electableAt = t.env.Now
 }
 

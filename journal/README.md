@@ -1,0 +1,82 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells what was known when it was written,
+in the words of the time. The last column names a commit that has the losing design, where one was built.
+
+## Consensus and membership
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [raft-library](raft-library.md) | etcd's library, with its timers and storage in our hands | stands |  |
+| [joint-consensus](joint-consensus.md) | every reshape goes through joint consensus, with barriers | stands |  |
+| [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
+| [slow-servers](slow-servers.md) | nothing times an election, and a leader yields only to a quicker server | stands | timed elections, `ad15999` |
+| [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
+| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands | giving up on a stuck server, `cdf1e9e` |
+| [links](links.md) | pulses tell a cut link from a slow one | stands |  |
+
+## Leases
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [leases](leases.md) | ownership is logged, and time is kept by the leader | stands; extended by heartbeats |  |
+| [renewals](renewals.md) | renewals stay out of the log | stands | logged renewals, `f7d84e9` |
+| [heartbeats](heartbeats.md) | one heartbeat keeps all of a node's leases | stands | tokens in each heartbeat, `ad15999` |
+| [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands |  |
+| [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
+| [mass-grants](mass-grants.md) | grant many shards in one call | stands; its pacing is superseded | unpaced granting, `ad15999` |
+| [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
+| [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
+| [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
+
+## Reaching the leader
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [sessions](sessions.md) | sessions without gRPC | stands; see poller | gRPC streams, `f5e6baf` |
+| [poller](poller.md) | one poller, against goroutines for each connection | stands | goroutines, `783a4ab` |
+| [relay](relay.md) | nodes gather at the leader | see narrow-links | kept off the leader, `2fbe009` |
+| [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | stands | spreading by load, `c8e4653` |
+| [hedging](hedging.md) | when a node gives up on a server | stands |  |
+| [rediscovery](rediscovery.md) | finding a wholly new cluster | stands |  |
+| [handshakes](handshakes.md) | what a handshake costs | stands |  |
+| [overload](overload.md) | what is refused, and by one policy | stands |  |
+| [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
+
+## Disks
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [raft-log](raft-log.md) | the log is in Pebble | stands | an append-only library, `5f71c46` |
+| [store](store.md) | tuning the store | stands |  |
+| [snapshots](snapshots.md) | a newcomer pulls a checkpoint from a follower | stands |  |
+| [damaged-disks](damaged-disks.md) | telling a crash from rot or a copy | stands |  |
+| [set-aside](set-aside.md) | when data that was set aside may be deleted | stands |  |
+| [restores](restores.md) | what a restored cluster may count from | stands |  |
+
+## The house
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [replica-parts](replica-parts.md) | the replica in parts | stands | one type, `cdf1e9e` |
+| [holder-parts](holder-parts.md) | the holder in parts | stands | one type, `09362dd` |
+| [observing](observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
+
+## Proof
+
+| entry | decision | now | the loser |
+|---|---|---|---|
+| [simulation](simulation.md) | the simulator | stands; its rollbacks are superseded by recovery |  |
+| [spec](spec.md) | every simulated answer is held to a model | stands |  |
+| [power-cuts](power-cuts.md) | the real host on disks that forget | stands |  |
+| [blind-bugs](blind-bugs.md) | bugs chosen without a look at the tests | a record |  |
+| [linearizability](linearizability.md) | judging a busy shard | stands |  |
+| [record](record.md) | a record that survives its writer | stands |  |
+| [fleet](fleet.md) | a fleet whose processes never talk | stands |  |
+| [faults](faults.md) | real faults that leave nothing behind | stands |  |
+| [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
+| [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
+| [etcd](etcd.md) | running etcd at its best | stands |  |
+| [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
+| [bugs](bugs.md) | bugs, and what found each | a record |  |
+| [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |

@@ -106,12 +106,16 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	kind := kindOf(request)
 	unaccounted := false
+	timeout := timing.ClientAttempt
 	err := c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
-		ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		var reached peer.Peer
 		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
 		refusal := pb.RefusalOf(err)
+		if status.Code(err) == codes.DeadlineExceeded && refusal == nil && reached.Addr != nil {
+			timeout *= 2 // A server whose disks are slow keeps a call open for as long as its writes take.
+		}
 		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || refusal == nil && passing(err) && reached.Addr != nil {
 			unaccounted = unaccounted || !kind.Is(pb.ReadOnly)
 		}

@@ -24,7 +24,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [heartbeats](heartbeats.md) | one heartbeat keeps all of a node's leases | stands | tokens in each heartbeat, `ad15999` |
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
-| [mass-grants](mass-grants.md) | grant many shards in one call | stands; its pacing is superseded | unpaced granting, `ad15999` |
+| [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
+| [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |

@@ -32,7 +32,8 @@ away. A hostile reviewer broke that in minutes: one sync of 800 ms on the server
 simulator had excused it, because we had written the same assumption into its excuse.
 
 So a server that cannot be elected now passes its log on, in the one case in which 5 is plainly safe: the receiver's log is a prefix of its own. That is an append that came late.
-Nothing is overwritten and nothing is acknowledged. It is given up on only if it cannot do that either.
+Nothing is overwritten and nothing is acknowledged. It is given up on only if it cannot do that either, and even then the restarted server votes for no
+log that lacks an entry which it has applied. The same reviewer had come back with a forgetful server whose log was no prefix.
 
 ## What went wrong on the way
 

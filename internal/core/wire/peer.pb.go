@@ -211,6 +211,7 @@ type Gossip struct {
 	Stage      v1.Description_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=tenure.v1.Description_Stage" json:"stage,omitempty"`
 	// What the sender's disk holds, and how far its state has got.
 	Own           *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
+	Applied       *EntryID     `protobuf:"bytes,34,opt,name=applied,proto3" json:"applied,omitempty"`
 	Stored        uint64       `protobuf:"varint,7,opt,name=stored,proto3" json:"stored,omitempty"`
 	AppliedConfig uint64       `protobuf:"varint,8,opt,name=applied_config,json=appliedConfig,proto3" json:"applied_config,omitempty"`
 	Download      *v1.Download `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
@@ -323,6 +324,13 @@ func (x *Gossip) GetStage() v1.Description_Stage {
 func (x *Gossip) GetOwn() *HighWater {
 	if x != nil {
 		return x.Own
+	}
+	return nil
+}
+
+func (x *Gossip) GetApplied() *EntryID {
+	if x != nil {
+		return x.Applied
 	}
 	return nil
 }
@@ -806,7 +814,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\"\xae\t\n" +
+	" \x01(\fR\x04tail\"\xde\t\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -814,7 +822,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vcommit_hint\x18\x04 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
 	"commitHint\x122\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12(\n" +
-	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12\x16\n" +
+	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12.\n" +
+	"\aapplied\x18\" \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x16\n" +
 	"\x06stored\x18\a \x01(\x04R\x06stored\x12%\n" +
 	"\x0eapplied_config\x18\b \x01(\x04R\rappliedConfig\x12/\n" +
 	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12,\n" +
@@ -917,20 +926,21 @@ var file_wire_peer_proto_depIdxs = []int32{
 	8,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
 	9,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
 	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	11, // 7: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	10, // 8: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	8,  // 9: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 10: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	8,  // 11: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	12, // 12: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	13, // 13: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	14, // 14: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	15, // 15: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	8,  // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	11, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	10, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	8,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 11: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	8,  // 12: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	12, // 13: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	13, // 14: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	14, // 15: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	15, // 16: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

@@ -285,6 +285,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	g.Applied = l.state.Applied
 	g.Recovering = !l.recovery.caughtUp
 	g.Stored = l.state.StoredIndex()
 	g.AppliedConfig = l.state.Members.Config().Number

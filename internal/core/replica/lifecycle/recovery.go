@@ -24,6 +24,7 @@ import (
 type recovery struct {
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
+	committed *wire.EntryID // The newest entry that another server has applied. No honest election lacks it.
 	spentTerm uint64        // The last in which we may have voted before the restart.
 }
 
@@ -35,6 +36,9 @@ func (l *Life) recoverFrom(p *peers.Peer) {
 	}
 	if !l.confirmed(p.ID) {
 		r.spentTerm = max(r.spentTerm, g.Term)
+	}
+	if r.committed.Before(g.Applied) {
+		r.committed = g.Applied
 	}
 	l.raft.EnterTerm(r.spentTerm)
 	if g.Vouches && g.LeaderTerm >= l.raft.Status().GetTerm() && r.goal == nil {
@@ -58,6 +62,9 @@ func (l *Life) CheckCaughtUp(inOffice bool) {
 func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 	if l.recovery.caughtUp {
 		return true
+	}
+	if end.Before(l.recovery.committed) {
+		return false
 	}
 	for _, committed := range l.marks {
 		if end.Index < committed.Index {

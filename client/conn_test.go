@@ -22,6 +22,7 @@ type scriptedLeader struct {
 
 	refusals []*pb.Refusal // For successive puts, after which they succeed.
 	watches  []func(*pb.WatchRequest, pb.LeaseService_WatchServer) error
+	takes    time.Duration // Over each put.
 	calls    atomic.Int32
 }
 
@@ -65,11 +66,21 @@ func (s scriptedMeta) Put(ctx context.Context, _ *pb.PutRequest) (*pb.WriteRespo
 	if i := int(s.calls.Add(1)) - 1; i < len(s.refusals) {
 		return nil, s.refusals[i]
 	}
+	time.Sleep(s.takes)
 	return &pb.WriteResponse{}, nil
 }
 
 func (s scriptedLeases) Watch(request *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
 	return s.watches[s.calls.Add(1)-1](request, stream)
+}
+
+func TestConnComesToWaitForALeaderWhoseWritesAreSlow(t *testing.T) {
+	t.Parallel()
+	leader := &scriptedLeader{takes: 3 * time.Second}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := pb.NewMetaServiceClient(leader.dial(t)).Put(ctx, &pb.PutRequest{RequestId: 1})
+	check(t, err)
 }
 
 func TestConnRepeatsOnlyWhatCannotTakeEffectTwice(t *testing.T) {

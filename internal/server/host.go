@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,11 +160,14 @@ func (h *host) run(stop context.Context) *ending {
 	var intakeAt mono.Instant
 	more := mailbox.NewBell()
 	for h.ending == nil {
+		var woke mono.Instant
 		select {
 		case event := <-h.events:
-			event(h.replica, h.now())
+			woke = h.now()
+			event(h.replica, woke)
 		case <-h.inbox.wake:
-			if wait := intakeAt.Sub(h.now()); wait > 0 {
+			woke = h.now()
+			if wait := intakeAt.Sub(woke); wait > 0 {
 				intake.Reset(wait)
 				continue
 			}
@@ -171,27 +175,34 @@ func (h *host) run(stop context.Context) *ending {
 				intakeAt = h.now().Add(intakeEvery)
 			}
 		case e := <-h.relayed:
+			woke = h.now()
 			h.takeRelayed(e, h.relayed)
 		case e := <-h.bulk:
+			woke = h.now()
 			h.takeRelayed(e, h.bulk)
 		case <-more:
 		case <-intake.C:
 			h.inbox.ring()
 			continue
 		case <-tick.C:
+			woke = h.now()
 			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
 			h.tick(stoppingSince)
 		case <-stopping:
 			h.replica.Stop()
-			stopping, stoppingSince = nil, h.now()
+			stopping = nil
+			stoppingSince = h.now()
 		case <-h.dir.Damaged():
 			h.finish(&ending{})
 		}
+		woke = cmp.Or(woke, h.now())
 		h.hearAll()
 		out := h.replica.Flush(h.now())
-		if h.carryOut(out); out.More {
+		h.carryOut(out)
+		if out.More {
 			more.Ring()
 		}
+		h.metrics.Turned(h.now().Sub(woke))
 	}
 	for h.inbox.close(); h.takeIn(); {
 	}

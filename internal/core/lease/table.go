@@ -25,6 +25,7 @@ package lease
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -111,6 +112,7 @@ type Table struct {
 	restored restoration
 
 	nodes    []*Node
+	byName   []*Node
 	shards   []*[shardsInBlock]Shard
 	lastID   ShardID
 	free     []ShardID
@@ -174,6 +176,7 @@ func (t *Table) LoadNode(record *wire.Node) *Node {
 	n := &Node{Node: record, ID: NodeID(len(t.nodes)), horizon: noHorizon}
 	t.nodes = append(t.nodes, n)
 	t.nodeIDs[n.Name] = n.ID
+	t.byName = slices.Insert(t.byName, t.placeOf(n.Name), n)
 	return n
 }
 
@@ -212,6 +215,14 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 		Applied: applied, Revision: t.Revision(),
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
+}
+
+// NodesFrom returns the nodes in the order of their names, from the first whose name is not below the one given.
+func (t *Table) NodesFrom(name string) []*Node { return t.byName[t.placeOf(name):] }
+
+func (t *Table) placeOf(name string) int {
+	place, _ := slices.BinarySearchFunc(t.byName, name, func(n *Node, name string) int { return strings.Compare(n.Name, name) })
+	return place
 }
 
 // Nodes returns every node, in the order of their ids.

@@ -34,6 +34,7 @@ type Metrics struct {
 	read     func() Reading
 	waits    [pb.Classes]prometheus.Histogram
 	syncs    prometheus.Histogram
+	turns    prometheus.Histogram
 	used     prometheus.Histogram
 	refusals []atomic.Uint64 // By reason.
 }
@@ -45,6 +46,7 @@ func New(read func() Reading) *Metrics {
 		m.waits[class] = newHistogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", prometheus.Labels{"class": name})
 	}
 	m.syncs = newHistogram("log_sync_seconds", "Time to write and sync a batch of log entries.", nil)
+	m.turns = newHistogram("loop_turn_seconds", "Time for one turn of the server's loop. The rate of the sum is how busy the loop is.", nil)
 	m.used = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "tenure_lease_used_ratio", Help: "How much of its time a node had used up when it was renewed. At 1 its leases lapse.",
 		Buckets: []float64{0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.99},
@@ -78,6 +80,9 @@ func (m *Metrics) Refused(refusal *pb.Refusal) {
 // Synced counts one write and sync of the log.
 func (m *Metrics) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
 
+// Turned counts one turn of the loop.
+func (m *Metrics) Turned(took time.Duration) { m.turns.Observe(took.Seconds()) }
+
 // Handler serves the metrics, with those of the process and the Go runtime.
 func (m *Metrics) Handler() http.Handler {
 	registry := prometheus.NewRegistry()
@@ -99,6 +104,7 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 		waits.Collect(to)
 	}
 	c.syncs.Collect(to)
+	c.turns.Collect(to)
 	c.used.Collect(to)
 	for reason := 1; reason < len(c.refusals); reason++ {
 		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())

@@ -1,13 +1,11 @@
 package leader
 
 import (
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/state"
@@ -49,17 +47,18 @@ func (d *desk) status() *pb.StatusResponse {
 	return status
 }
 
+// listNodes costs a step for each node on the page, however many there are.
 func (d *desk) listNodes(req *pb.ListNodesRequest) *pb.Answer {
-	nodes := slices.DeleteFunc(slices.Clone(d.office.Nodes()), func(n *lease.Node) bool {
-		return n.Name <= req.After || !strings.HasPrefix(n.Name, req.Prefix)
-	})
-	slices.SortFunc(nodes, func(a, b *lease.Node) int { return strings.Compare(a.Name, b.Name) })
 	page := &pb.ListNodesResponse{}
-	if size := state.PageSize(req.Limit); len(nodes) > size {
-		nodes = nodes[:size]
-		page.Next = nodes[size-1].Name
-	}
-	for _, n := range nodes {
+	size := state.PageSize(req.Limit)
+	for _, n := range d.office.NodesFrom(max(req.Prefix, req.After+"\x00")) {
+		if !strings.HasPrefix(n.Name, req.Prefix) {
+			break
+		}
+		if len(page.Nodes) == size {
+			page.Next = page.Nodes[size-1].Name
+			break
+		}
 		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{
 			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.office.Live(d.now(), n),
 			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(len(n.Stands)),

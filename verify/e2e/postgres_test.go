@@ -65,11 +65,23 @@ func (c *cluster) database(env ...string) *database {
 		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint("pg", i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, 101+i), group: 30_000 + rand.N[uint32](30_000)})
 	}
 	start(c.t, d.script(d.nodes[0], "init")).succeeds()
+	d.requirePassword(d.nodes[0])
 	succeeding(c.t, "sh", "-c", `cp -a "$0/pg1" "$0/pg2" && cp -a "$0/pg1" "$0/pg3"`, d.dir)
 	for _, n := range d.nodes {
 		d.start(n)
 	}
 	return d
+}
+
+// sessions lets the application in freely, and the nodes by their password.
+const sessions = "host all all " + applicationHost + "/32 trust\nhost all all 127.0.0.0/8 scram-sha-256\n"
+
+// requirePassword does as README.md says.
+func (d *database) requirePassword(n *postgres) {
+	succeeding(d.t, "setpriv", "--reuid=postgres", "sh", "-ec", `cd "$0"; umask 077
+		echo "alter role postgres password 'secret'" | /usr/lib/postgresql/15/bin/postgres --single -D data -c synchronous_commit=local postgres
+		echo '*:*:*:postgres:secret' >../pgpass
+		echo "$1"host replication all 127.0.0.0/8 scram-sha-256 >data/pg_hba.conf`, d.path(n, ""), sessions)
 }
 
 func (d *database) script(n *postgres, args ...string) *exec.Cmd {
@@ -79,7 +91,7 @@ func (d *database) script(n *postgres, args ...string) *exec.Cmd {
 	}
 	cmd := exec.Command(filepath.Join(d.dir, "tenure-postgres"), args...)
 	cmd.Env = []string{
-		asTenure + "=1", "PATH=" + d.dir + ":/usr/bin:/bin", "TENURE_TTL=8s", "PROMOTE_TIME=10s",
+		asTenure + "=1", "PATH=" + d.dir + ":/usr/bin:/bin", "TENURE_TTL=8s", "PROMOTE_TIME=10s", "PGPASSFILE=" + d.dir + "/pgpass",
 		"TENURE_SERVERS=" + strings.Join(addresses(d.servers[:3]), ","),
 		"NODE=" + n.name, "NODE_DIR=" + filepath.Join(d.dir, n.name), "ADDRESS=" + n.address, "PEERS=" + strings.Join(peers, ","),
 	}
@@ -278,7 +290,7 @@ func (d *database) diverge(primary *postgres) {
 }
 
 func (d *database) refuseStandbys(n *postgres) {
-	check(d.t, os.WriteFile(d.path(n, "data/pg_hba.conf"), []byte("host all all 127.0.0.0/8 trust\n"), 0o600))
+	check(d.t, os.WriteFile(d.path(n, "data/pg_hba.conf"), []byte(sessions), 0o600))
 	d.run(n, "select pg_reload_conf()")
 	for refused := 0; refused < 5; time.Sleep(100 * time.Millisecond) { // The reload is not waited for.
 		refused++
@@ -405,6 +417,10 @@ func TestAcceptancePostgresThroughAStormOfCrashes(t *testing.T) {
 	stop := d.application()
 	d.primaryAfter(0)
 	for began := time.Now(); time.Since(began) < *storm; time.Sleep(rand.N(700 * time.Millisecond)) {
+		for _, n := range d.nodes { // A record of 2 MB, which the fault may tear.
+			go n.column("select 0 from pg_logical_emit_message(false, 'ballast', repeat('x', 2 << 20))")
+		}
+		time.Sleep(rand.N(30 * time.Millisecond))
 		n := d.nodes[rand.N(len(d.nodes))]
 		switch rand.N(4) {
 		case 0:

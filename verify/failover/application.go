@@ -31,17 +31,16 @@ type commit struct {
 }
 
 // startApplication returns once it is committing.
-func startApplication(ctx context.Context, nodes []*node) (*application, error) {
+func startApplication(ctx context.Context, nodes []*node, ballastMB int) (*application, error) {
+	var primary int
 	err := eventually(ctx, "a primary", func() bool {
-		return slices.ContainsFunc(nodes, func(n *node) bool {
-			if !n.hasTwoStandbys(ctx) {
-				return false
-			}
-			_, err := n.column(ctx, "create table if not exists writes (id bigint primary key)")
-			return err == nil
-		})
+		primary = slices.IndexFunc(nodes, func(n *node) bool { return n.hasTwoStandbys(ctx) })
+		return primary >= 0
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := nodes[primary].createTables(ctx, ballastMB); err != nil {
 		return nil, err
 	}
 	writing, cancel := context.WithCancel(ctx)
@@ -55,6 +54,24 @@ func startApplication(ctx context.Context, nodes []*node) (*application, error) 
 		return nil, err
 	}
 	return a, nil
+}
+
+func (n *node) createTables(ctx context.Context, ballastMB int) error {
+	conn, err := n.connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	statements := []string{"create table writes (id bigint primary key)", "create table ballast (filler text)"}
+	for range ballastMB {
+		statements = append(statements, "insert into ballast select repeat('x', 980) from generate_series(1, 1024)")
+	}
+	for _, statement := range append(statements, "vacuum ballast", "checkpoint") {
+		if _, err := conn.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *application) keepWriting(ctx context.Context, n *node) {

@@ -29,6 +29,7 @@ type options struct {
 	Systems []string      `default:"tenure,patroni" enum:"tenure,patroni" help:"What to measure."`
 	Faults  []string      `default:"lost,killed,switchover" enum:"lost,killed,switchover" help:"The node is lost, its postmaster is killed, or it is asked to hand over."`
 	Runs    int           `default:"11" help:"How many of each fault."`
+	Ballast int           `help:"Megabytes of other rows in the database."`
 	TTL     time.Duration `default:"1s" help:"Of Tenure's lease."`
 	Patroni patroniTimes  `embed:"" prefix:"patroni-"`
 	Keep    bool          `help:"Keep the directories, with their logs."`
@@ -89,7 +90,7 @@ func (o options) measure(ctx context.Context, name, fault string) (gaps []time.D
 			return nil, err
 		}
 	}
-	app, err := startApplication(ctx, s.nodes)
+	app, err := startApplication(ctx, s.nodes, o.Ballast)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ RUNS ?= 3
 bench: build drivers
 	go run ./verify/lab/bench --runs $(RUNS) $(ROW)
 
-# From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, a quarter of an hour.
+# From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, about ten minutes.
 FAILOVER_PACKAGES := postgresql-15 patroni python3-etcd etcd-server
 failover:
 	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(FAILOVER_PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(FAILOVER_PACKAGES)

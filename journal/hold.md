@@ -25,7 +25,7 @@ So the canvass is a hint, and the promote hook runs a view change with the token
 ([examples/postgres](../examples/postgres/README.md)).
 
 PostgreSQL's timeline numbers look as if they would do for that. They do not: two nodes that are promoted without hearing of each other pick the
-same one. That is also why the example copies its standbys afresh and does not rewind them.
+same one. That is why the example at first copied its standbys afresh. It now keeps [a history of its own](postgres.md).
 
 ## Wrong guesses
 
@@ -40,8 +40,8 @@ same one. That is also why the example copies its standbys afresh and does not r
   suspected the marks. The test's firewall knew the node's packets by their socket's owner, and a closed socket has none: heartbeats that were
   still queued got through seconds late, and rightly renewed the lease. With connections remembered, the gap fell from 9.2 s to 5.1-5.3 s.
 
-## What a failover costs
+## What a failover cost
 
-Time from one primary's last write to the next one's first, with a ttl of 8 s, in two runs on a busy 32-core VM: 8.7-8.9 s when the machine dies;
+This is the example as it first was; [postgres.md](postgres.md) has the present figures. Time from one primary's last write to the next one's first, with a ttl of 8 s, in two runs on a busy 32-core VM: 8.7-8.9 s when the machine dies;
 5.1-5.3 s when it is cut off (it takes unreplicated writes until it is demoted, and commits stop for the whole ttl); 0.7 s when `hold` is frozen
 (the old primary serves until its standbys seal); 1.3-1.4 s for a move.

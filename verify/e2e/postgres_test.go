@@ -249,7 +249,7 @@ func TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits(t *testing.T) {
 	d.start(ahead)
 	second := d.primaryAfter(first.token)
 	stop()
-	d.noRowIsLost(second.node)
+	d.noRowIsLost(second.node.rows())
 }
 
 func TestAcceptancePostgresDemotesAStandbyThatIsPromotedByHand(t *testing.T) {
@@ -300,16 +300,19 @@ func (d *database) refuseStandbys(n *postgres) {
 	}
 }
 
-// allAgree waits until both standbys have just the primary's rows.
-func (d *database) allAgree(primary *postgres) {
+// allAgree waits until the three nodes have the same rows, and checks that every committed row is among them.
+func (d *database) allAgree() {
 	d.t.Helper()
 	d.whole()
-	d.noRowIsLost(primary)
-	const query = "select id from writes order by id"
-	for _, n := range d.others(primary) {
-		eventually(d.t, n.name+" to have the primary's rows", func() bool { return slices.Equal(n.column(query), primary.column(query)) })
-	}
+	var rows []int64
+	eventually(d.t, "the nodes to have the same rows", func() bool {
+		rows = d.nodes[0].rows()
+		return rows != nil && slices.Equal(d.nodes[1].rows(), rows) && slices.Equal(d.nodes[2].rows(), rows)
+	})
+	d.noRowIsLost(rows)
 }
+
+func (n *postgres) rows() []int64 { return n.column("select id from writes order by id") }
 
 // directories tells each node's data from a clone, which is made beside it.
 func (d *database) directories() (inodes []uint64) {
@@ -340,13 +343,13 @@ func TestAcceptancePostgresRewindsAKilledPrimaryAndDisturbsNoStandby(t *testing.
 	postmaster := first.node.column(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`)[0]
 	check(t, syscall.Kill(int(postmaster), syscall.SIGKILL))
 
-	second := d.primaryAfter(first.token)
+	d.primaryAfter(first.token)
 	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", backend)); err == nil {
 		t.Error("a backend of the old primary has outlived its reign")
 	}
 	first.node.prints(`(?s)stepping down.*the monitor hook.*msg=rewinding`)
 	stop()
-	d.allAgree(second.node)
+	d.allAgree()
 	equal(t, d.directories(), directories)
 	equal(t, slices.Concat(standbys[0].startedAt(), standbys[1].startedAt()), started)
 	d.noReignsOverlap(func(write) bool { return true })
@@ -377,7 +380,7 @@ func TestAcceptancePostgresTellsApartTwoReignsOnOneTimeline(t *testing.T) {
 	equal(t, next.node.column(timeline), reused)
 	d.start(lonely)
 	stop()
-	d.allAgree(next.node)
+	d.allAgree()
 }
 
 func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
@@ -407,7 +410,7 @@ func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
 		mishap.befall()
 		d.start(standby)
 		standby.prints("(?s)msg=cloning.*" + mishap.reason + ".*msg=following")
-		d.allAgree(primary)
+		d.allAgree()
 	}
 }
 
@@ -436,9 +439,9 @@ func TestAcceptancePostgresThroughAStormOfCrashes(t *testing.T) {
 	}
 	d.whole()
 	lease := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{})
-	last := d.primaryAfter(max(lease.Token, 1) - 1)
+	d.primaryAfter(max(lease.Token, 1) - 1)
 	stop()
-	d.allAgree(last.node)
+	d.allAgree()
 	d.noReignsOverlap(func(w write) bool { return w.replicated })
 }
 
@@ -489,13 +492,13 @@ func TestAcceptancePostgres(t *testing.T) {
 	c.tenure("lease", "move", "postgres", third.node.name).succeeds()
 	equal(t, d.primaryAfter(fourth.token).node.name, third.node.name)
 	stop()
-	d.noRowIsLost(third.node)
+	d.noRowIsLost(third.node.rows())
 	// A primary that nothing demotes can still take writes that ask for no standby. README.md says so.
 	d.noReignsOverlap(func(w write) bool { return w.replicated || w.token != third.token || w.acked.Before(frozenAt) })
 }
 
-func (d *database) noRowIsLost(primary *postgres) {
-	rows, committed := primary.column("select id from writes order by id"), 0
+func (d *database) noRowIsLost(rows []int64) {
+	committed := 0
 	for _, w := range d.writes {
 		if _, found := slices.BinarySearch(rows, w.id); w.replicated && !found {
 			d.t.Fatalf("a row that %s committed under token %d is lost", w.node.name, w.token)

@@ -1,0 +1,97 @@
+# A PostgreSQL failover with no restart and no clone
+
+## The problem
+
+The [first example](hold.md) was safe, and nobody would have run it. It found a dead primary by three failed checks, half a second apart. Each
+failover restarted the peer once and the new primary twice. Then both standbys were copied afresh, and commits waited for the first copy, so the outage
+grew with the database. A move took 1.3-1.4 s with next to no data.
+
+The argument had to stay: two nodes seal for a token, and the holder has all that the other has. Each restart and each clone was there to make one
+step of it evident. So the work was to find other evidence for each.
+
+## Noticing
+
+| how `hold` could learn of a death | why not |
+|---|---|
+| check more often, and believe one failure | a process and a connection for each check, and one slow answer becomes a failover |
+| run the database as its child | not every database can be, and one database may serve many shards |
+| watch a pid file | it suits one kind of database, and the id may be stale |
+| **a hook that runs for as long as the database does** | chosen, as `--monitor`. The example's waits on a pidfd |
+
+Only the last was built. Its word is not proof, and need not be: it begins an ordinary demotion, and the lease is released after that. From `hold` stepping down to
+the end of the demotion took 12-16 ms in three tries. A dead postmaster is not a dead primary, for a busy backend does not notice. So demote now waits for, or kills, every
+process that works in the data directory. The first example asked `pg_ctl`, which looks at the postmaster alone.
+
+## Sealing without a restart
+
+A reload that removes `primary_conninfo` ends the WAL receiver. The hard part is to know that this has happened, and that replay has used up the WAL. Recovery waits in
+`RecoveryRetrieveRetryInterval` when it has nothing to read, but it can also wait there just after losing its receiver, with WAL on disk that it has not read. A position taken then
+could be short of an acknowledged commit. We found that by reasoning about recovery's loop, and did not provoke it.
+
+| the evidence | why not |
+|---|---|
+| restart, and then see the wait | the first example's. It replays everything since the last restartpoint |
+| promise the received LSN, and do not wait for replay | just after a change of timeline it can be the old timeline's, and claim a reign that the node has not reached |
+| wait until the replayed LSN is the received one | it never is, if the last record is torn |
+| ask `pg_waldump` for the next record | a failure to read looks like the end of the WAL |
+| **give the sealed role a `restore_command` that touches a file** | chosen. Recovery runs it before it reads `pg_wal`, and with no receiver. So the file shows that the reload has arrived, and a wait after it is for want of WAL |
+
+The new primary's second restart put `synchronous_standby_names` in force in every process before the first commit. Now no role ever leaves that setting empty: a standby's names
+a standby that does not exist. A process that is late with the reload can then only hold a commit back. As a side effect, a standby that is promoted by hand can commit nothing.
+
+## Following without a clone
+
+A clone made two things true at once: the standby's WAL was a prefix of the primary's, and its record of the reign was true. The plan in the old README was to connect under a name that does
+not count, catch up, record the reign, and connect again. Raft needs no such step, because a log's last term is read from the log. So each reign is now recorded with its first LSN, a standby takes the primary's whole
+history before it connects, and its reign is *computed*: the last that begins before the end of its WAL. Any commit that it acknowledges lies past that point.
+
+The same history says whether `pg_rewind` can be believed. That tool knows only timelines, and two nodes that are promoted without hearing of each other take the same one. We thought of making
+timelines unique, by giving each node every third number and planting history files for those that it skips. Standbys would fetch the planted files and archives would keep them. Instead a node whose history is not a prefix of the
+primary's is cloned. Its reign committed nothing, or the primary would have it. A node that was told of a timeline and never reached it deletes its files when it seals, since the number may come again.
+
+A rewind destroys the data before it mends it, and a node that is half rewound cannot promise. Two such nodes would leave a cluster that never again has a primary to clone them from. So a node rewinds only while
+the third is following, and otherwise it clones, which destroys nothing. That is slow just when commits are waiting for it. The other way out is for a node to promise without its database, which needs a port and
+authentication of its own, where SQL gives us both.
+
+## Why it is no longer a shell script
+
+There are now histories to compare, files to replace durably, and waits of a few milliseconds. `pg_ctl` looks ten times a second, and each `psql` is a process and a connection. We did not try to make the script quick.
+
+## Where the time goes
+
+One switchover, from the logs, on a busy machine:
+
+| | ms |
+|---|---|
+| the old primary shuts down, and the lease is released | 51 |
+| the lease is granted, a peer seals, and then the holder does | 48 |
+| PostgreSQL promotes | 31 |
+| the standbys connect, and are streaming the new timeline | 23 |
+
+They stream from the start of the WAL segment, up to 16 MB, before they can acknowledge anything new. A lost machine adds what is left of the ttl. The medians are in the [README](../examples/postgres/README.md#how-long-commits-stop):
+1.16 s for a lost machine, 0.19 s for a killed postmaster, and 0.23 s for a switchover, against Patroni's 8.4, 2.9 and 3.8 s at best. With 2 GB of rows they were within 0.07 s of those. That is with little written since the last checkpoint.
+On a busy machine, the first switchover after loading those rows took 0.97 s. The benchmark's light writes seldom leave an old primary ahead, so it does not time a rewind, which no commit waits for.
+
+Patroni was given what help we could find. Its switchover is asked for through its API, not `patronictl`. After a crash it restarts PostgreSQL in place; told to fail over at once (`primary_start_timeout: 0`), it was slower, 4.7 s
+in three tries on a busy machine. With a `ttl` of 3 and a `retry_timeout` of 1, it did not recover from a lost machine in two minutes, and a switchover failed; both times it logged that it could not reach etcd.
+
+## Wrong guesses
+
+- **A short retry interval would make sealing prompt.** At 20 ms, a sealed standby logged fifty lines a second for as long as there was no primary. A reload wakes recovery anyway, so we send those instead.
+- **The README's way to set a password would work.** `postgres --single` hung, waiting for the standby that does not exist. We knew only because the tests were made to follow the README.
+
+## What the tests can see
+
+Each of these was done to the example, and a test in `verify/e2e/postgres_test.go` failed.
+
+| taken out | what the test saw |
+|---|---|
+| the comparison with the peer's promise | a committed row was lost |
+| demote and stop | a write under an old token, after one under the next |
+| the comparison of tokens in histories, leaving timelines | a standby that never came to have the primary's rows |
+| deleting a timeline that was never reached | the next primary took the wrong timeline |
+| the rewind; the monitor hook | no rewind; a death that was left to the checks |
+| killing the backends of a dead postmaster | one outlived its reign |
+
+The test of storms crashes a node, kills a postmaster or moves the shard about three times a second. Five runs of 80 to 150 s lost no row and ended with three equal nodes. In three of them we counted 31 rewinds begun,
+and clones for a rewind cut short, a reused timeline and a missing checkpoint.

@@ -29,7 +29,8 @@ func (t *Timer) mayYetVote(id uint64) bool {
 	case id == t.env.ID, g.GetTerm() < term, g.GetTerm() == term && g.Vote == raft.None:
 		return t.supports(id)
 	default:
-		return g.Term == term && g.Vote == t.env.ID && t.peers.LatelyInTouch(id)
+		// Its answer may have been lost, and if its log has grown since, it will not give that again.
+		return g.Term == term && g.Vote == t.env.ID && !g.Refuses && t.peers.LatelyInTouch(id)
 	}
 }
 

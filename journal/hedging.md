@@ -65,6 +65,8 @@ Trying standbys more often would cost every server all the time, for a rare even
 in their view, and a node tries its session to that server at once. It is only a hint: a server that is itself cut off would name all the others, and costs a node one probe for each.
 In the scripted story the dead standby is replaced after 3.1 s, where it took 7.6.
 
+The race and the standby later became the trial and the follower of [One way to the leader](topology.md).
+
 ## A budget for copies
 
 In [the collapse of a cold start](pacing.md) copies were only 8% of all calls, but in its worst second there were two for every three new calls. Nothing bounded them.

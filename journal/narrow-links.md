@@ -70,3 +70,5 @@ truly narrow, the fleet gathers once an hour to find that out again. The log say
 
 With links of 30,000 and one of three servers down, there is no room for the fleet however it is spread. No lease was lost, but waits were 2.2 s in one run and, with the other design, 7.2 s. And the calls held through an election
 are answered in one burst, which overflows a narrow link: 1.8 s on 400 machines. Pacing that burst is what we would do next.
+
+The hour did not last: [One way to the leader](topology.md) replaced it.

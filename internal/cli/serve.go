@@ -28,7 +28,6 @@ type serve struct {
 
 	Restart         string        `enum:"majority,strict" default:"majority" help:"After a restart, 'majority' takes part once a bare majority has nothing against this disk. 'strict' waits until it is confirmed."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
-	Spread          bool          `help:"Keep nodes spread over the voters. Otherwise they gather at the leader until its link is full."`
 	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
 	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
 
@@ -51,7 +50,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
-		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout, Spread: c.Spread,
+		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}

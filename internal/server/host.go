@@ -93,7 +93,7 @@ func (s *server) nextHost() (*host, error) {
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
-		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Spread: s.Spread, Linger: s.Linger, LogCache: s.LogCache,
+		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger, LogCache: s.LogCache,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
 	}, image)
 	h.publish()

@@ -47,7 +47,6 @@ type Options struct {
 	Certs *certs.Store
 
 	StrictRestart   bool
-	Spread          bool
 	ElectionTimeout time.Duration
 	// The most bytes a second at which to download a snapshot.
 	SnapshotRate int64

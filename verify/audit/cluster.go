@@ -37,7 +37,6 @@ type cluster struct {
 	lastLeader atomic.Pointer[server]
 	lastRelay  atomic.Pointer[server]
 	ambush     atomic.Pointer[ambush]
-	census     census
 
 	serversMu sync.Mutex
 	servers   []*server
@@ -93,7 +92,7 @@ func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
 		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
 			"--certs", filepath.Join(c.authority(), "server"), "--log-format=json")
-		cmd.Env = []string{"GOMAXPROCS=4", fmt.Sprint("TENURE_SPREAD=", *spread)}
+		cmd.Env = []string{"GOMAXPROCS=4"}
 		stderr, err := cmd.StderrPipe()
 		must(err)
 		must(cmd.Start())

@@ -52,7 +52,7 @@ func (l libraryNode) name() string { return fmt.Sprint("library", l.number) }
 func (l libraryNode) ip() string   { return fmt.Sprint("127.0.2.", l.number+1) }
 
 func (l libraryNode) work(ctx context.Context) {
-	cluster := l.counted(l.finder(l.ip(), issue(l.authority(), "node", l.name())))
+	cluster := l.finder(l.ip(), issue(l.authority(), "node", l.name()))
 	for ctx.Err() == nil {
 		life, crash := context.WithTimeout(ctx, 5*time.Second+rand.N(30*time.Second))
 		l.live(life, cluster)
@@ -150,7 +150,7 @@ func steadyName(number int) string { return fmt.Sprint("steady", number) }
 // Its ttl is shorter than most outages.
 func holdSteadily(c *cluster, number int) *client.Node {
 	name, ctx := steadyName(number), context.Background()
-	cluster := c.counted(c.finder("127.0.0.1", issue(c.authority(), "node", name)))
+	cluster := c.finder("127.0.0.1", issue(c.authority(), "node", name))
 	cluster.StateFile = c.stateFile(number)
 	node, err := client.Join(ctx, client.Config{Cluster: cluster, Name: name, TTL: shortTTL,
 		OnLease: func(lease *client.Lease) {

@@ -22,7 +22,6 @@ import (
 
 var (
 	seed    = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
-	spread  = flag.Bool("spread", false, "has every server spread the nodes over the voters")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
 	out     = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
@@ -94,10 +93,6 @@ func play(dir string) *record {
 	libraryNode{c, 0}.joinByStateFile(c.stateFile(0))
 	dozing.wake() // Meanwhile the watchers hear of the last grant.
 	stopWatchers()
-	log.Print(&c.census)
-	if *spread && !c.census.wasSpread() {
-		c.trouble("the fleet was not spread: %v", &c.census)
-	}
 	seen := r.copy()
 	seen.loaded = loaded
 	return seen

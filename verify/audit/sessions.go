@@ -36,7 +36,7 @@ func (c caller) sessionTo(to *server) *session {
 	life, end := context.WithCancelCause(context.Background())
 	s := &session{life: life, out: make(chan *pb.Calls)}
 	c.sessions[to] = s
-	go func() { end(s.run(pb.NewSessionServiceClient(conn), c.hear, c.census.see)) }()
+	go func() { end(s.run(pb.NewSessionServiceClient(conn), c.hear)) }()
 	return s
 }
 
@@ -47,23 +47,21 @@ func (c caller) hear(n *pb.Notice) {
 	}
 }
 
-func (s *session) run(service pb.SessionServiceClient, hear func(*pb.Notice), see func(*pb.View)) error {
+func (s *session) run(service pb.SessionServiceClient, hear func(*pb.Notice)) error {
 	stream, err := service.Open(s.life)
 	if err != nil {
 		return err
 	}
-	opening, err := stream.Recv()
+	_, err = stream.Recv()
 	if err != nil {
 		return err
 	}
-	see(opening.View)
 	go s.transmit(stream)
 	for {
 		delivery, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		see(delivery.View)
 		for _, a := range delivery.Answers {
 			if waiter, ok := s.waiting.LoadAndDelete(a.Id); ok {
 				waiter.(chan arrival) <- arrival{a, now()}

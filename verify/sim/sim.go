@@ -33,9 +33,6 @@ type run struct {
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
 func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	tally, err := play(seed, usual, trace, verbose)
-	if err == nil && seed%5 == 0 {
-		_, err = play(seed, spread, trace, verbose)
-	}
 	if err == nil && seed%5 == 1 {
 		_, err = play(seed, slow, trace, verbose)
 	}
@@ -49,17 +46,15 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 type variant int
 
 const (
-	usual  variant = iota
-	spread         // So few nodes would never strain a leader.
-	slow           // See slow.go.
-	brief          // Leases are as short as they can be, and so are faults.
+	usual variant = iota
+	slow          // See slow.go.
+	brief         // Leases are as short as they can be, and so are faults.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
-	r.Replica.Spread = v == spread
 	if v == brief {
 		r.shortestTTL = pb.MinTTL
 	}
@@ -68,7 +63,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
-	r.Logf("", "strict restarts %t, spread %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.Spread, r.Replica.LogCache, r.Replica.Linger)
+	r.Logf("", "strict restarts %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.LogCache, r.Replica.Linger)
 	r.drawBounds()
 
 	var founders []string

@@ -962,10 +962,7 @@ type View struct {
 	Serving bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
 	// The ids of the members that it has not heard from lately. An idle session to one is worth trying,
 	// and if they are most of the voters, so is a new one.
-	Silent []uint64 `protobuf:"fixed64,6,rep,packed,name=silent,proto3" json:"silent,omitempty"`
-	// The leader's link is too narrow for the whole fleet. While any of its servers says so, a node should
-	// send its calls through a voter of its own choosing, such that the fleet is spread evenly.
-	Spread        bool `protobuf:"varint,7,opt,name=spread,proto3" json:"spread,omitempty"`
+	Silent        []uint64 `protobuf:"fixed64,6,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,13 +1037,6 @@ func (x *View) GetSilent() []uint64 {
 		return x.Silent
 	}
 	return nil
-}
-
-func (x *View) GetSpread() bool {
-	if x != nil {
-		return x.Spread
-	}
-	return false
 }
 
 // A Notice comes from the leader, on the session that carried the node's latest heartbeat. It gives
@@ -1440,15 +1430,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\bDelivery\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.tenure.v1.AnswerR\aanswers\x12+\n" +
 	"\anotices\x18\x02 \x03(\v2\x11.tenure.v1.NoticeR\anotices\x12#\n" +
-	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\"\xd4\x01\n" +
+	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\"\xc2\x01\n" +
 	"\x04View\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\x06R\x06server\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
 	"\aserving\x18\x05 \x01(\bR\aserving\x12\x16\n" +
-	"\x06silent\x18\x06 \x03(\x06R\x06silent\x12\x16\n" +
-	"\x06spread\x18\a \x01(\bR\x06spread\"P\n" +
+	"\x06silent\x18\x06 \x03(\x06R\x06silentJ\x04\b\a\x10\b\"P\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +

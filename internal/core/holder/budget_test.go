@@ -48,8 +48,8 @@ func TestALeaderThatFinishesNothingIsSentLittleMore(t *testing.T) {
 func TestAFailoverMovesAnyNumberOfCallsWithoutWaitingForTheBudget(t *testing.T) {
 	const writes = 200
 	w, copies := writing(t, writes)
-	w.states["s1"] = down
-	w.elect("s2")
+	_, follower := w.carriers()
+	w.states[follower] = down
 	w.advance(500 * time.Millisecond)
 	answered := 0
 	for w.answer("", "put", &pb.Answer{}) {

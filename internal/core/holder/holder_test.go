@@ -31,18 +31,19 @@ func warmedUp(t testing.TB, seed uint64, cfg Config) *world {
 
 const fleet = 400
 
-func TestStandbysAreSpreadEvenly(t *testing.T) {
-	active, standby := map[string]int{}, map[string]int{}
+func TestNodesAreSharedEvenlyAmongFollowers(t *testing.T) {
+	direct, relayed := map[string]int{}, map[string]int{}
 	for seed := range uint64(fleet) {
-		sessions := warmedUp(t, seed, Config{}).sessions()
-		if len(sessions) != 2 {
+		w := warmedUp(t, seed, Config{})
+		if sessions := w.sessions(); len(sessions) != 2 {
 			t.Fatalf("seed %d has sessions %v", seed, sessions)
 		}
-		active[sessions[0]]++
-		standby[sessions[1]]++
+		ofLeases, ofOthers := w.carriers()
+		direct[ofLeases]++
+		relayed[ofOthers]++
 	}
-	if active["s1"] != fleet || min(standby["s2"], standby["s3"]) < fleet*4/10 {
-		t.Errorf("the active sessions are at %v and the standbys at %v", active, standby)
+	if direct["s1"] != fleet || min(relayed["s2"], relayed["s3"]) < fleet*4/10 {
+		t.Errorf("leases go by %v and other calls by %v", direct, relayed)
 	}
 }
 

@@ -43,7 +43,7 @@ func (s *story) play() {
 	switch s.d.Cmd {
 	case "start": // A new node, which has done nothing yet.
 		s.start()
-	case "joined": // A new node, with a session to the leader s1 and a standby to s2.
+	case "joined": // A new node, with a session to the leader s1 and another to s2.
 		s.joined()
 	case "cluster", "given": // The same, except that the node does not yet get to react to "given".
 		s.changeCluster()
@@ -55,7 +55,8 @@ func (s *story) play() {
 	case "answer":
 		s.answerCall()
 	case "notice":
-		s.node.Delivered(s.now, s.node.routing.Active().Session, &pb.Delivery{Notices: []*pb.Notice{
+		direct, _ := s.node.routing.Carriers()
+		s.node.Delivered(s.now, direct.Session, &pb.Delivery{Notices: []*pb.Notice{
 			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield")},
 		}})
 	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
@@ -153,9 +154,6 @@ func (s *story) changeCluster() {
 	}
 	if s.d.HasArg("config") {
 		s.configure(s.number("config"), s.list("servers")...)
-	}
-	if s.d.HasArg("spread") {
-		s.spread = s.text("spread") == "yes"
 	}
 	if s.d.HasArg("source") {
 		s.source = s.list("source")

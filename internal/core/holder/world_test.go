@@ -31,8 +31,7 @@ type world struct {
 	states map[string]string // By server. Any other than those below means up.
 	source []string
 	live   map[uint64]string // The shard of each token that has been granted, and not released or made stale.
-	spread bool
-	missed []uint64 // The servers that the others have not heard from.
+	missed []uint64          // The servers that the others have not heard from.
 
 	showsBeats bool
 
@@ -283,7 +282,7 @@ func (w *world) serve(l *link) bool {
 	}
 	d := &pb.Delivery{}
 	view := w.view(l.Address)
-	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent, view.Spread); brief != l.view {
+	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent); brief != l.view {
 		w.node.Reached(w.now, l.Session)
 		d.View = view
 		l.view = brief
@@ -307,7 +306,6 @@ func (w *world) view(server string) *pb.View {
 	view := &pb.View{Configuration: w.config, Server: serverID(server), Leader: serverID(w.leader), Term: w.term}
 	view.Serving = w.config.Server(view.Server) != nil && w.states[server] != idle
 	view.Silent = w.missed
-	view.Spread = w.spread
 	switch self := []*pb.Server{{Id: view.Server, Address: server, Role: pb.Voter}}; w.states[server] {
 	case foreign:
 		view.Configuration = &pb.Configuration{ClusterId: "theirs", Number: 99, Servers: self}
@@ -386,13 +384,19 @@ func put(key string, size int) *Op {
 	return &Op{Call: &pb.Call{Request: &pb.Call_Put{Put: &pb.PutRequest{Shard: "a", Node: "n1", Incarnation: 1, Key: key, Value: make([]byte, size)}}}}
 }
 
-// sessions lists the servers to which there are sessions, the active one first.
+// carriers names the servers to which calls about leases go, and other calls.
+func (w *world) carriers() (ofLeases, ofOthers string) {
+	direct, relayed := w.node.routing.Carriers()
+	return cmp.Or(direct.Address, "none"), cmp.Or(relayed.Address, "none")
+}
+
+// sessions lists the servers to which there are sessions, beginning with the one that carries calls about leases.
 func (w *world) sessions() []string {
 	others := map[string]bool{}
 	for _, l := range w.links {
 		others[l.Address] = true
 	}
-	active := cmp.Or(w.node.routing.Active().Address, "none")
+	active, _ := w.carriers()
 	delete(others, active)
 	return append([]string{active}, slices.Sorted(maps.Keys(others))...)
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -54,7 +52,6 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 }
 
 func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
-	r.spread.Hear(time.Duration(e.Gossip.SpreadNanos))
 	r.life.Hear(p, e)
 	if r.life.Ended() || r.life.Stage() == pb.Description_RETIRED {
 		r.standDown()

@@ -21,8 +21,6 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// Never settle for a bare majority's word after a restart.
 	Strict bool
-	// Keep the fleet spread over the voters, rather than only once the leader's link is full.
-	Spread bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.

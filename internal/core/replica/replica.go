@@ -51,7 +51,6 @@ type Replica struct {
 	life     *lifecycle.Life
 	disks    *latency.Gauge
 	requests *requests.Table
-	spread   *leader.Spread
 	post     *leader.Post
 
 	// Nil until a state is installed, and at a server that has started retired.
@@ -65,7 +64,7 @@ type Replica struct {
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Rand: opts.Rand, Now: now}
-	r := &Replica{env: env, self: opts.Self, tickedAt: now, spread: leader.NewSpread(env, opts.Spread)}
+	r := &Replica{env: env, self: opts.Self, tickedAt: now}
 	timeout := cmp.Or(opts.ElectionTimeout, timing.ElectionTimeout)
 	var members *membership.State
 	if disk.State != nil {
@@ -83,7 +82,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks, timeout)
 	}
 	r.post = &leader.Post{
-		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Requests: r.requests, Spread: r.spread,
+		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Requests: r.requests,
 		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger,
 	}
 	return r

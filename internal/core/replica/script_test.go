@@ -216,9 +216,6 @@ func (s *script) status(names []string) {
 		if status.Cluster != nil {
 			line += ", in office"
 		}
-		if status.View.Spread {
-			line += ", spreading"
-		}
 		s.say("%s: %s", server.Name, line)
 	}
 }

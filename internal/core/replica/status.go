@@ -84,7 +84,7 @@ func (r *Replica) describe() *pb.Description {
 func (r *Replica) view() *pb.View {
 	view := &pb.View{
 		Configuration: r.peers.Known(), Server: r.env.ID, Leader: r.life.Leader(), Term: r.leaders.lastTerm,
-		Serving: r.life.Applying() && !r.disks.Stopping(), Spread: r.spread.On(),
+		Serving: r.life.Applying() && !r.disks.Stopping(),
 	}
 	if view.Leader == raft.None && r.election != nil {
 		view.Leader = r.election.LastLeader()
@@ -111,7 +111,7 @@ const (
 // that is elected again and does not say so would be suspected at every slow answer, for as long as it led.
 func NewsIn(view, told *pb.View) News {
 	switch {
-	case told == nil, view.Server != told.Server, view.Leader != told.Leader, view.Serving != told.Serving, view.Spread != told.Spread:
+	case told == nil, view.Server != told.Server, view.Leader != told.Leader, view.Serving != told.Serving:
 		return UrgentNews
 	case !proto.Equal(view, told):
 		return RoutineNews

@@ -22,7 +22,6 @@ func TestEveryChangeOfAViewIsNewsAndANewRouteIsUrgent(t *testing.T) {
 		"server":        {func(v *pb.View) { v.Server++ }, replica.UrgentNews},
 		"leader":        {func(v *pb.View) { v.Leader++ }, replica.UrgentNews},
 		"serving":       {func(v *pb.View) { v.Serving = false }, replica.UrgentNews},
-		"spread":        {func(v *pb.View) { v.Spread = true }, replica.UrgentNews},
 	} {
 		view := proto.CloneOf(told)
 		c.change(view)

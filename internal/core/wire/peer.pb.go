@@ -249,9 +249,7 @@ type Gossip struct {
 	// A majority has confirmed this leader since it heard from the receiver's replica heard_boot.
 	Vouches bool `protobuf:"varint,30,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
-	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
-	// For how much longer the fleet is to be spread, whoever leads.
-	SpreadNanos   int64 `protobuf:"varint,16,opt,name=spread_nanos,json=spreadNanos,proto3" json:"spread_nanos,omitempty"`
+	Trimmed       uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,13 +497,6 @@ func (x *Gossip) GetVouches() bool {
 func (x *Gossip) GetTrimmed() uint64 {
 	if x != nil {
 		return x.Trimmed
-	}
-	return 0
-}
-
-func (x *Gossip) GetSpreadNanos() int64 {
-	if x != nil {
-		return x.SpreadNanos
 	}
 	return 0
 }
@@ -814,7 +805,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\"\xde\t\n" +
+	" \x01(\fR\x04tail\"\xc1\t\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -854,15 +845,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"leaderTerm\x12.\n" +
 	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +
 	"\avouches\x18\x1e \x01(\bR\avouches\x12\x18\n" +
-	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x12!\n" +
-	"\fspread_nanos\x18\x10 \x01(\x03R\vspreadNanos\"L\n" +
+	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\"L\n" +
 	"\x05Claim\x12\x15\n" +
 	"\x11CLAIM_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPRE_CANDIDATE\x10\x01\x12\r\n" +
 	"\tCANDIDATE\x10\x02\x12\n" +
 	"\n" +
 	"\x06LEADER\x10\x03J\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0f\"x\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11\"x\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +

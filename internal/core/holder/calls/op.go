@@ -101,6 +101,9 @@ const (
 	classes
 )
 
+// AboutLeases reports whether the class's calls win, keep or give up leases. The others read and write.
+func (c Class) AboutLeases() bool { return c == Vital || c == granting }
+
 func classOf(c *pb.Call) Class {
 	switch kind := c.Kind(); {
 	case kind.Class == pb.Renewals, c.GetRegister() != nil: // Without an incarnation nothing can be renewed.

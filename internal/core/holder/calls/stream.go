@@ -42,11 +42,10 @@ type Stream struct {
 	// The copies from the oldest unanswered one, which has the id retired+1. An answered one has no Op.
 	copies  queue[Copy]
 	retired uint64
+	latest  uint64 // The highest id that has been answered.
 	owed    [classes]int
 
-	quietSince  mono.Instant
-	beatSent    mono.Instant
-	beatUnheard bool
+	quietSince mono.Instant
 }
 
 // Idle reports whether the stream owes nothing.
@@ -55,17 +54,21 @@ func (s *Stream) Idle() bool { return s.copies.len() == 0 }
 // OwedSince is when the oldest unanswered copy was sent. The stream must not be idle.
 func (s *Stream) OwedSince() mono.Instant { return s.copies.first().Sent }
 
+// Unheard is when the first copy was sent that is later than every answered one, if there is one. A call that takes
+// long, and has been passed by others, says nothing about the way to the leader.
+func (s *Stream) Unheard() (sent mono.Instant, ok bool) {
+	later := s.copies.all()[s.latest-s.retired:]
+	if len(later) == 0 {
+		return 0, false
+	}
+	return later[0].Sent, true
+}
+
 // QuietSince is when the stream was last Heard, or else when it came to owe an answer.
 func (s *Stream) QuietSince() mono.Instant { return s.quietSince }
 
-// UnheardBeat is when the first heartbeat was sent since the stream was last Heard, if one was.
-func (s *Stream) UnheardBeat() (sent mono.Instant, ok bool) { return s.beatSent, s.beatUnheard }
-
 // Heard ends the stream's silence.
-func (s *Stream) Heard(now mono.Instant) {
-	s.quietSince = now
-	s.beatUnheard = false
-}
+func (s *Stream) Heard(now mono.Instant) { s.quietSince = now }
 
 // OpenStream begins the account of a session.
 func (t *Table) OpenStream(session SessionID) *Stream {
@@ -93,7 +96,7 @@ func (t *Table) CloseStream(s *Stream) {
 	t.streams &^= s.bit
 }
 
-// Hedge has everything that a stream owes sent again, unless the next Send is to the same stream.
+// Hedge has everything that a stream owes sent again, unless its class is next sent to the same stream.
 func (t *Table) Hedge(s *Stream) {
 	for _, c := range s.copies.all() {
 		if c.Op != nil {
@@ -111,6 +114,7 @@ func (t *Table) Match(s *Stream, id uint64) (Copy, bool) {
 	}
 	c := copies[i]
 	copies[i].Op = nil
+	s.latest = max(s.latest, id)
 	t.writeOff(s, c.Op)
 	for !s.Idle() && s.copies.first().Op == nil {
 		s.copies.pop()
@@ -129,9 +133,8 @@ func (t *Table) writeOff(s *Stream, op *Op) {
 // Waiting reports whether any call of a class waits to be sent.
 func (t *Table) Waiting(c Class) bool { return t.ready[c].len() > 0 }
 
-// Send puts the calls that are ready on a stream, for as long as admits allows their class. The stream
-// may be nil if it allows none.
-func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
+// Send puts the calls that are ready on the stream that streamFor gives for their class, for as long as it gives one.
+func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	t.writes.slide()
 	for op := t.writes.admit(); op != nil; op = t.writes.admit() {
 		t.enqueue(op)
@@ -141,7 +144,8 @@ func (t *Table) Send(now mono.Instant, s *Stream, admits func(Class) bool) {
 		for q := &t.ready[c]; q.len() > 0; {
 			op := q.first()
 			wanted := !op.done && !op.overtaken
-			if wanted && !(admits(c) && t.windowAllows(now, s, c) && t.budgetAllows(s, op)) {
+			s := streamFor(c)
+			if wanted && !(s != nil && t.windowAllows(now, s, c) && t.budgetAllows(s, op)) {
 				break
 			}
 			q.pop()
@@ -175,10 +179,6 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op) *pb.Call {
 	if s.Idle() {
 		s.quietSince = now
 	}
-	if !s.beatUnheard && op.Call.GetHeartbeat() != nil {
-		s.beatSent = now
-		s.beatUnheard = true
-	}
 	class := classOf(op.Call)
 	if op.needsBudget() {
 		t.budgets[class].spend()
@@ -204,6 +204,7 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op) *pb.Call {
 
 // A parcel is the message that is being filled.
 type parcel struct {
+	stream   *Stream
 	calls    *pb.Calls
 	bytes    int
 	renewals int
@@ -212,12 +213,12 @@ type parcel struct {
 func (t *Table) pack(p *parcel, s *Stream, call *pb.Call) {
 	bytes := proto.Size(call)
 	renewals := len(call.GetHeartbeat().GetTokens())
-	fits := p.calls != nil && p.bytes+bytes <= maxPackBytes
+	fits := p.stream == s && p.bytes+bytes <= maxPackBytes
 	if limit := t.cfg.RenewBatch; limit > 0 {
 		fits = fits && (renewals > 0) == (p.renewals > 0) && p.renewals+renewals <= limit
 	}
 	if !fits {
-		*p = parcel{calls: &pb.Calls{}}
+		*p = parcel{stream: s, calls: &pb.Calls{}}
 		t.out.Sends = append(t.out.Sends, Send{s.session, p.calls})
 	}
 	p.calls.Calls = append(p.calls.Calls, call)

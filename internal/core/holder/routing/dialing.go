@@ -30,7 +30,7 @@ const (
 	discoverAfter = 3 * stagger
 	discoverEvery = time.Second
 
-	// A standby, or a session to a new home, comes within this: 1,000 handshakes a second.
+	// A second session, or one to a new leader, comes within this: 1,000 handshakes a second.
 	minJitter, maxJitter = 500 * time.Millisecond, 4500 * time.Millisecond
 	// The old servers may be switched off the moment that a reshape ends, which takes seconds.
 	maxRefugeDelay = time.Second
@@ -73,8 +73,8 @@ const (
 	needNothing need = iota
 	needAny          // No session is healthy.
 	needRefuge       // Every session is to a server that is leaving.
-	needHome
-	needStandby
+	needLeader
+	needSecond
 )
 
 // listPlaces merges the addresses from all sources, and keeps what is known about each.
@@ -155,7 +155,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	}
 	for _, other := range r.open {
 		if id := other.view.GetServer(); slices.Contains(view.Silent, id) && !slices.Contains(s.view.GetSilent(), id) {
-			other.probeAt = now // Or a standby could be dead for seconds, and found out only when it is needed.
+			other.probeAt = now // Or an idle one could be dead for seconds, and found out only when it is needed.
 		}
 	}
 	s.view = view
@@ -164,7 +164,6 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		r.leader = view.Leader
 		r.term = view.Term
 	}
-	r.findHome()
 	if !view.Serving {
 		r.calls.Hedge(s.stream)
 		if r.need == needAny {
@@ -209,16 +208,21 @@ func (s *session) stays() bool {
 	return s.member != nil && !s.member.Leaving && (s.healthy() || s.member.Joining && !s.serving())
 }
 
+func (r *Router) leaderStays() bool {
+	leader := r.config.Server(r.leader)
+	return leader != nil && !leader.Leaving
+}
+
 func (r *Router) needs() need {
 	switch healthy := r.count((*session).healthy); {
 	case healthy == 0:
 		return needAny
 	case r.count((*session).stays) == 0:
 		return needRefuge
-	case r.home != nil && !r.home.Leaving && r.count(r.atHome) == 0:
-		return needHome
+	case r.leaderStays() && r.count(r.leads) == 0:
+		return needLeader
 	case healthy == 1:
-		return needStandby
+		return needSecond
 	}
 	return needNothing
 }
@@ -300,9 +304,9 @@ func (r *Router) suits(p *place) bool {
 		return true
 	case needRefuge:
 		return p.member != nil && !p.member.Leaving
-	case needHome:
-		// A home that cannot be reached must not keep the node from having a standby.
-		return p.member != nil && (p.member.Id == r.home.Id || r.count((*session).healthy) == 1)
+	case needLeader:
+		// A leader that cannot be reached must not keep the node from having a second session.
+		return p.member != nil && (p.member.Id == r.leader || r.count((*session).healthy) == 1)
 	}
 	return p.member != nil
 }
@@ -335,7 +339,7 @@ func (r *Router) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case r.need == needHome && server.Id == r.home.GetId():
+	case r.need == needLeader && server.Id == r.leader:
 		return 4
 	}
 	return 3
@@ -356,12 +360,12 @@ func (r *Router) prune() {
 	healthy := r.count((*session).healthy)
 	for _, s := range r.open {
 		switch {
-		case s == r.active || s.view == nil || !s.idle():
+		case s == r.carrier[direct] || s == r.carrier[relayed] || s.view == nil || !s.idle():
 			continue
 		case s.member == nil:
 		case healthy < 2 || healthy == 2 && s.healthy():
 			continue
-		case r.atHome(s), s.stays() && r.count((*session).stays) == 1:
+		case r.leads(s), s.stays() && r.count((*session).stays) == 1:
 			continue
 		}
 		if worst == nil || r.worth(s) < r.worth(worst) {

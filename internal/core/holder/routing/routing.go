@@ -1,6 +1,7 @@
-// Package routing says which server a node's calls go to. One session is active and carries them. Another
-// stands by, and takes over when the first falls silent (sessions.go). Sessions are opened as they are
-// needed (dialing.go), to the servers that rank highest (home.go).
+// Package routing says which server a node's calls go to. A node keeps two sessions. Calls about its leases go
+// straight to the leader, so that no follower's failure can delay them. Reads and writes go to a follower, which
+// relays them in batches, so that their packets cannot fill the leader's link. Either session carries everything
+// when the other is suspected (health.go). Sessions are opened as they are needed (dialing.go).
 //
 // It never looks at what a call asks or wins, so nothing here can make two holders.
 package routing
@@ -19,8 +20,7 @@ type Config struct {
 	Servers   []string
 	ClusterID string
 	Known     *pb.Configuration // The last one saved, if any.
-	// Lot is drawn at random, to tell this node's choice of home from others'.
-	Lot uint64
+	TTL       time.Duration
 }
 
 // Orders are what a Router wants done.
@@ -41,7 +41,26 @@ type Heart interface {
 	Beat(now mono.Instant) *calls.Op
 }
 
-// A Router has a node's sessions. The active one, if there is one, is among the open ones.
+// A route is the way that some classes of call should take to the leader.
+type route int
+
+const (
+	direct route = iota
+	relayed
+	routes
+)
+
+// Topology is set by the linker, to compare designs: "gather", "alternate", "split" or "overflow".
+var Topology = "overflow"
+
+func routeOf(c calls.Class) route {
+	if c.AboutLeases() || Topology == "gather" {
+		return direct
+	}
+	return relayed
+}
+
+// A Router has a node's sessions. Its carriers are among the open ones, and both are nil if none of those serves.
 type Router struct {
 	cfg   Config
 	rng   *rand.Rand
@@ -50,15 +69,12 @@ type Router struct {
 	heart Heart
 	out   *Orders
 
-	open     []*session
-	active   *session
-	verified bool // The active session has served since it took over from one that failed.
+	open    []*session
+	carrier [routes]*session
 
-	leader, term uint64     // From the view with the highest term.
-	spread       bool       // Some session's view says so.
-	home         *pb.Server // Where the calls should go, if it is well; see home.go.
-	baseTimeout  time.Duration
-	roundTrip    time.Duration
+	leader, term uint64 // From the view with the highest term.
+	basePatience time.Duration
+	turn         int
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -76,7 +92,7 @@ type Router struct {
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
 func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, out *Orders) *Router {
 	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, out: out, clusterID: cfg.ClusterID}
-	r.baseTimeout = r.between(minTimeout, maxTimeout)
+	r.basePatience = r.between(minPatience, maxPatience)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
 		r.config = known
@@ -85,28 +101,82 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 	return r
 }
 
-// Route judges the sessions, opens any that is needed, and puts the calls that are ready on the active one.
+// Route judges the sessions, opens any that is needed, and sends the calls that are ready.
 func (r *Router) Route(now mono.Instant) {
-	r.tendSessions(now)
+	r.judgeWaits(now)
+	r.chooseCarriers(now)
+	r.prune()
+	r.probeIdle(now)
 	r.tendDials(now)
-	var stream *calls.Stream
-	if r.active != nil {
-		stream = r.active.stream
+	if r.calls.Waiting(calls.Vital) {
+		r.turn++
 	}
-	r.calls.Send(now, stream, func(c calls.Class) bool { return r.admits(now, c) })
-	r.watchSilence()
+	r.calls.Send(now, func(c calls.Class) *calls.Stream { return r.streamFor(now, c) })
+	for _, s := range r.open {
+		r.alarm.Set(min(r.tryAt(s), r.suspectAt(s), s.deadAt()))
+	}
 }
 
-// admits gives the active session only vital calls until it has shown that it serves. A suspected one, which
-// is active for want of a better, gets one at a time: a cluster in trouble is spared the backlog.
-func (r *Router) admits(now mono.Instant, c calls.Class) bool {
-	switch s := r.active; {
-	case s == nil:
-		return false
-	case s.suspected:
-		return c == calls.Vital && s.idle() && r.alarm.Due(now, s.retryAt)
+// rank says how well a session would carry a route's calls. Zero means not at all.
+func (r *Router) rank(s *session, way route) int {
+	switch {
+	case !s.serving():
+		return 0
+	case !s.healthy():
+		return 1
+	case s.view.Term < r.term: // It may be the leader whose death caused the election.
+		return 2
+	case way == direct && r.leads(s):
+		return 5
+	case !r.leads(s) && settled(s.member):
+		return 4
 	}
-	return c == calls.Vital || r.verified
+	return 3
+}
+
+func (r *Router) leads(s *session) bool { return s.view != nil && s.view.Server == r.leader }
+func settled(server *pb.Server) bool    { return server.Role == pb.Voter && !server.Leaving }
+
+// chooseCarriers gives each route to the session that ranks highest, and with it the calls that others owe.
+func (r *Router) chooseCarriers(now mono.Instant) {
+	for way := range routes {
+		best := r.best(way)
+		if best == r.carrier[way] {
+			continue
+		}
+		r.carrier[way] = best
+		for _, s := range r.open {
+			r.calls.Hedge(s.stream)
+		}
+		if way == direct && best != nil && !r.calls.Waiting(calls.Vital) {
+			r.heart.Beat(now) // The leader's notices follow the latest heartbeat.
+		}
+	}
+}
+
+// best prefers the present carrier to its equals. It returns nil if no session serves.
+func (r *Router) best(way route) (best *session) {
+	highest := 0
+	for _, s := range r.open {
+		if rank := r.rank(s, way); rank > highest || rank == highest && rank > 0 && s == r.carrier[way] {
+			best = s
+			highest = rank
+		}
+	}
+	return best
+}
+
+// streamFor returns the stream for the next call of a class, or nil if it must wait. A session that carries calls for
+// want of a healthy one gets vital calls alone, one at a time: a cluster in trouble is spared the backlog.
+func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
+	s := r.carrier[routeOf(c)]
+	if c == calls.Vital && (Topology == "alternate" || Topology == "overflow" && s != nil && s.roundTrip > r.basePatience/3) {
+		s = r.carrier[r.turn%2]
+	}
+	if s == nil || s.suspected && !(c == calls.Vital && s.idle() && r.alarm.Due(now, s.retryAt)) {
+		return nil
+	}
+	return s.stream
 }
 
 // HangUpAll ends every session.
@@ -116,16 +186,11 @@ func (r *Router) HangUpAll() {
 	}
 }
 
-// Active returns the Dial of the session that carries the calls. It is zero if none does.
-func (r *Router) Active() Dial {
-	if r.active == nil {
-		return Dial{}
-	}
-	return Dial{r.active.id, r.active.place.address}
+// Carriers returns the Dials of the sessions that carry calls about leases, and other calls. They may be the same,
+// and are zero if no session serves.
+func (r *Router) Carriers() (ofLeases, ofOthers Dial) {
+	return r.carrier[direct].dial(), r.carrier[relayed].dial()
 }
-
-// Home returns the server that should carry the calls when all is well, or nil if any will do.
-func (r *Router) Home() *pb.Server { return r.home }
 
 func (r *Router) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(r.rng.Int64N(int64(most-least)+1))

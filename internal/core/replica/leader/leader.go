@@ -35,7 +35,6 @@ type Post struct {
 	State    *applier.Applier
 	Disks    *latency.Gauge
 	Requests *requests.Table
-	Spread   *Spread
 	// The wall clock, which is used only to raise a restored cluster's revision.
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
@@ -72,7 +71,7 @@ func (p *Post) Begin(term uint64) *Term {
 		p.transfers = map[uint64]uint64{}
 	}
 	t := &Term{Post: p, number: term}
-	t.readIndex = readIndex{Post: p, strain: strain{quickest: time.Hour}}
+	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
 	t.transfer = transferrer{Post: p, followers: &t.followers, proposals: &t.proposals}
@@ -183,7 +182,6 @@ func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.L
 
 // Tell adds to gossip what only a leader knows.
 func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
-	g.SpreadNanos = int64(t.Spread.left())
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number

@@ -30,7 +30,6 @@ type readIndex struct {
 	crowded       bool // The last batch to begin was.
 	confirmedAt   mono.Instant
 	confirmedAsOf mono.Instant // When the last batch to be confirmed began.
-	strain        strain
 }
 
 type batch struct {
@@ -61,7 +60,6 @@ func (r *readIndex) begin() {
 // confirm decides the oldest batch's calls, but for those that must first see all that was committed.
 func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bool, decide func(*requests.Call)) {
 	confirmed := queue.Shift(&r.unconfirmed)
-	r.timeBatch(confirmed)
 	r.confirmedAt = r.Env.Now
 	r.confirmedAsOf = confirmed.begunAt
 	r.roundTrip = r.Env.Since(confirmed.begunAt)

@@ -1,0 +1,134 @@
+package holder
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+func TestASlowFollowerIsLeftUntilItRecovers(t *testing.T) {
+	for _, lag := range []time.Duration{150 * time.Millisecond, 1900 * time.Millisecond} {
+		w, _ := newWorld(1, Config{Servers: []string{"s1"}, RenewInterval: 3 * time.Second})
+		w.advance(20 * time.Second)
+		_, follower := w.carriers()
+		w.states[follower] = holding
+		for _, other := range []string{"s2", "s3"} {
+			if other != follower {
+				w.states[other] = down // Or the node would move there, and have no reason to return.
+			}
+		}
+		arrived := map[*pb.Call]mono.Instant{}
+		shareRelayed := func(lag, period time.Duration) float64 {
+			const step = 5 * time.Millisecond
+			var relayed time.Duration
+			for range period / step {
+				w.advance(step)
+				if _, carrier := w.carriers(); carrier == follower {
+					relayed += step
+				}
+				w.answerLate(follower, lag, arrived)
+			}
+			return relayed.Seconds() / period.Seconds()
+		}
+		if share := shareRelayed(lag, time.Minute); share > 0.2 {
+			t.Errorf("the node spent %.2f of its time with a follower that is %v late", share, lag)
+		}
+		if share := shareRelayed(0, time.Minute); share < 0.8 {
+			t.Errorf("the node spent %.2f of its time with a follower that has recovered", share)
+		}
+	}
+}
+
+// answerLate has a server that holds calls answer those that it has had for lag.
+func (w *world) answerLate(server string, lag time.Duration, arrived map[*pb.Call]mono.Instant) {
+	for _, l := range w.links {
+		if l.Address != server {
+			continue
+		}
+		for _, call := range l.pending {
+			arrived[call] = cmp.Or(arrived[call], w.now)
+		}
+		for ; len(l.pending) > 0 && w.now.Sub(arrived[l.pending[0]]) >= lag; l.pending = l.pending[1:] {
+			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{{Id: l.pending[0].Id}}})
+		}
+	}
+}
+
+func TestShortLeasesOutliveAnyOneServer(t *testing.T) {
+	faults := map[string]func(w *world, follower string){
+		"the follower dies": func(w *world, follower string) { w.states[follower] = silent },
+		"the node is cut from a leader that was slow": func(w *world, _ string) {
+			w.states["s1"] = holding
+			arrived := map[*pb.Call]mono.Instant{}
+			for range 2000 {
+				w.advance(time.Millisecond)
+				w.answerLate("s1", 25*time.Millisecond, arrived)
+			}
+			w.states["s1"] = silent
+		},
+		"the leader dies": func(w *world, _ string) {
+			w.states["s1"], w.states["s2"], w.states["s3"] = silent, holding, holding
+			w.advance(300 * time.Millisecond)
+			w.states["s2"], w.states["s3"] = "up", "up"
+			w.elect("s2")
+		},
+	}
+	const ttl = 500 * time.Millisecond
+	for name, strike := range faults {
+		for seed := range uint64(50) {
+			w := warmedUp(t, seed, Config{TTL: ttl})
+			w.advance(time.Duration(seed) * 2 * time.Millisecond)
+			renewed := w.now
+			w.tap = func(out *Effects) {
+				for _, op := range out.Finished {
+					if op.Err != nil || op.Call.GetHeartbeat() == nil {
+						continue
+					}
+					if gap := w.now.Sub(renewed); gap > ttl*9/10 {
+						t.Errorf("%s, seed %d: a heartbeat was answered %v after the last good one was sent", name, seed, gap)
+					}
+					renewed = max(renewed, op.Sent)
+				}
+			}
+			_, follower := w.carriers()
+			strike(w, follower)
+			w.advance(5 * time.Second)
+			if w.now.Sub(renewed) > ttl {
+				t.Errorf("%s, seed %d: heartbeats are no longer answered", name, seed)
+			}
+		}
+	}
+}
+
+func TestHeartbeatsTakeTurnsOnlyWhileTheLeaderIsCrowded(t *testing.T) {
+	w := warmedUp(t, 1, Config{HeartbeatInterval: 100 * time.Millisecond})
+	w.states["s1"] = holding
+	arrived := map[*pb.Call]mono.Instant{}
+	for _, phase := range []struct {
+		lag    time.Duration
+		direct int // Of 100 heartbeats.
+	}{{5 * time.Millisecond, 100}, {40 * time.Millisecond, 50}, {5 * time.Millisecond, 100}} {
+		pass := func() (direct int) {
+			w.tap = func(out *Effects) {
+				leader, _ := w.node.routing.Carriers()
+				for _, send := range out.Sends {
+					if send.Session == leader.Session && leader.Address == "s1" {
+						direct++
+					}
+				}
+			}
+			for range 10_000 {
+				w.advance(time.Millisecond)
+				w.answerLate("s1", phase.lag, arrived)
+			}
+			return direct
+		}
+		pass()
+		if direct := pass(); direct != phase.direct {
+			t.Errorf("a leader that takes %v was sent %d heartbeats of 100, want %d", phase.lag, direct, phase.direct)
+		}
+	}
+}

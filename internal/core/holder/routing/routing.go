@@ -1,7 +1,8 @@
 // Package routing says which server a node's calls go to. A node keeps two sessions. Calls about its leases go
-// straight to the leader, so that no follower's failure can delay them. Reads and writes go to a follower, which
-// relays them in batches, so that their packets cannot fill the leader's link. Either session carries everything
-// when the other is suspected (health.go). Sessions are opened as they are needed (dialing.go).
+// straight to the leader while it is quick, so that a follower's failure does not delay them.
+// Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
+// Either session carries everything when the other is suspected (health.go). Sessions are opened as they are needed
+// (dialing.go).
 //
 // It never looks at what a call asks or wins, so nothing here can make two holders.
 package routing
@@ -50,11 +51,8 @@ const (
 	routes
 )
 
-// Topology is set by the linker, to compare designs: "gather", "alternate", "split" or "overflow".
-var Topology = "overflow"
-
 func routeOf(c calls.Class) route {
-	if c.AboutLeases() || Topology == "gather" {
+	if c.AboutLeases() {
 		return direct
 	}
 	return relayed
@@ -74,7 +72,7 @@ type Router struct {
 
 	leader, term uint64 // From the view with the highest term.
 	basePatience time.Duration
-	turn         int
+	turn         route // Which carrier has the next vital calls, if they take turns.
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -109,7 +107,7 @@ func (r *Router) Route(now mono.Instant) {
 	r.probeIdle(now)
 	r.tendDials(now)
 	if r.calls.Waiting(calls.Vital) {
-		r.turn++
+		r.turn = (r.turn + 1) % routes
 	}
 	r.calls.Send(now, func(c calls.Class) *calls.Stream { return r.streamFor(now, c) })
 	for _, s := range r.open {
@@ -170,13 +168,21 @@ func (r *Router) best(way route) (best *session) {
 // want of a healthy one gets vital calls alone, one at a time: a cluster in trouble is spared the backlog.
 func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
 	s := r.carrier[routeOf(c)]
-	if c == calls.Vital && (Topology == "alternate" || Topology == "overflow" && s != nil && s.roundTrip > r.basePatience/3) {
-		s = r.carrier[r.turn%2]
+	if c == calls.Vital && r.leaderCrowded() {
+		s = r.carrier[r.turn]
 	}
 	if s == nil || s.suspected && !(c == calls.Vital && s.idle() && r.alarm.Due(now, s.retryAt)) {
 		return nil
 	}
 	return s.stream
+}
+
+// leaderCrowded reports whether answers straight from the leader take long enough to have stood in a queue. Renewals
+// alone can be too many packets for it, if they name leases one by one or the ttl is short, so every other one then
+// goes by the follower. Each node has its own threshold, of 17 to 25 ms, so only as many turn aside as need to.
+func (r *Router) leaderCrowded() bool {
+	s := r.carrier[direct]
+	return s != nil && s.roundTrip > r.basePatience/3
 }
 
 // HangUpAll ends every session.

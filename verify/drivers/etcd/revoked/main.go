@@ -4,7 +4,7 @@
 //	go run -C verify/drivers/etcd ./revoked
 //
 // Both come of one thing: the entry that revokes an expired lease is unconditional, and a keep-alive can
-// succeed while it is on its way. journal/etcd.md has the runs of the lab in which each happened.
+// succeed while it is on its way. journal/etcd.md has the figures, and what this does to runs of the lab.
 package main
 
 import (
@@ -80,7 +80,7 @@ func atTheLastMoment(leader *etcdserver.EtcdServer) {
 	report("renewed at the last moment", locks)
 }
 
-// A leader checks that it leads once for each batch of expired leases, and then proposes their revocations
+// A leader checks itself once for each batch of expired leases, and then proposes their revocations
 // sixteen at a time. If it loses office meanwhile, Raft forwards the rest to its successor, which has given
 // every lease a fresh ttl and is answering their keep-alives.
 func byADeposedLeader(leader, follower *etcdserver.EtcdServer) {

@@ -46,14 +46,18 @@ func (dev) Run(ctx context.Context, p *program) error {
 	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
 	defer stop()
 
-	p.Servers, p.Discovery, p.Certs, p.Timeout = nil, "", "", devPatience
+	p.Servers = nil
+	p.Discovery = ""
+	p.Certs = ""
+	p.Timeout = devPatience
 	pids := map[string]int{}
 	for i, address := range devAddresses {
 		s := &devServer{name: fmt.Sprint("s", i+1), dir: dir, address: claimAddress(ctx, address)}
 		if err := s.start(ctx, p); err != nil {
 			return err
 		}
-		p.Servers, pids[s.name] = append(p.Servers, s.address), s.process.Process.Pid
+		p.Servers = append(p.Servers, s.address)
+		pids[s.name] = s.process.Process.Pid
 		running.Go(func() { s.keepRunning(ctx, p) })
 	}
 	o, err := p.connect()
@@ -127,7 +131,8 @@ func (s *devServer) start(ctx context.Context, p *program) error {
 	s.process = exec.CommandContext(ctx, self, "serve", "--name", s.name, "--listen", s.address,
 		"--data-dir", filepath.Join(s.dir, s.name), "--log-level", "error")
 	s.process.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TENURE_") })
-	s.process.Stderr, s.process.SysProcAttr = p.stderr, dieWithParent()
+	s.process.Stderr = p.stderr
+	s.process.SysProcAttr = dieWithParent()
 	return s.process.Start()
 }
 

@@ -57,7 +57,9 @@ func allPages[Page interface{ GetNext() string }, Item any](items func(Page) []I
 		if err != nil {
 			return nil, err
 		}
-		if all, after = append(all, items(page)...), page.GetNext(); after == "" {
+		all = append(all, items(page)...)
+		after = page.GetNext()
+		if after == "" {
 			return all, nil
 		}
 	}
@@ -89,7 +91,8 @@ func (c *leaseWatch) Run(ctx context.Context, p *program, o *operator.Operator) 
 	err := o.Conn.Watch(ctx, c.Prefix, c.After, func(message *pb.WatchResponse) error {
 		var lines []any
 		if opening {
-			opening, lines = false, []any{leaseTable(message.Holders...), fmt.Sprintf("\nas of revision %d; then:", message.Revision)}
+			opening = false
+			lines = []any{leaseTable(message.Holders...), fmt.Sprintf("\nas of revision %d; then:", message.Revision)}
 		}
 		for _, change := range message.Changes {
 			lines = append(lines, describeLeaseChange(change))

@@ -79,7 +79,8 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		if len(page.Nodes) == 0 || !page.Nodes[0].Drained {
 			return nil, fmt.Errorf("somebody undid the drain of %s", c.Node)
 		}
-		if left.Leases = page.Nodes[0].Leases; left.Leases > 0 && time.Since(askedAt) > time.Second {
+		left.Leases = page.Nodes[0].Leases
+		if left.Leases > 0 && time.Since(askedAt) > time.Second {
 			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node}); err != nil {
 				return nil, err
 			}

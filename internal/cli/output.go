@@ -46,7 +46,9 @@ type narrator struct {
 func (n *narrator) update(stage, details string) {
 	line := stage + details
 	if stage != n.stage || line != n.line && time.Since(n.saidAt) >= time.Second {
-		n.stage, n.line, n.saidAt = stage, line, time.Now()
+		n.stage = stage
+		n.line = line
+		n.saidAt = time.Now()
 		n.say("%s", line)
 	}
 }
@@ -59,7 +61,8 @@ func newTable(headings ...string) *table { return &table{rows: []string{strings.
 func (t *table) add(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		if texts[i] = fmt.Sprint(cell); texts[i] == "" {
+		texts[i] = fmt.Sprint(cell)
+		if texts[i] == "" {
 			texts[i] = "-"
 		}
 	}

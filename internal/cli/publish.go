@@ -83,7 +83,8 @@ func (c *clusterPublish) publish(ctx context.Context, p *program, addresses []st
 	}
 	command := exec.CommandContext(ctx, "sh", "-c", c.OnChange)
 	command.Env = append(os.Environ(), "TENURE_SERVERS="+strings.Join(addresses, ","))
-	command.Stdout, command.Stderr = p.stderr, p.stderr
+	command.Stdout = p.stderr
+	command.Stderr = p.stderr
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("--on-change: %w", err)
 	}

@@ -112,7 +112,8 @@ func (h *host) query(queries []replica.Query) error {
 			if err != nil {
 				return err
 			}
-			answers, size = append(answers, answer), size+replica.Reply{Answer: answer}.Size()
+			answers = append(answers, answer)
+			size += replica.Reply{Answer: answer}.Size()
 		}
 		asked := queries[:len(answers)]
 		queries = queries[len(answers):]
@@ -210,7 +211,8 @@ func (h *host) offer(staged string) {
 	wanted := make(chan bool, 1)
 	h.post(func(r *replica.Replica, now mono.Instant) {
 		wants := err == nil && r.Wants(now, head.Applied.GetIndex())
-		if wanted <- wants; wants {
+		wanted <- wants
+		if wants {
 			h.finish(&ending{snapshot: staged})
 		}
 	})

@@ -80,7 +80,8 @@ func (s *server) nextHost() (*host, error) {
 		}
 	}
 	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
-	h.relayed, h.bulk = make(chan *wire.Envelope, maxEvents), make(chan *wire.Envelope, maxEvents)
+	h.relayed = make(chan *wire.Envelope, maxEvents)
+	h.bulk = make(chan *wire.Envelope, maxEvents)
 	image, err := h.load()
 	if corrupt(err) {
 		s.dir.Quarantine(err.Error())
@@ -102,14 +103,18 @@ func (s *server) nextHost() (*host, error) {
 }
 
 func (h *host) load() (image replica.Disk, err error) {
-	if image.Identity = h.dir.Identity(); h.store == nil {
+	image.Identity = h.dir.Identity()
+	if h.store == nil {
 		return image, nil
 	}
 	if image.State, err = state.Load(h.store); err != nil {
 		return image, err
 	}
 	log, err := h.log.Load(image.State.Applied.Index)
-	image.Hard, image.Base, image.Terms, image.Entries = log.Hard, log.Base, log.Terms, log.Entries
+	image.Hard = log.Hard
+	image.Base = log.Base
+	image.Terms = log.Terms
+	image.Entries = log.Entries
 	h.feed = watch.NewFeed(image.State.Leases.Revision())
 	if err != nil {
 		return image, err
@@ -225,7 +230,8 @@ func (h *host) hearAll() {
 func (h *host) takeRelayed(e *wire.Envelope, behind chan *wire.Envelope) {
 	for taken := 0; ; e = <-behind {
 		h.replica.Receive(h.now(), e)
-		if taken += len(e.Calls) + len(e.Replies); taken >= maxIntake || len(behind) == 0 {
+		taken += len(e.Calls) + len(e.Replies)
+		if taken >= maxIntake || len(behind) == 0 {
 			return
 		}
 	}

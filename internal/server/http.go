@@ -53,7 +53,8 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
-	if listener = netutil.LimitListener(listener, maxHTTPConnections); s.Certs != nil {
+	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	if s.Certs != nil {
 		listener = tls.NewListener(listener, s.Certs.ServerConfig())
 	}
 	go h.Serve(listener)

@@ -24,7 +24,9 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	wake := mailbox.NewBell()
 	session := s.sessions.open(wake.Ring)
 	defer s.sessions.close(session)
-	request.Session, request.Unary, request.By = session.id, true, name(ctx, caller)
+	request.Session = session.id
+	request.Unary = true
+	request.By = name(ctx, caller)
 	if refusal := s.inbox.put(request); refusal != nil {
 		return nil, s.refused(refusal)
 	}
@@ -45,7 +47,8 @@ func await(ctx context.Context, session *session, wake <-chan struct{}, timeout 
 	for d := (&pb.Delivery{}); ; {
 		select {
 		case <-wake:
-			if session.take(d); len(d.Answers) > 0 {
+			session.take(d)
+			if len(d.Answers) > 0 {
 				return d.Answers[0]
 			}
 		case <-ctx.Done():

@@ -40,7 +40,8 @@ type session struct {
 func (all *sessionTable) open(wake func()) *session {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.lastID++; all.byID == nil {
+	all.lastID++
+	if all.byID == nil {
 		all.byID = map[uint64]*session{}
 	}
 	s := &session{id: all.lastID, wake: wake}

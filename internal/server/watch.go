@@ -55,7 +55,8 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 		if refusal != nil {
 			return refusal
 		}
-		if revision = next.Revision; due || len(next.Changes) > 0 {
+		revision = next.Revision
+		if due || len(next.Changes) > 0 {
 			if err := stream.Send(next); err != nil {
 				return err
 			}

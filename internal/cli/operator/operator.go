@@ -54,8 +54,10 @@ func Dial(cluster client.Cluster, patience time.Duration) (*Operator, error) {
 		return nil, err
 	}
 	c := patientConn{o.Conn, o}
-	o.Cluster, o.Leases = pb.NewClusterServiceClient(c), pb.NewLeaseServiceClient(c)
-	o.Nodes, o.Meta = pb.NewNodeServiceClient(c), pb.NewMetaServiceClient(c)
+	o.Cluster = pb.NewClusterServiceClient(c)
+	o.Leases = pb.NewLeaseServiceClient(c)
+	o.Nodes = pb.NewNodeServiceClient(c)
+	o.Meta = pb.NewMetaServiceClient(c)
 	return o, nil
 }
 

@@ -92,9 +92,11 @@ func tolerance(up func(id uint64) bool, sets ...[]*pb.Server) *pb.ReshapeRespons
 func ConfState(c *pb.Configuration) *raftpb.ConfState {
 	cs := &raftpb.ConfState{AutoLeave: new(false)}
 	if c.Joint {
-		cs.Voters, cs.VotersOutgoing = ids(Incoming(c)), ids(Outgoing(c))
+		cs.Voters = ids(Incoming(c))
+		cs.VotersOutgoing = ids(Outgoing(c))
 	} else {
-		cs.Voters, cs.Learners = ids(Outgoing(c)), ids(without(c.Servers, Outgoing(c)))
+		cs.Voters = ids(Outgoing(c))
+		cs.Learners = ids(without(c.Servers, Outgoing(c)))
 	}
 	return cs
 }

@@ -127,7 +127,8 @@ func (s State) begin(step *wire.Step) State {
 
 func (s State) inPhase(phase pb.Change_Phase, endedAt uint64) State {
 	change := proto.CloneOf(s.LastChange())
-	change.Phase, change.EndedAt = phase, endedAt
+	change.Phase = phase
+	change.EndedAt = endedAt
 	next := s.At(s.Entry)
 	next.Changes = remember(s.Changes[:len(s.Changes)-1], change)
 	return next
@@ -148,8 +149,10 @@ func remember[T any](history []T, item T) []T {
 func staged(from, to []*pb.Server, role string) []*pb.Server {
 	servers := asVoters(slices.Concat(from, without(to, from)))
 	for i, s := range servers {
-		if s.Leaving = !contains(to, s.Id); i >= len(from) {
-			s.Role, s.Joining = role, true
+		s.Leaving = !contains(to, s.Id)
+		if i >= len(from) {
+			s.Role = role
+			s.Joining = true
 		}
 	}
 	return servers
@@ -160,7 +163,9 @@ func asVoters(servers []*pb.Server) []*pb.Server {
 	voters := make([]*pb.Server, len(servers))
 	for i, s := range servers {
 		voters[i] = proto.CloneOf(s)
-		voters[i].Role, voters[i].Joining, voters[i].Leaving = pb.Voter, false, false
+		voters[i].Role = pb.Voter
+		voters[i].Joining = false
+		voters[i].Leaving = false
 	}
 	return voters
 }

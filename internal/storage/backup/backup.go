@@ -89,7 +89,8 @@ func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 	var failed error
 	err = state.ScanMetadata(from, func(key, value []byte) bool {
 		if len(records) >= frameTarget {
-			failed, records = frame.Write(w, records), records[:0]
+			failed = frame.Write(w, records)
+			records = records[:0]
 		}
 		records = appendField(appendField(records, key), value)
 		keys++

@@ -49,9 +49,11 @@ func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recov
 		if err != nil {
 			return err
 		}
-		r.Term, r.Index = head.Applied.GetTerm(), head.Applied.GetIndex()
+		r.Term = head.Applied.GetTerm()
+		r.Index = head.Applied.GetIndex()
 		r.SetAside = remains.SetAside()
-		r.From, r.Others = remains.Home, remains.Others
+		r.From = remains.Home
+		r.Others = remains.Others
 		r.Unconfirmed = r.Index - min(r.Index, confirmed)
 		r.Summary, err = Write(w, remains.Store, now)
 		return err

@@ -208,7 +208,8 @@ func (d *Dir) surveyState(a *aside) error {
 	}
 	a.last = last
 	a.ClusterId = cluster
-	a.Term, a.Index = head.Applied.GetTerm(), head.Applied.GetIndex()
+	a.Term = head.Applied.GetTerm()
+	a.Index = head.Applied.GetIndex()
 	return nil
 }
 
@@ -222,7 +223,8 @@ func (d *Dir) surveyLog(a *aside) error {
 	applied := a.Index
 	base, end := log.Bounds()
 	if end.Index > applied {
-		a.Term, a.Index = end.Term, end.Index
+		a.Term = end.Term
+		a.Index = end.Index
 	}
 	for index := end.Index; index > max(base.Index, applied); index-- {
 		entries, err := log.Read(index, 0)

@@ -94,7 +94,8 @@ func (d *Dir) writeIdentity(dir string, file *wire.IdentityFile) error {
 		if err != nil {
 			return err
 		}
-		file.Inode, file.BornNs = s.inode, s.bornNs
+		file.Inode = s.inode
+		file.BornNs = s.bornNs
 		return frame.WriteMessage(f, file)
 	})
 }

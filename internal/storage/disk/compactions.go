@@ -32,7 +32,8 @@ func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	granted := c.free
-	c.free, c.refused = false, !granted
+	c.free = false
+	c.refused = !granted
 	return granted, c
 }
 
@@ -42,7 +43,8 @@ func (c *compactions) Done() {
 	defer c.granting.Unlock()
 	for first := true; !c.closed; first = false {
 		c.mu.Lock()
-		c.free, c.refused = !c.refused && !first, false
+		c.free = !c.refused && !first
+		c.refused = false
 		free := c.free
 		c.mu.Unlock()
 		if free || c.db.Schedule(c) {

@@ -78,7 +78,8 @@ func (l *Log) Read(from uint64, maxBytes int) (entries []*raftpb.Entry, err erro
 	}
 	defer func() {
 		if failed := it.Close(); failed != nil {
-			entries, err = nil, fmt.Errorf("read the log from entry %d: %w", from, disk.Judge(failed))
+			entries = nil
+			err = fmt.Errorf("read the log from entry %d: %w", from, disk.Judge(failed))
 		}
 	}()
 	if !it.SeekLT(entryKey(from)) {
@@ -95,7 +96,8 @@ func (l *Log) Read(from uint64, maxBytes int) (entries []*raftpb.Entry, err erro
 		case write != 0 || index != next:
 			return nil, disk.Corruptf("entry %d is missing from the log", next)
 		}
-		if maxBytes -= len(it.Value()) - entryHeaderSize; maxBytes < 0 && len(entries) > 0 {
+		maxBytes -= len(it.Value()) - entryHeaderSize
+		if maxBytes < 0 && len(entries) > 0 {
 			break
 		}
 		e, err := decodeEntry(index, it.Value())

@@ -145,7 +145,8 @@ func (t *transfer) ask(ctx context.Context, source string) error {
 	}
 	if c.Id != req.Checkpoint {
 		c.Source = source
-		if t.failed = t.staged.begin(c); t.failed != nil {
+		t.failed = t.staged.begin(c)
+		if t.failed != nil {
 			return t.failed
 		}
 		t.report(t.download())
@@ -187,7 +188,8 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 		if err := t.await(ctx, len(chunk)); err != nil {
 			return err
 		}
-		if t.failed = t.staged.write(chunk); t.failed != nil {
+		t.failed = t.staged.write(chunk)
+		if t.failed != nil {
 			return t.failed
 		}
 		t.heardAt = time.Now()

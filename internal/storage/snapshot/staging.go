@@ -108,7 +108,8 @@ func (s *staging) write(chunk []byte) error {
 		return err
 	}
 	s.position += uint64(len(chunk))
-	if s.missing -= uint64(len(chunk)); s.missing > 0 {
+	s.missing -= uint64(len(chunk))
+	if s.missing > 0 {
 		return nil
 	}
 	f := s.partial

@@ -24,7 +24,8 @@ func (r reader) Get(key []byte) (value []byte, found bool, err error) {
 		} else if err != nil {
 			return disk.Judge(err)
 		}
-		value, found = bytes.Clone(v), true
+		value = bytes.Clone(v)
+		found = true
 		return disk.Judge(closer.Close()) // A value in a file of its own reports its damage only here.
 	})
 	return value, found, err

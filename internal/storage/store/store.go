@@ -90,7 +90,8 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
-	s.db, s.reader = db, reader{s, db}
+	s.db = db
+	s.reader = reader{s, db}
 	if err := s.findSynced(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())
 	}

@@ -45,7 +45,8 @@ func newMemoryLog(disk Log, applied *wire.EntryID, config *pb.Configuration) *me
 	l.append(disk.Entries)
 	term, vote := disk.Hard.GetTerm(), disk.Hard.GetVote()
 	if term < applied.Term { // A snapshot came from a term that we had not seen.
-		term, vote = applied.Term, raft.None
+		term = applied.Term
+		vote = raft.None
 	}
 	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(committedAtStart(disk, applied.Index))}
 	return l

@@ -18,6 +18,7 @@ import (
 const (
 	dataDir       = "data"
 	spareDir      = "spare"
+	walDir        = "data/pg_wal"
 	historyFile   = "data/reigns"
 	standbyFile   = "data/standby.signal"
 	promiseFile   = "promise"
@@ -114,7 +115,7 @@ func promised() (uint64, error) {
 }
 
 // timelineFile is what PostgreSQL writes, or fetches, before it has any WAL of a timeline.
-func timelineFile(timeline int) string { return fmt.Sprintf("data/pg_wal/%08X.history", timeline) }
+func timelineFile(timeline int) string { return fmt.Sprintf("%s/%08X.history", walDir, timeline) }
 
 // errUnknownData means that no position describes the data. Such a node promises nothing until it has been cloned.
 var errUnknownData = errors.New("the data must be cloned")

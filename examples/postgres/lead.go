@@ -14,19 +14,26 @@ import (
 
 var errNotStandby = errors.New("PostgreSQL is not running as a standby")
 
-// printPosition gives a hint for Tenure's choice: the more reigns first, and then the more WAL.
-func (n *node) printPosition(ctx context.Context) error {
+// hint is for Tenure's choice: the more reigns first, and then the more WAL. It fails on a node that is not fit to lead.
+func (n *node) hint(ctx context.Context) (uint64, error) {
 	h, err := knownHistory()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var end lsn
 	const query = "select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' where pg_is_in_recovery()"
 	if err := ask(ctx, n.Address, query, &end); err != nil {
-		return err
+		return 0, err
 	}
 	const lsnBits = 50 // A pebibyte of WAL.
-	_, err = fmt.Println(uint64(len(h.reached(end)))<<lsnBits + uint64(end))
+	return uint64(len(h.reached(end)))<<lsnBits + uint64(end), nil
+}
+
+func (n *node) printPosition(ctx context.Context) error {
+	hint, err := n.hint(ctx)
+	if err == nil {
+		_, err = fmt.Println(hint)
+	}
 	return err
 }
 
@@ -34,6 +41,10 @@ func (n *node) printPosition(ctx context.Context) error {
 // it lacks. Otherwise it fails, hold releases the lease, and the canvass is run again.
 func (n *node) promote(ctx context.Context, token uint64) error {
 	promises := n.gatherPromises(ctx, token)
+	// A move has no canvass, and the shard must not wait for a node that would have declined one.
+	if _, err := n.hint(ctx); err != nil {
+		return err
+	}
 	// We seal last. If the old primary still runs, whoever seals first falls behind.
 	var theirs []position
 	select {

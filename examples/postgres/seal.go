@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // seal ends this node's part in every reign before token, and only then promises, with the WAL that it is left with.
@@ -19,13 +20,13 @@ func (n *node) seal(ctx context.Context, token uint64) (history, position, error
 	if err != nil {
 		return nil, position{}, err
 	}
-	told, err := knownHistory()
+	h, err := knownHistory()
 	if err != nil {
 		return nil, position{}, err
 	}
-	h := told.reached(end)
-	if len(h) < len(told) {
-		if err := n.forget(ctx, told, h); err != nil {
+	if len(h.reached(end)) < len(h) {
+		// Only the last, since its files may have hidden WAL of the one before, which may have been acknowledged.
+		if err := n.forgetLast(ctx, h); err != nil {
 			return nil, position{}, err
 		}
 		return n.seal(ctx, token)
@@ -66,22 +67,67 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 	return end, err
 }
 
-// forget removes what PostgreSQL has of timelines that it was told of and never reached. Their reigns may have come
-// to nothing, and then their numbers will be used again.
-func (n *node) forget(ctx context.Context, told, reached history) error {
+// forgetLast removes what PostgreSQL has of a timeline that it was told of and never reached. That reign may have
+// come to nothing, and then its number will be used again.
+func (n *node) forgetLast(ctx context.Context, h history) error {
 	if err := n.halt(ctx, fast); err != nil {
 		return err
 	}
-	for timeline := told.timeline(); timeline > reached.timeline(); timeline-- {
-		files, _ := filepath.Glob(fmt.Sprintf("data/pg_wal/%08X*", timeline)) // The pattern is well formed.
-		for _, file := range files {
-			if err := os.Remove(file); err != nil {
-				return err
-			}
+	files, _ := filepath.Glob(fmt.Sprintf("%s/%08X*", walDir, h.timeline())) // The pattern is well formed.
+	for _, file := range files {
+		if err := os.Remove(file); err != nil {
+			return err
 		}
 	}
-	if err := syncPath("data/pg_wal"); err != nil {
+	if err := syncPath(walDir); err != nil {
 		return err
 	}
-	return save(historyFile, reached)
+	return save(historyFile, h[:len(h)-1])
+}
+
+// removeShadows is for a server that is not running. A standby streams a new timeline from the start of the segment
+// in which it begins, and recovery prefers that file to the old timeline's. If streaming stopped short of the reign's
+// first record, the file adds nothing, and hides WAL without which the server may not even become consistent.
+func removeShadows(h history) error {
+	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
+	for _, segment := range segments {
+		shadow, err := h.isShadow(segment)
+		if shadow {
+			err = os.Remove(segment)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isShadow reports whether a segment is the one in which its timeline begins, and has nothing written there. Such
+// a file starts out as zeros, and neither a record nor a page begins with one.
+func (h history) isShadow(segment string) (bool, error) {
+	var timeline int
+	var high, low lsn
+	if _, err := fmt.Sscanf(filepath.Base(segment), "%08X%08X%08X", &timeline, &high, &low); err != nil {
+		return false, err
+	}
+	if timeline < 2 || timeline > h.timeline() {
+		return false, nil
+	}
+	f, err := os.Open(segment)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	size := lsn(info.Size())
+	from, start := high<<32+low*size, h[timeline-1].Start
+	if start < from || start >= from+size {
+		return false, nil
+	}
+	var word [4]byte
+	_, err = f.ReadAt(word[:], int64(start-from))
+	return err == nil && word == [4]byte{}, err
 }

@@ -64,6 +64,13 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.halt(ctx, killed); err != nil {
 		return err
 	}
+	h, err := loadHistory()
+	if err != nil {
+		return err
+	}
+	if err := removeShadows(h); err != nil {
+		return err
+	}
 	if err := replace(standbyFile, nil); err != nil {
 		return err
 	}

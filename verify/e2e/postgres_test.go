@@ -355,32 +355,76 @@ func TestAcceptancePostgresRewindsAKilledPrimaryAndDisturbsNoStandby(t *testing.
 	d.noReignsOverlap(func(write) bool { return true })
 }
 
+const currentTimeline = "select ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
+
+// promoteAlone moves the shard to a standby that the others then try to follow, and cannot.
+func (d *database) promoteAlone(primary *postgres) (lonely *postgres, token uint64) {
+	lonely = d.others(primary)[0]
+	d.refuseStandbys(lonely)
+	d.tenure("lease", "move", "postgres", lonely.name).succeeds()
+	token = result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Token
+	for _, n := range d.others(lonely) {
+		n.prints(fmt.Sprintf(`msg=following .* token=%d\b`, token))
+	}
+	return lonely, token
+}
+
 // Two nodes that are promoted without hearing of each other take the same timeline, at the same place.
 func TestAcceptancePostgresTellsApartTwoReignsOnOneTimeline(t *testing.T) {
 	d := newCluster(t).founded().database()
 	stop := d.application()
 	first := d.primaryAfter(0)
-	const timeline = "select ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
-	lonely := d.others(first.node)[0]
-	d.refuseStandbys(lonely)
-	d.tenure("lease", "move", "postgres", lonely.name).succeeds()
-	eventually(t, "its promotion", func() bool { return len(lonely.column(timeline)) == 1 })
+	lonely, token := d.promoteAlone(first.node)
 	d.diverge(lonely)
-	reused := lonely.column(timeline)
-	token := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Token
+	reused := lonely.column(currentTimeline)
 	for _, n := range d.others(lonely) {
 		// They get as far as to hear of the timeline, which is the first thing that a standby fetches.
-		n.prints(fmt.Sprintf(`msg=following .* token=%d\b`, token))
 		name := fmt.Sprintf("data/pg_wal/%08X.history", reused[0])
 		succeeding(t, "cp", "-a", d.path(lonely, name), d.path(n, name))
 	}
 
 	d.crash(lonely)
 	next := d.primaryAfter(token)
-	equal(t, next.node.column(timeline), reused)
+	equal(t, next.node.column(currentTimeline), reused)
 	d.start(lonely)
 	stop()
 	d.allAgree()
+}
+
+// A standby streams a new timeline from the start of a segment, into a file that hides the old timeline's.
+func TestAcceptancePostgresSurvivesACrashWhileStandbysChangeTimeline(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	lonely, token := d.promoteAlone(first.node)
+	timeline := lonely.column(currentTimeline)[0]
+	for _, n := range d.others(lonely) {
+		d.crash(n)
+		succeeding(t, "sh", "-ec", `cd "$0"; cp -a "$1.history" "$2"
+			segment=$(ls "$1"???????????????? | head -n 1); cp -a "$segment" "$2"
+			truncate -s 8K "$2/$segment"; truncate -s 16M "$2/$segment"`,
+			d.path(lonely, "data/pg_wal"), fmt.Sprintf("%08X", timeline), d.path(n, "data/pg_wal"))
+	}
+	d.crash(lonely)
+	for _, n := range d.others(lonely) {
+		d.start(n)
+	}
+	next := d.primaryAfter(token)
+	stop()
+	d.noRowIsLost(next.node.rows())
+}
+
+func TestAcceptancePostgresDoesNotWaitForASuccessorThatCannotStart(t *testing.T) {
+	d := newCluster(t).founded().database("PROMOTE_TIME=1h")
+	d.application()
+	first := d.primaryAfter(0)
+	mute := d.others(first.node)[0]
+	d.crash(mute)
+	succeeding(t, "sh", "-c", `echo 'hot_standby = off' >>"$0"`, d.path(mute, "data/postgresql.conf"))
+	d.start(mute)
+	mute.prints("msg=standing")
+	d.tenure("lease", "move", "postgres", mute.name, "--no-wait").succeeds()
+	d.primaryAfter(first.token)
 }
 
 func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {

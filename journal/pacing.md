@@ -100,3 +100,13 @@ call's shards up in short loops of their own, and keeping changes of holder flat
 | longest wait, ms | 1,291, 1,070, 1,938 | 328, 303, 328 |
 
 About 2 s of that is the fleet's rejoining.
+
+The other two storms, on the same machine with servers of four cores, one run each:
+
+| | fell vacant | from the first expiry to the last grant | longest unled, s | leases lost |
+|---|---|---|---|---|
+| `storm-short-leases.yaml` | 159,000 | 1.6 s | 3.7 | 0 |
+| `storm-many-shards.yaml` | 400,000 | 4.2 s | 14.3 | 0 |
+
+That is just under 100,000 a second at both sizes, expiries included. The first grant of 120,000 shards took 0.74 and 0.83 s, no better than before, and that of 1.2 million took
+7.2 s. In a profiled run about half of the time passed before the last stand had been applied, and the leader's loop was busy throughout those. What is left to gain is there, and not in pacing.

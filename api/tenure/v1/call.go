@@ -131,6 +131,9 @@ func ValidName(of, name string) *Refusal {
 		return Refuse(Reason_INVALID, "the %s's name has %d bytes; the limit is %d", of, len(name), MaxNameBytes)
 	}
 	for _, r := range name {
+		if '!' <= r && r <= '~' {
+			continue // A storm has millions of names to check.
+		}
 		if r == ' ' || r == utf8.RuneError || !unicode.IsPrint(r) {
 			return Refuse(Reason_INVALID, "the %s's name %q has a space or an unprintable character", of, name)
 		}

@@ -35,14 +35,18 @@ func (t *Timer) mayYetVote(id uint64) bool {
 }
 
 // standing reports whether we are a candidate that should wait for its votes. One that needs a stalled
-// server's vote, because a quicker one's has gone to a rival, does better to start again.
+// server's vote, because a quicker one has voted for a rival or could be elected itself, does better to give up.
 func (t *Timer) standing() bool {
 	if t.raft.Status().RaftState != raft.StateCandidate || !t.life.MayStand() {
 		return false
 	}
 	config := t.peers.Applied()
 	wait := t.disks.QuorumDelay(config, t.mayYetVote)
-	steady := func(id uint64) bool { return t.supports(id) && !t.peers.Flapping(id) }
+	steady := func(id uint64) bool {
+		g := t.peers.Get(id).Gossip
+		electable := t.peers.InTouch(id) && !g.GetRecovering() && !g.GetOutOfReach()
+		return (t.supports(id) || electable) && !t.peers.Flapping(id)
+	}
 	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, steady))
 }
 

@@ -154,6 +154,9 @@ func (t *Timer) Ignores(m *raftpb.Message) bool {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return t.deserted(t.peers.Get(m.GetFrom()))
 	case raftpb.MsgPreVote:
+		if t.disks.Stuck() {
+			return true // We would promise a vote that we cannot store, and help to raise the term for nothing.
+		}
 		// Two rivals that cannot hear each other would take our vote from each other for ever.
 		chosen := t.peers.Get(t.life.Vote())
 		return chosen.ID != m.GetFrom() && chosen.Gossip.GetClaim() == wire.Gossip_CANDIDATE && t.peers.InTouch(chosen.ID) && t.defersTo(chosen)

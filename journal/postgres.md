@@ -53,6 +53,20 @@ A rewind destroys the data before it mends it, and a node that is half rewound c
 the third is following, and otherwise it clones, which destroys nothing. That is slow just when commits are waiting for it. The other way out is for a node to promise without its database, which needs a port and
 authentication of its own, where SQL gives us both.
 
+## What a longer storm found
+
+A test crashes a node, kills a postmaster or moves the shard about three times a second. Five runs of 80 to 150 s passed. The sixth ended with a standby that had said "Consistent recovery state has not been yet reached"
+for over two minutes. It had crashed 0.2 s after it began to follow a new primary.
+
+A standby streams a new timeline from the start of the segment in which that begins, and recovery prefers the new timeline's file to the old one's. Until streaming passes the switch, then, the new file *hides* WAL that the node has. PostgreSQL
+does not mind, because it expects to go on streaming. A sealed node may not. The run's files were gone, but a test that plants such a file leaves both standbys unable to start. The clone had spared the first example all this.
+
+Thinking it through showed something worse, which we never saw happen. With an early enough restartpoint the node would become consistent, at a position before reigns that it had in fact reached. It would then have deleted their timelines as
+never reached, with commits that it had acknowledged. There are two rules now. Before the server starts, a timeline's first segment is removed if nothing is written where the reign begins. And a seal forgets only the last timeline, and then looks again.
+No test reaches the second rule while the first holds; it is for a power cut that leaves holes in such a file.
+
+The same run showed a move to that standby stopping commits for the whole of `--promote-time`, since a move has no canvass in which to decline. The promote hook now first asks what the position hook would.
+
 ## Why it is no longer a shell script
 
 There are now histories to compare, files to replace durably, and waits of a few milliseconds. `pg_ctl` looks ten times a second, and each `psql` is a process and a connection. We did not try to make the script quick.
@@ -92,6 +106,5 @@ Each of these was done to the example, and a test in `verify/e2e/postgres_test.g
 | deleting a timeline that was never reached | the next primary took the wrong timeline |
 | the rewind; the monitor hook | no rewind; a death that was left to the checks |
 | killing the backends of a dead postmaster | one outlived its reign |
-
-The test of storms crashes a node, kills a postmaster or moves the shard about three times a second. Five runs of 80 to 150 s lost no row and ended with three equal nodes. In three of them we counted 31 rewinds begun,
-and clones for a rewind cut short, a reused timeline and a missing checkpoint.
+| removing a segment that hides WAL | no primary after both standbys crashed |
+| declining a move | no commits while the successor could not start |

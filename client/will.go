@@ -85,7 +85,6 @@ func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) err
 func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 	outcomes := make(chan error)
 	first := rand.IntN(len(c.Servers))
-	patience := hedgeAfter
 	var trouble error
 	for tries := 0; ctx.Err() == nil; tries++ {
 		go func() {
@@ -101,8 +100,7 @@ func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 				return trouble
 			}
 			_ = sleep(ctx, retryDelay(tries, refusal)) // The loop sees ctx end.
-		case <-time.After(patience):
-			patience *= 2 // The cluster may be slow rather than the server, and then copies only slow it further.
+		case <-time.After(hedgeAfter):
 		case <-ctx.Done():
 		}
 	}

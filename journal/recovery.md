@@ -43,6 +43,15 @@ log that lacks an entry which it has applied. The same reviewer had come back wi
 - **A heartbeat's commit index.** A disk can be rolled back to a tail that was later replaced. The leader's heartbeat would then commit the old entries. A recovering server
   ignores that index, and the leader's evidence names a term as well as an index.
 
+## An excuse is a check too
+
+An excused run proves nothing from then on, so a reviewer counted how often the excuse was given, in 2,500 seeds that all drew rollbacks. It was given in 68, and one of those
+came to harm. It was too wide in three ways. It asked for a holder of the very last entry that the disk had lost, though a server with some of them should also be waited for.
+It counted entries that no other server had ever held. And it overlooked a server with a saved record against the disk, which the old test had relied on. Without these it is
+given in 10. With `longer-log-not-awaited` planted, the wide excuse had covered one of the ten failures in 500 seeds.
+
+The old test had also required a contradicted disk to give up its id, and that had been lost. With the requirement back, `evidence-ignored` fails 45 of those 500 seeds, and not 5.
+
 ## What remains
 
 A rollback while every other holder is away. [The guarantees](../docs/guarantees.md) say so, and `verify/sim/world/rollback.go` decides from the true state of the world

@@ -181,7 +181,7 @@ func (r *run) healAll() {
 	// A machine that was started on the disk of its former self has retired, and its operator empties it.
 	r.repeat(200*ms, func() {
 		for _, listed := range r.Config().Servers {
-			if s := r.Server(listed.Name); s.Up() && s.ID() != listed.Id && s.Status().Description.Stage == pb.Description_RETIRED {
+			if s := r.Server(listed.Name); s.Up() && s.RolledBack() && s.ID() != listed.Id && s.Status().Description.Stage == pb.Description_RETIRED {
 				s.Wipe()
 				s.Start()
 			}

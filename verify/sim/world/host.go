@@ -45,7 +45,8 @@ type host struct {
 
 	dialAt      map[uint64]Time    // When the transport next dials each id.
 	termsAtBoot map[*Server]uint64 // The others', when this host started.
-	awayAt      map[*Server]Time   // See rollback.go.
+
+	awayAt, uncontradictedAt map[*Server]Time // See rollback.go.
 
 	stirred             bool
 	bootedAt            Time
@@ -64,6 +65,7 @@ func (s *Server) boot(disk replica.Disk) {
 	if disk.State != nil && !disk.Identity.Retired {
 		disk.SyncTime = s.syncTime().Min
 	}
+	h.uncontradictedAt = map[*Server]Time{}
 	h.termsAtBoot = map[*Server]uint64{}
 	for _, other := range s.w.Servers {
 		h.termsAtBoot[other] = other.disk.Hard.GetTerm()

@@ -7,10 +7,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 )
 
 // A disk may be rolled back at any moment, and docs/guarantees.md excuses one consequence: the server acts
-// against something that it has forgotten, while every voter that could remind it is away. This file says
+// against something that it has forgotten, while every server that could remind it is away. This file says
 // when that has happened. It goes by the true state of the world, and knows nothing of how servers find out.
 
 const (
@@ -18,6 +19,10 @@ const (
 	presenceTime = 300 * time.Millisecond
 	// ...or for all the time that the forgetful server has been up, give or take a tick.
 	startSkew = 5 * time.Millisecond
+	// A server that is contradicted for this long must have given up its id.
+	verdictTime = 700 * time.Millisecond
+
+	givesUp = "a disk that is known to have forgotten gives up its id"
 )
 
 // promises is the most that a server has told others about its disk.
@@ -50,6 +55,9 @@ func (s *Server) promised() (most promises) {
 	return most
 }
 
+// RolledBack reports whether the server runs on a disk that has ever been rolled back.
+func (s *Server) RolledBack() bool { return s.disk.rolledBack }
+
 // Forgetful reports whether the server's disk has been rolled back, and has not yet got as far again.
 func (s *Server) Forgetful() bool {
 	if !s.disk.rolledBack {
@@ -63,14 +71,21 @@ func (s *Server) Forgetful() bool {
 // Excused reports whether a rollback that is not covered by the guarantees has had an effect.
 func (w *World) Excused() bool { return w.excused }
 
-// watchPresence notes who is away from a forgetful server. It is called at every tick.
+// watchPresence notes who is away from a forgetful server, and who has nothing to say against it. It is called at
+// every tick.
 func (h *host) watchPresence() {
 	if !h.Forgetful() {
 		return
 	}
 	for _, other := range h.w.Servers {
-		if h.w.now-h.tickedAt > startSkew*2 || !h.soundlyLinked(other) || !other.electable() && !other.couldExtend(h.Server) {
+		heard := h.w.now-h.tickedAt <= startSkew*2 && other.Up() && !other.Paused() && h.soundlyLinked(other)
+		if !heard || !other.electable() && !other.couldExtend(h.Server) {
 			h.awayAt[other] = h.w.now
+		}
+		if !heard || !other.contradicts(h.Server) {
+			h.uncontradictedAt[other] = h.w.now
+		} else if h.w.now-max(h.uncontradictedAt[other], h.bootedAt) > verdictTime {
+			h.w.Violate(givesUp, "%s keeps its id, though %s has had a record against it for %v", h, other, verdictTime)
 		}
 	}
 }
@@ -109,14 +124,37 @@ func (s *Server) electable() bool {
 	})
 }
 
-// reminded reports whether a voter that passes the test has been present for long enough to be heard.
+// reminded reports whether a server that passes the test, or that has a record against this one, has been present
+// for long enough to be heard.
 func (h *host) reminded(knows func(*Server) bool) bool {
 	h.watchPresence()
 	return slices.ContainsFunc(h.w.Servers, func(other *Server) bool {
-		awayAt := h.awayAt[other]
-		present := awayAt <= h.bootedAt+startSkew || awayAt < h.w.now-presenceTime
-		return other != h.Server && present && knows(other)
+		return other != h.Server && (h.longAgo(h.awayAt[other]) && knows(other) || h.longAgo(h.uncontradictedAt[other]))
 	})
+}
+
+func (h *host) longAgo(absence Time) bool {
+	return absence <= h.bootedAt+startSkew || absence < h.w.now-presenceTime
+}
+
+// contradicts reports whether the server has saved a record that another member has held more than it now does.
+// That needs neither the entries nor a majority.
+func (s *Server) contradicts(other *Server) bool {
+	has := other.disk.promises()
+	against := func(mark *wire.HighWater) bool {
+		return mark.Server == other.ID() && (mark.Term > has.term || mark.Index > has.end.index)
+	}
+	return slices.ContainsFunc(s.disk.Identity.HighWater, against) && s.counts(other) && other.counts(s)
+}
+
+// counts reports whether the server takes itself and another for members.
+func (s *Server) counts(other *Server) bool {
+	history := s.Status().Description.History
+	if s.disk.Identity.Retired || len(history) == 0 {
+		return false
+	}
+	lists := func(c *pb.Configuration) bool { return c.Server(s.ID()) != nil && c.Server(other.ID()) != nil }
+	return lists(history[len(history)-1]) && lists(s.disk.Identity.Configuration)
 }
 
 // judgeForgetful takes a message that a forgetful server is sending.
@@ -141,11 +179,26 @@ func (h *host) judgeForgetful(m *Message) {
 		if breaksTerm && !h.reminded(func(s *Server) bool { return h.termsAtBoot[s] >= lost.term }) {
 			h.excuse("its term or its vote")
 		}
-		breaksLog := backed != nil && backed.disk.promises().end.before(lost.end)
-		if breaksLog && !h.reminded(func(s *Server) bool { return !s.disk.promises().end.before(lost.end) }) {
+		if backed != nil && h.loses(backed.disk.promises().end) {
 			h.excuse("the end of its log")
 		}
 	}
+}
+
+// loses reports whether a vote for a log that ends so gives up forgotten entries that nobody is there to defend.
+// Those that no other server has ever held cannot have been committed, so they excuse nothing.
+func (h *host) loses(end position) bool {
+	holdsMore := func(s *Server) bool { return end.before(s.disk.promises().end) }
+	return end.before(h.disk.lost.end) && h.othersHaveHeldMore(end) && !h.reminded(holdsMore)
+}
+
+func (h *host) othersHaveHeldMore(end position) bool {
+	for id, disks := range h.w.disks {
+		if id != h.ID() && slices.ContainsFunc(disks, func(d *Disk) bool { return end.before(d.promises().end) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // excuse never applies to strict servers while only one disk has forgotten.

@@ -19,7 +19,7 @@ step of it evident. So the work was to find other evidence for each.
 | **a hook that runs for as long as the database does** | chosen, as `--monitor`. The example's waits on a pidfd |
 
 Only the last was built. Its word is not proof, and need not be: it begins an ordinary demotion, and the lease is released after that. From `hold` stepping down to
-the end of the demotion took 12-16 ms in three tries. A dead postmaster is not a dead primary, for a busy backend does not notice. So demote now waits for, or kills, every
+the end of the demotion took 12-16 ms in three tries. A dead postmaster is not a dead primary, for a busy backend does not notice. So demote now shuts down, or kills, every
 process that works in the data directory. The first example asked `pg_ctl`, which looks at the postmaster alone.
 
 ## Sealing without a restart
@@ -91,6 +91,8 @@ in three tries on a busy machine. With a `ttl` of 3 and a `retry_timeout` of 1, 
 
 ## Wrong guesses
 
+- **A process that is killed dies at once.** Of 270 kills on a busy machine, five took 1.8 to 3.1 s, in five clusters at the same moment, with the stop hook timing out again and again. We take it that the shared
+  disk had stalled, and that the hook was waiting for processes that were stuck on it. A disk that hung for good would have meant no failover at all. A process that has been sent SIGKILL never runs again, so the hooks no longer wait for it.
 - **A short retry interval would make sealing prompt.** At 20 ms, a sealed standby logged fifty lines a second for as long as there was no primary. A reload wakes recovery anyway, so we send those instead.
 - **The README's way to set a password would work.** `postgres --single` hung, waiting for the standby that does not exist. We knew only because the tests were made to follow the README.
 
@@ -107,4 +109,5 @@ Each of these was done to the example, and a test in `verify/e2e/postgres_test.g
 | the rewind; the monitor hook | no rewind; a death that was left to the checks |
 | killing the backends of a dead postmaster | one outlived its reign |
 | removing a segment that hides WAL | no primary after both standbys crashed |
+| not waiting for the killed | no failover while one process would not die |
 | declining a move | no commits while the successor could not start |

@@ -112,7 +112,7 @@ func (n *node) beginReign(ctx context.Context, h history) error {
 	}
 	if err != nil {
 		// The request may yet take effect, and a hook that has answered must leave nothing that can.
-		return errors.Join(err, n.halt(context.WithoutCancel(ctx), killed))
+		return errors.Join(err, n.silence(ctx, killed, always))
 	}
 	return nil
 }
@@ -126,9 +126,9 @@ func (n *node) check(ctx context.Context) error {
 func mayLead() bool { return !exists(standbyFile) }
 
 // demote ends a primary of any making. hold runs it twice a second on a standby too, which it leaves alone.
-func (n *node) demote(ctx context.Context, how shutdown) error {
+func (n *node) demote(ctx context.Context) error {
 	if !mayLead() {
 		return nil
 	}
-	return n.haltWhile(ctx, how, mayLead)
+	return n.silence(ctx, fast, mayLead)
 }

@@ -83,9 +83,9 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 	case "monitor":
 		return n.monitor()
 	case "demote":
-		return n.demote(ctx, fast)
+		return n.demote(ctx)
 	case "stop":
-		return n.halt(ctx, killed) // A standby too, since it may have been asked to promote.
+		return n.silence(ctx, killed, always) // A standby too, since it may have been asked to promote.
 	}
 	panic(command)
 }

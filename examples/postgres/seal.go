@@ -13,8 +13,10 @@ import (
 // seal ends this node's part in every reign before token, and only then promises, with the WAL that it is left with.
 // It returns the history of that WAL, all of it reached.
 func (n *node) seal(ctx context.Context, token uint64) (history, position, error) {
-	if err := n.demote(ctx, killed); err != nil {
-		return nil, position{}, err
+	if mayLead() {
+		if err := n.halt(ctx, killed); err != nil {
+			return nil, position{}, err
+		}
 	}
 	end, err := n.drain(ctx)
 	if err != nil {

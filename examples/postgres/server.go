@@ -128,27 +128,41 @@ const (
 
 // halt returns when the server has no process left.
 func (n *node) halt(ctx context.Context, how shutdown) error {
-	return n.haltWhile(ctx, how, func() bool { return true })
+	if err := n.silence(ctx, how, always); err != nil {
+		return err
+	}
+	return until(ctx, func() (bool, error) {
+		pids, err := n.processes()
+		return len(pids) == 0, err
+	})
 }
 
-// haltWhile gives up as soon as wanted is false. That is asked after the processes have been listed, so it
-// never hits a server that was started since.
-func (n *node) haltWhile(ctx context.Context, how shutdown, wanted func() bool) error {
-	for {
+func always() bool { return true }
+
+// silence returns when each of the server's processes has ended or been sent SIGKILL. One that is stuck on a
+// disk may take for ever to die, but it never runs again, and so a failover need not wait.
+//
+// It gives up as soon as wanted is false. That is asked after the processes have been listed, so it never
+// hits a server that was started since.
+func (n *node) silence(ctx context.Context, how shutdown, wanted func() bool) error {
+	for doomed := map[int]bool{}; ; {
 		pids, err := n.processes()
+		pids = slices.DeleteFunc(pids, func(pid int) bool { return doomed[pid] })
 		if err != nil || len(pids) == 0 || !wanted() {
 			return err
 		}
-		// Signalling a process that has just ended fails, and that is as good.
 		if postmaster, running := n.postmaster(); how == fast && running && slices.Contains(pids, postmaster) {
-			_ = syscall.Kill(postmaster, syscall.SIGINT)
-		} else {
-			for _, pid := range pids {
-				_ = syscall.Kill(pid, syscall.SIGKILL)
+			_ = syscall.Kill(postmaster, syscall.SIGINT) // It may have just ended.
+			if err := until(ctx, func() (bool, error) { return !n.serves(postmaster), nil }); err != nil {
+				return err
 			}
+			continue
 		}
-		if err := until(ctx, func() (bool, error) { return !slices.ContainsFunc(pids, n.serves), nil }); err != nil {
-			return err
+		for _, pid := range pids {
+			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && err != syscall.ESRCH {
+				return fmt.Errorf("kill process %d: %w", pid, err)
+			}
+			doomed[pid] = true
 		}
 	}
 }

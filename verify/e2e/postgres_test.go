@@ -13,6 +13,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -340,7 +342,7 @@ func TestAcceptancePostgresRewindsAKilledPrimaryAndDisturbsNoStandby(t *testing.
 	defer busy.Close(t.Context())
 	backend := int(busy.PgConn().PID())
 	check(t, syscall.Kill(backend, syscall.SIGSTOP))
-	postmaster := first.node.column(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`)[0]
+	postmaster := first.node.column(postmasterID)[0]
 	check(t, syscall.Kill(int(postmaster), syscall.SIGKILL))
 
 	d.primaryAfter(first.token)
@@ -354,6 +356,33 @@ func TestAcceptancePostgresRewindsAKilledPrimaryAndDisturbsNoStandby(t *testing.
 	equal(t, slices.Concat(standbys[0].startedAt(), standbys[1].startedAt()), started)
 	d.noReignsOverlap(func(write) bool { return true })
 }
+
+// A process that waits for a disk outlasts SIGKILL. So does one whose tracer has asked to see it exit.
+func TestAcceptancePostgresFailsOverPastAProcessThatWillNotDie(t *testing.T) {
+	d := newCluster(t).founded().database()
+	d.application()
+	first := d.primaryAfter(0)
+	stuck := int(first.node.column("select pid from pg_stat_activity where backend_type = 'walwriter'")[0])
+	seized, over := make(chan syscall.Errno), make(chan struct{})
+	defer close(over)
+	go func() {
+		runtime.LockOSThread() // It is never unlocked, so the thread ends with us, and lets its tracee go.
+		_, _, errno := syscall.Syscall6(syscall.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(stuck), 0, unix.PTRACE_O_TRACEEXIT, 0, 0)
+		seized <- errno
+		<-over
+		syscall.PtraceDetach(stuck)
+	}()
+	if errno := <-seized; errno != 0 {
+		t.Fatal(errno)
+	}
+	check(t, syscall.Kill(stuck, syscall.SIGKILL))
+	check(t, syscall.Kill(int(first.node.column(postmasterID)[0]), syscall.SIGKILL))
+	d.primaryAfter(first.token)
+	_, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", stuck))
+	check(t, err) // It is still there.
+}
+
+const postmasterID = `select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`
 
 const currentTimeline = "select ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int"
 
@@ -476,7 +505,7 @@ func TestAcceptancePostgresThroughAStormOfCrashes(t *testing.T) {
 		case 1:
 			d.tenure("lease", "move", "postgres", n.name, "--no-wait").exitCode()
 		default:
-			for _, pid := range n.column(`select split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int`) {
+			for _, pid := range n.column(postmasterID) {
 				syscall.Kill(int(pid), syscall.SIGKILL)
 			}
 		}

@@ -96,6 +96,8 @@ in three tries on a busy machine. With a `ttl` of 3 and a `retry_timeout` of 1, 
 - **A short retry interval would make sealing prompt.** At 20 ms, a sealed standby logged fifty lines a second for as long as there was no primary. A reload wakes recovery anyway, so we send those instead.
 - **The README's way to set a password would work.** `postgres --single` hung, waiting for the standby that does not exist. We knew only because the tests were made to follow the README.
 
+The README's figures were taken before this and the mending of hidden WAL. After both, on a busy machine, the medians of 11 were 1.11, 0.14 and 0.18 s, and the worst 1.16, 0.16 and 0.26 s.
+
 ## What the tests can see
 
 Each of these was done to the example, and a test in `verify/e2e/postgres_test.go` failed.

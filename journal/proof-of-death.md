@@ -76,15 +76,23 @@ A connection kept open in advance would save the last handshake. It would also a
 
 ## What it gains
 
-These are from a 32-core VM that other work kept at a load of 70 to 220, so they are upper bounds. The ttl was 10 s.
+These are from a 32-core VM that other work kept at a load of 50 to 220. The ttl was 10 s. We wanted 100 ms for one process and hoped for 20; for 400
+processes, 400 ms and 150.
 
 | from the kill to the next holder | median | worst |
 |---|---|---|
 | `hold`, with hooks that touch a file: six medians of three | 34-47 ms | |
 | one process, on an idle cluster in plain text: 11 kills | 10 ms | 14 ms |
-| one process of Harrowgate's fleet under its load, with TLS: ten kills (`workloads/bench/process-crashes.yaml`), before the report was made cheaper | 47 ms | 100 ms |
+| one process of Harrowgate's fleet under its load, with TLS (`workloads/bench/process-crashes.yaml`): ten kills, at a load of 51 | 20 ms | 30 ms |
+| the same at a load of 86 | 50 ms | 70 ms |
+| 400 of them at once (`workloads/bench/rack-crashes.yaml`, with 100 MB of state): 20 runs, the best 0.78 s | **2.2 s** | **over 3 s**, when the run ended |
 
-For 400 at once (`workloads/bench/rack-crashes.yaml`) we have no figure worth the name. The lab was short of cores in every run, and the shards were unled for 1.1 s to over 3 s.
+The last row misses by far. In most of those runs the cluster was short of cores, and on one machine the 400 coroners compete with it. But that may not be all.
+In two of the best, timed in parts, the kernel's word had reached every coroner after 0.19 s, the last report was answered after 0.56 s, and the last shard was led
+0.4 s after that. Plain text was no quicker. We suspect, and have not shown, that canvasses of dead nodes whose reports are still on their way take up the room
+for notices until they time out.
+
+In two runs the cluster stalled for seconds, and the coroners, which tried another server every 300 ms, sent 14 and 18 copies each. They now wait twice as long each time.
 
 ## A large process is slow to die
 

@@ -2,7 +2,7 @@
 #   bin/tenure-lab run workloads/bench/rack-crashes.yaml --style riding --tls --sample 10
 name: rack-crashes
 seed: 1
-duration_s: 6
+duration_s: 15
 servers: 3
 server_cores: 4
 nodes: 4000

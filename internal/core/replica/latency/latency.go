@@ -130,8 +130,11 @@ func (g *Gauge) UsualCommit() time.Duration {
 		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
 	}
 	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
+		p := g.peers.Get(id)
+		// A server that runs in slices is silent between them, and its usual time allows for that.
+		there := g.peers.LatelyInTouch(id) || p.TouchedAt != 0 && g.env.Since(p.TouchedAt) < g.UsualSync(id)
 		// What is usual for a server says nothing while its log has stopped, or if it keeps restarting.
-		if said := g.peers.Get(id).Gossip; !g.peers.LatelyInTouch(id) || said.GetStuck() || said.GetRecovering() {
+		if !there || p.Gossip.GetStuck() || p.Gossip.GetRecovering() {
 			return membership.Forever
 		}
 		return g.UsualSync(id)

@@ -99,7 +99,8 @@ func (t *Timer) Tell(p *peers.Peer, g *wire.Gossip) {
 	claim, commit := t.claim()
 	g.Claim = claim
 	g.CommitNanos = int64(commit)
-	g.OutOfReach = t.unelectable() && !t.passOnLog(p)
+	passedOn := t.passOnLog(p)
+	g.OutOfReach = t.unelectable() && !passedOn
 }
 
 // passOnLog gives a recovering server what it would otherwise wait for us to be elected with, if it can.
@@ -154,16 +155,29 @@ func (t *Timer) Ignores(m *raftpb.Message) bool {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return t.deserted(t.peers.Get(m.GetFrom()))
 	case raftpb.MsgPreVote:
-		if t.disks.Stuck() {
-			return true // We would promise a vote that we cannot store, and help to raise the term for nothing.
-		}
-		// Two rivals that cannot hear each other would take our vote from each other for ever.
-		chosen := t.peers.Get(t.life.Vote())
-		return chosen.ID != m.GetFrom() && chosen.Gossip.GetClaim() == wire.Gossip_CANDIDATE && t.peers.InTouch(chosen.ID) && t.defersTo(chosen)
+		// A stuck log would promise a vote that it cannot store, and help to raise the term for nothing.
+		return t.disks.Stuck() || t.betterWithout(m.GetFrom()) || t.pledgedAgainst(m.GetFrom())
 	case raftpb.MsgPreVoteResp:
 		return !m.GetReject() && t.deferring()
 	}
 	return false
+}
+
+// betterWithout reports whether a server keeps restarting, and so would die in office, while the others can elect
+// one of themselves.
+func (t *Timer) betterWithout(id uint64) bool {
+	steady := func(other uint64) bool {
+		g := t.peers.Get(other).Gossip
+		return t.peers.InTouch(other) && !t.peers.Flapping(other) && !g.GetRecovering() && !g.GetStuck() && !g.GetOutOfReach()
+	}
+	return t.peers.Flapping(id) && t.life.MayStand() && membership.IsQuorum(t.peers.Applied(), steady)
+}
+
+// pledgedAgainst reports whether our vote is with another candidate, which still stands. Two rivals that cannot
+// hear each other would otherwise take it from each other for ever.
+func (t *Timer) pledgedAgainst(id uint64) bool {
+	chosen := t.peers.Get(t.life.Vote())
+	return chosen.ID != id && chosen.Gossip.GetClaim() == wire.Gossip_CANDIDATE && t.peers.InTouch(chosen.ID) && t.defersTo(chosen)
 }
 
 // deferring reports whether to drop our own pre-vote, though it may have begun first.

@@ -135,7 +135,8 @@ func (t *Timer) mayDeferTo(p *peers.Peer) {
 // once, all can tell which is the best.
 func (t *Timer) defersTo(p *peers.Peer) bool {
 	g, role := p.Gossip, t.raft.Role()
-	if role.Leader != raft.None || t.peers.Removed(p) || t.disks.Outclassed(p.ID, time.Duration(g.GetCommitNanos()), t.peers.Timeout()) {
+	if role.Leader != raft.None || t.peers.Removed(p) || t.betterWithout(p.ID) ||
+		t.disks.Outclassed(p.ID, time.Duration(g.GetCommitNanos()), t.peers.Timeout()) {
 		return false
 	}
 	switch end := t.raft.End(); g.GetClaim() {
@@ -168,9 +169,9 @@ func (t *Timer) Ignores(m *raftpb.Message) bool {
 func (t *Timer) betterWithout(id uint64) bool {
 	steady := func(other uint64) bool {
 		g := t.peers.Get(other).Gossip
-		return t.peers.InTouch(other) && !t.peers.Flapping(other) && !g.GetRecovering() && !g.GetStuck() && !g.GetOutOfReach()
+		return t.peers.InTouch(other) && !t.peers.Unreliable(other) && !g.GetRecovering() && !g.GetStuck() && !g.GetOutOfReach()
 	}
-	return t.peers.Flapping(id) && t.life.MayStand() && membership.IsQuorum(t.peers.Applied(), steady)
+	return t.peers.Unreliable(id) && t.life.MayStand() && membership.IsQuorum(t.peers.Applied(), steady)
 }
 
 // pledgedAgainst reports whether our vote is with another candidate, which still stands. Two rivals that cannot

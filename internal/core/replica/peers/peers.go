@@ -186,6 +186,12 @@ func (t *Table) Flapping(id uint64) bool {
 	return at[1] != 0 && at[0].Sub(at[1]) < 2*timing.RestartGrace && t.env.Since(at[0]) < timing.RestartGrace
 }
 
+// Unreliable reports whether a server has restarted twice of late. It may be up for long enough to vote.
+func (t *Table) Unreliable(id uint64) bool {
+	at := t.Get(id).restartedAt
+	return at[1] != 0 && t.env.Since(at[1]) < Memory
+}
+
 // Removed reports whether a server is out of the cluster for good.
 func (t *Table) Removed(p *Peer) bool {
 	return t.applied != nil && t.known.Server(p.ID) == nil && t.applied.Removed(p.ID, p.Knows)

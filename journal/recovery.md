@@ -32,6 +32,7 @@ away. A hostile reviewer broke that in minutes: one sync of 800 ms on the server
 simulator had excused it, because we had written the same assumption into its excuse.
 
 So a server that cannot be elected now passes its log on, in the one case in which 5 is plainly safe: the receiver's log is a prefix of its own. That is an append that came late.
+Later we dropped the condition. A server in a crash loop always thought that it could be elected, and kept the others waiting. Any server now passes its log to a restarted one that has no leader.
 Nothing is overwritten and nothing is acknowledged. It is given up on only if it cannot do that either, and even then the restarted server votes for no
 log that lacks an entry which it has applied. The same reviewer had come back with a forgetful server whose log was no prefix.
 

@@ -59,6 +59,17 @@ The design passed those scripts at the first try, and was wrong in all of these 
 - **A hung disk counted as quick**, since its median covers only the syncs that end.
 - **A server in a crash loop kept a leader in office**, because each of its restarts began the leader's wait for a majority again. It also kept candidates from waiting for a slower voter.
 
+## A second search
+
+The reviewer then drew 1,500 clusters in which each server of a majority is slow in its own way, and the minority does anything. That found more.
+
+- **A candidate waited for a hung disk's vote**, and its other voter held to it, while a healthy majority could have elected a third server. That one refused the candidate, so it was not counted among the
+  quicker ones. It now is.
+- **Hung disks granted pre-votes**, with which a shorter log raised the term 680 times. A stuck log now promises nothing.
+- **A server in a crash loop won every pre-vote**, since it had the only quick disk. After two restarts it is passed over for a minute, if the others can do without it. We first used the half second
+  for which a restart is excused. But that was over before the others had stored their last vote.
+- **A server between two slices was taken for gone**, so the limit on a call fell to 2 s just when a write needed longer.
+
 ## Repairs
 
 A repair whose newcomer had gone waited for ever, and so did every later one. Nobody has asked for a repair, so nobody will cancel it. It now lets go of a newcomer that is silent
@@ -67,4 +78,4 @@ for 5 s, or that keeps a ready one waiting for a minute. The search found the si
 ## What is left
 
 The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused. A leader that loses most of its messages, and still hears a majority,
-stays. The links between real servers hang up after a second of silence, so servers that are frozen for longer, and never run at the same moment, elect only in the simulator.
+stays. A voter that is both slow and throttled can still be taken from one rival by another, if its view makes the first look outclassed. The links between real servers hang up after a second of silence, so servers that are frozen for longer, and never run at the same moment, elect only in the simulator.

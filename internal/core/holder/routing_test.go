@@ -132,3 +132,48 @@ func TestHeartbeatsTakeTurnsOnlyWhileTheLeaderIsCrowded(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowClusterIsSentNoMoreHeartbeatsThanAQuickOne(t *testing.T) {
+	w := warmedUp(t, 1, Config{TTL: 500 * time.Millisecond})
+	w.states["s1"], w.states["s2"], w.states["s3"] = holding, holding, holding
+	arrived := map[*pb.Call]mono.Instant{}
+	sent := 0
+	w.tap = func(out *Effects) { sent += len(out.Sends) }
+	for range 10_000 {
+		w.advance(time.Millisecond)
+		for _, server := range []string{"s1", "s2", "s3"} {
+			w.answerLate(server, 120*time.Millisecond, arrived)
+		}
+	}
+	if sent > 120 { // A hundred fall due, and a few trials are held before the round trip is known.
+		t.Errorf("%d heartbeats were sent in ten seconds", sent)
+	}
+}
+
+func TestHeartbeatsDoNotTurnAsideToASlowerFollower(t *testing.T) {
+	w := warmedUp(t, 1, Config{HeartbeatInterval: 100 * time.Millisecond})
+	_, follower := w.carriers()
+	w.states["s1"], w.states[follower] = holding, holding
+	arrived := map[*pb.Call]mono.Instant{}
+	relayed := 0
+	pass := func() {
+		for range 10_000 {
+			w.advance(time.Millisecond)
+			w.answerLate("s1", 26*time.Millisecond, arrived)
+			w.answerLate(follower, 70*time.Millisecond, arrived)
+		}
+	}
+	pass()
+	w.tap = func(out *Effects) {
+		leader, _ := w.node.routing.Carriers()
+		for _, send := range out.Sends {
+			if send.Session != leader.Session && send.Calls.Calls[0].GetHeartbeat() != nil {
+				relayed++
+			}
+		}
+	}
+	pass()
+	if relayed > 0 {
+		t.Errorf("%d heartbeats went by the follower", relayed)
+	}
+}

@@ -16,8 +16,8 @@ import (
 const (
 	// An answer is late after a time drawn from this range, plus two of its session's round trips.
 	minPatience, maxPatience = 50 * time.Millisecond, 75 * time.Millisecond
-	// For calls about leases, that is at most this part of the ttl. A heartbeat's interval, this and half as
-	// much again make two fifths of it, which leaves the rest for an election.
+	// The time drawn is at most this part of the ttl. The round trips are never cut short: once they had passed a fixed
+	// limit, every heartbeat would start a trial, and a cluster that was slow would be sent three times as much.
 	patiencesPerTTL = 8
 	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
 	maxRoundTrip = 400 * time.Millisecond
@@ -48,13 +48,7 @@ type trial struct {
 	lostAt mono.Instant // Never, until another session has answered.
 }
 
-func (r *Router) patience(s *session) time.Duration {
-	patience := r.basePatience + 2*s.roundTrip
-	if s == r.carrier[direct] {
-		return min(patience, r.cfg.TTL/patiencesPerTTL)
-	}
-	return patience
-}
+func (r *Router) patience(s *session) time.Duration { return r.basePatience + 2*s.roundTrip }
 
 // tryAt, suspectAt and deadAt are when each will befall a session, unless it answers first.
 
@@ -150,7 +144,7 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 // late would always get its calls back.
 func (r *Router) acquits(took time.Duration) bool {
 	rival := r.carrier[direct]
-	return rival == nil || !rival.healthy() || took <= r.basePatience+2*rival.roundTrip
+	return rival == nil || !rival.healthy() || took <= r.patience(rival)
 }
 
 func (r *Router) suspect(s *session) {

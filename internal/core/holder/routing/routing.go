@@ -90,7 +90,7 @@ type Router struct {
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
 func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, out *Orders) *Router {
 	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, out: out, clusterID: cfg.ClusterID}
-	r.basePatience = r.between(minPatience, maxPatience)
+	r.basePatience = min(r.between(minPatience, maxPatience), cfg.TTL/patiencesPerTTL)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
 		r.config = known
@@ -180,9 +180,10 @@ func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
 // leaderCrowded reports whether answers straight from the leader take long enough to have stood in a queue. Renewals
 // alone can be too many packets for it, if they name leases one by one or the ttl is short, so every other one then
 // goes by the follower. Each node has its own threshold, of 17 to 25 ms, so only as many turn aside as need to.
+// None does if its follower is much slower still, as when one is left to relay for the whole fleet.
 func (r *Router) leaderCrowded() bool {
-	s := r.carrier[direct]
-	return s != nil && s.roundTrip > r.basePatience/3
+	leader, follower := r.carrier[direct], r.carrier[relayed]
+	return leader != nil && leader.roundTrip > r.basePatience/3 && follower.roundTrip < 2*leader.roundTrip
 }
 
 // HangUpAll ends every session.

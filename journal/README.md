@@ -37,9 +37,10 @@ in the words of the time. The last column names a commit that has the losing des
 |---|---|---|---|
 | [sessions](sessions.md) | sessions without gRPC | stands; see poller | gRPC streams, `f5e6baf` |
 | [poller](poller.md) | one poller, against goroutines for each connection | stands | goroutines, `783a4ab` |
-| [relay](relay.md) | nodes gather at the leader | see narrow-links | kept off the leader, `2fbe009` |
-| [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | stands | spreading by load, `c8e4653` |
-| [hedging](hedging.md) | when a node gives up on a server | stands |  |
+| [relay](relay.md) | nodes gather at the leader | see topology | kept off the leader, `2fbe009` |
+| [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
+| [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | stands | gathering, alternating and a plain split, `3771ac5` |
+| [hedging](hedging.md) | when a node gives up on a server | see topology |  |
 | [rediscovery](rediscovery.md) | finding a wholly new cluster | stands |  |
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | stands |  |

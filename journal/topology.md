@@ -1,8 +1,8 @@
 # One way to the leader
 
 **Calls about leases go straight to the leader, and reads and writes go by a follower.** That replaced [spreading for an hour](narrow-links.md).
-A follower's loss now costs renewals tens of milliseconds where it cost half a second. It does not use fewer cores than gathering, and it is worse
-than an even spread when one of three small servers is down.
+A follower's loss now costs renewals 40 to 240 ms, by how busy the servers are, where it cost half a second. It uses more cores than gathering, and
+writes fare worse than under an even spread when one of three small servers is down.
 
 ## The problem
 
@@ -67,24 +67,35 @@ On one machine of eight cores, with a quarter of the fleet and of its load, `fol
 its longest waits of any call 139 to 235. It used 1.6 to 2.4 cores, about a fifth more than the old code on the four machines where that passed, with longest renewals of 37 to 150 ms. On the fifth the old code's was 429.
 On narrow links of that size the median renewal was 304 to 325 ms with gather, and 5 to 8 ms with each of the others, though the lab fell behind in all those runs.
 
-@@SHORT
+Short leases, in the first table's story, with five heartbeats to a ttl. With 1 s the rows add, one by one, the three corrections that lead [the wrong guesses](#wrong-guesses). The other tables are from before them.
+
+| 1 s | sets | leases lost | longest renewal: follower cut or dead | leader dead | longest wait of any call |
+|---|---|---|---|---|---|
+| the hour | A, B, C | 0, 0, 0 | 639, 601, 481 | 227, 210, 254 | 727, 662, 557 |
+| overflow | A, B, A, C, D | 209,804; 20; 0; 25,524; 0 | 269, 508, 268, given up, 226 | given up, 877, 392, given up, 611 | given up in four; 727 |
+| not to a slower follower | A, B | 5,621; 7,277 | 263, 608 | given up | given up |
+| and no trial for a usual wait | B, D | 0, 339 | 431, 188 | 424, 839 | 881, 852 |
+| **and each node's own follower** | A, B, C, D | 0, 0, 0, 0 | 142, 238, 173, 201 | 245, 259, 392, 297 | 347; given up, after 1 s, in three |
+
+With 0.5 s, before those corrections, 1,500 nodes lost no lease in two runs. 4,000 nodes lost 154,000 and 177,000, and one of those runs never recovered. That was not repeated afterwards.
 
 ## The choice
 
 Gathering is the cheapest, and cannot pass a narrow link. Split passes it, but renewals that name their leases are by themselves too many for a small leader. Alternating carries those
 best, but on an idle cluster it puts half of all renewals behind a follower for nothing. Overflow is split while the leader is quick and alternates while it is not. That is a
-feedback again, but it is one comparison in each node, with nothing remembered, told or dialed.
+feedback again, but it is one comparison in each node, with nothing told or dialed.
 
 ## Wrong guesses
 
+- **That a crowded leader means a better follower.** With one follower left, it is the more crowded of the two. Heartbeats now turn aside only if it is less than twice as slow.
 - **That patience should be cut to fit the ttl.** We first held all of it, round trips included, to an eighth of the ttl. Once answers usually took longer than that, every heartbeat started a trial: a scripted
   cluster that answers in 120 ms was sent 224 heartbeats in place of 100. Now only the fixed part follows the ttl.
-- **That a crowded leader means a better follower.** With one follower left, it is the more crowded of the two. Heartbeats now turn aside only if it is less than twice as slow.
+- **That a node could stay with any follower that serves.** One follower's absence then gathered every node at the other for good, and the leader's loss left a single server with the whole fleet.
+  Each node now draws its follower by lot, and goes back to it.
 - **That a call which stays late should be tried again.** One slow write drew a trial every 52 ms. Only a call that no later one has passed counts as late.
 - **That sessions can be judged one at a time.** One session's trial sent a heartbeat on another, which was hung up in the same instant, and the client crashed. 5,000 simulated seeds had missed it, and overloaded machines found it at once.
 
 ## What is left
 
 - With one of three servers down, the other follower relays every read and write, and the leader takes none of them. That is probably why writes waited seconds above, where an even spread did better.
-- Nodes stay with a follower that serves, so one that returns gets no share until something else moves them.
 - Nothing here was run on one large quiet machine, so the cores and the tail of `main-job.yaml` cannot be set beside the 5.4 and 58 ms from before.

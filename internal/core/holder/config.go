@@ -73,6 +73,6 @@ func (c *Config) heartbeats() heartbeats.Config {
 	}
 }
 
-func (c *Config) routing() routing.Config {
-	return routing.Config{Servers: c.Servers, ClusterID: c.ClusterID, Known: c.Known, TTL: c.TTL}
+func (c *Config) routing(lot uint64) routing.Config {
+	return routing.Config{Servers: c.Servers, ClusterID: c.ClusterID, Known: c.Known, TTL: c.TTL, Lot: lot}
 }

@@ -70,9 +70,10 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
+	lot := rng.Uint64()
 	register := &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{
 		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone,
-		RequestId:         rng.Uint64() | 1,
+		RequestId:         lot | 1,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
 	}}}
 	if refusal := register.Validate(); refusal != nil {
@@ -84,7 +85,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases)
 	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
-	n.routing = routing.New(now, cfg.routing(), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
+	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
 	n.calls.Start(now, calls.NewOp(calls.ToRegister, register))
 	return n, nil
 }

@@ -177,3 +177,20 @@ func TestHeartbeatsDoNotTurnAsideToASlowerFollower(t *testing.T) {
 		t.Errorf("%d heartbeats went by the follower", relayed)
 	}
 }
+
+func TestAFollowerThatReturnsGetsItsShareBack(t *testing.T) {
+	share := 0
+	for seed := range uint64(fleet) {
+		w := warmedUp(t, seed, Config{})
+		w.states["s2"] = down
+		w.advance(10 * time.Second)
+		w.states["s2"] = "up"
+		w.advance(10 * time.Second)
+		if _, follower := w.carriers(); follower == "s2" {
+			share++
+		}
+	}
+	if share < fleet*4/10 || share > fleet*6/10 {
+		t.Errorf("it relays for %d nodes of %d", share, fleet)
+	}
+}

@@ -390,11 +390,13 @@ func (w *world) carriers() (ofLeases, ofOthers string) {
 	return cmp.Or(direct.Address, "none"), cmp.Or(relayed.Address, "none")
 }
 
-// sessions lists the servers to which there are sessions, beginning with the one that carries calls about leases.
+// sessions lists the servers to which there are established sessions, beginning with the one that carries calls about leases.
 func (w *world) sessions() []string {
 	others := map[string]bool{}
 	for _, l := range w.links {
-		others[l.Address] = true
+		if l.view != "" {
+			others[l.Address] = true
+		}
 	}
 	active, _ := w.carriers()
 	delete(others, active)

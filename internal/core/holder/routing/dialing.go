@@ -73,8 +73,7 @@ const (
 	needNothing need = iota
 	needAny          // No session is healthy.
 	needRefuge       // Every session is to a server that is leaving.
-	needLeader
-	needSecond
+	needBetter       // There is only one healthy session, or none to a server that should carry calls.
 )
 
 // listPlaces merges the addresses from all sources, and keeps what is known about each.
@@ -164,6 +163,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		r.leader = view.Leader
 		r.term = view.Term
 	}
+	r.chooseFollower()
 	if !view.Serving {
 		r.calls.Hedge(s.stream)
 		if r.need == needAny {
@@ -208,9 +208,10 @@ func (s *session) stays() bool {
 	return s.member != nil && !s.member.Leaving && (s.healthy() || s.member.Joining && !s.serving())
 }
 
-func (r *Router) leaderStays() bool {
-	leader := r.config.Server(r.leader)
-	return leader != nil && !leader.Leaving
+// lacks reports whether a server should carry a route's calls, and there is no session to it.
+func (r *Router) lacks(server *pb.Server) bool {
+	wanted := server.Id == r.follower || server.Id == r.leader && !server.Leaving
+	return wanted && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
 }
 
 func (r *Router) needs() need {
@@ -219,10 +220,8 @@ func (r *Router) needs() need {
 		return needAny
 	case r.count((*session).stays) == 0:
 		return needRefuge
-	case r.leaderStays() && r.count(r.leads) == 0:
-		return needLeader
-	case healthy == 1:
-		return needSecond
+	case healthy == 1, slices.ContainsFunc(r.config.Servers, r.lacks):
+		return needBetter
 	}
 	return needNothing
 }
@@ -304,11 +303,8 @@ func (r *Router) suits(p *place) bool {
 		return true
 	case needRefuge:
 		return p.member != nil && !p.member.Leaving
-	case needLeader:
-		// A leader that cannot be reached must not keep the node from having a second session.
-		return p.member != nil && (p.member.Id == r.leader || r.count((*session).healthy) == 1)
 	}
-	return p.member != nil
+	return p.member != nil && (r.lacks(p.member) || r.count((*session).healthy) == 1)
 }
 
 func (r *Router) prefers(p, q *place) bool {
@@ -339,7 +335,9 @@ func (r *Router) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case r.need == needLeader && server.Id == r.leader:
+	case r.need == needBetter && server.Id == r.leader:
+		return 5
+	case r.need == needBetter && server.Id == r.follower:
 		return 4
 	}
 	return 3

@@ -9,6 +9,7 @@ package routing
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -22,6 +23,8 @@ type Config struct {
 	ClusterID string
 	Known     *pb.Configuration // The last one saved, if any.
 	TTL       time.Duration
+	// Lot is drawn at random, to tell this node's choice of follower from others'.
+	Lot uint64
 }
 
 // Orders are what a Router wants done.
@@ -71,6 +74,7 @@ type Router struct {
 	carrier [routes]*session
 
 	leader, term uint64 // From the view with the highest term.
+	follower     uint64 // The one that should relay for this node, or zero.
 	basePatience time.Duration
 	turn         route // Which carrier has the next vital calls, if they take turns.
 
@@ -124,7 +128,7 @@ func (r *Router) rank(s *session, way route) int {
 		return 1
 	case s.view.Term < r.term: // It may be the leader whose death caused the election.
 		return 2
-	case way == direct && r.leads(s):
+	case way == direct && r.leads(s), way == relayed && s.view.Server == r.follower:
 		return 5
 	case !r.leads(s) && settled(s.member):
 		return 4
@@ -134,6 +138,21 @@ func (r *Router) rank(s *session, way route) int {
 
 func (r *Router) leads(s *session) bool { return s.view != nil && s.view.Server == r.leader }
 func settled(server *pb.Server) bool    { return server.Role == pb.Voter && !server.Leaving }
+
+// chooseFollower shares the fleet evenly among the followers. If nodes stayed with whichever served, a follower's
+// absence would gather them all at another for good, and the leader's loss would then leave that one to carry everything.
+func (r *Router) chooseFollower() {
+	var followers []uint64
+	for _, server := range slices.Backward(r.config.GetServers()) {
+		if settled(server) && server.Id != r.leader {
+			followers = append(followers, server.Id)
+		}
+	}
+	r.follower = 0
+	if len(followers) > 0 {
+		r.follower = followers[r.cfg.Lot%uint64(len(followers))]
+	}
+}
 
 // chooseCarriers gives each route to the session that ranks highest, and with it the calls that others owe.
 func (r *Router) chooseCarriers(now mono.Instant) {

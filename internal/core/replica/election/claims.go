@@ -94,7 +94,7 @@ func (t *Timer) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Restless = t.restless(t.peers.Get(g.Leader))
 	g.LogEnd = t.raft.End()
 	if theirs := p.Gossip.GetLogEnd(); theirs != nil {
-		g.Refuses = theirs.Before(g.LogEnd) || !t.life.MayVoteFor(theirs)
+		g.Refuses = theirs.Before(g.LogEnd) || !t.life.MayVoteFor(theirs) || t.betterWithout(p.ID)
 	}
 	claim, commit := t.claim()
 	g.Claim = claim
@@ -171,7 +171,7 @@ func (t *Timer) betterWithout(id uint64) bool {
 		g := t.peers.Get(other).Gossip
 		return t.peers.InTouch(other) && !t.peers.Unreliable(other) && !g.GetRecovering() && !g.GetStuck() && !g.GetOutOfReach()
 	}
-	return t.peers.Unreliable(id) && t.life.MayStand() && membership.IsQuorum(t.peers.Applied(), steady)
+	return t.peers.Unreliable(id) && t.life.MayStand() && membership.IsQuorum(t.peers.Known(), steady)
 }
 
 // pledgedAgainst reports whether our vote is with another candidate, which still stands. Two rivals that cannot

@@ -28,12 +28,15 @@ func (l *Life) NoteSynced(m *raftpb.Message) {
 // forgotten says what another server's gossip shows our disk to have lost, or returns "".
 func (l *Life) forgotten(g *wire.Gossip) string {
 	holds := &wire.HighWater{}
+	var term uint64
 	if l.raft != nil {
-		hard := l.raft.Status().HardState
-		holds = &wire.HighWater{Term: hard.GetTerm(), Voted: hard.GetVote() != raft.None, Index: l.raft.Last()}
+		// A term that we have only just heard of must not hide one that the disk has lost.
+		synced := l.raft.Synced()
+		holds = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.raft.Last()}
+		term = l.raft.Status().GetTerm()
 	}
 	// Only a later leader could have cut what this one has seen acknowledged.
-	if m := g.Matched; g.LeaderTerm >= holds.Term && l.lacks(m) {
+	if m := g.Matched; g.LeaderTerm >= term && l.lacks(m) {
 		return fmt.Sprintf("it had acknowledged entry %d of term %d, which its log now lacks", m.Index, m.Term)
 	}
 	return membership.Forgotten(holds, g.Yours)

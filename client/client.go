@@ -66,7 +66,7 @@ var (
 
 // Why a call or a [Lease] ended, other than by a refusal.
 var (
-	// ErrNoAnswer ends a Node's call that got no final answer within a ttl.
+	// ErrNoAnswer ends a Node's call that got no final answer within a ttl. Reads and writes get at least 10 s.
 	ErrNoAnswer = holder.ErrNoAnswer
 	// ErrClosed means that the Node or Router was closed.
 	ErrClosed = holder.ErrClosed

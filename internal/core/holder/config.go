@@ -63,7 +63,7 @@ func (c *Config) terms() leases.Terms {
 }
 
 func (c *Config) calls() calls.Config {
-	return calls.Config{Node: c.Name, Timeout: c.TTL, RenewBatch: c.RenewBatch}
+	return calls.Config{Node: c.Name, Timeout: c.TTL, CallerTimeout: max(c.TTL, defaultTTL), RenewBatch: c.RenewBatch}
 }
 
 func (c *Config) heartbeats() heartbeats.Config {

@@ -238,14 +238,16 @@ func TestCallsCarryTheHighestRevisionSeen(t *testing.T) {
 	}
 }
 
-func TestACallIsGivenUpAfterATTL(t *testing.T) {
-	w := warmedUp(t, 1, Config{TTL: 4 * time.Second})
-	w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
-	op := put("k", 1)
-	w.node.Submit(w.now, op)
-	w.advance(5 * time.Second)
-	if !errors.Is(op.Err, ErrNoAnswer) || op.Uncertain() || op.Ended.Sub(op.Due) != 4*time.Second {
-		t.Errorf("it ended after %v with %v (uncertain: %v)", op.Ended.Sub(op.Due), op.Err, op.Uncertain())
+func TestAWriteIsGivenUpAfterATTLOrTenSeconds(t *testing.T) {
+	for ttl, want := range map[time.Duration]time.Duration{4 * time.Second: 10 * time.Second, 12 * time.Second: 12 * time.Second} {
+		w := warmedUp(t, 1, Config{TTL: ttl})
+		w.states["s1"], w.states["s2"], w.states["s3"] = noQuorum, noQuorum, noQuorum
+		op := put("k", 1)
+		w.node.Submit(w.now, op)
+		w.advance(want + time.Second)
+		if !errors.Is(op.Err, ErrNoAnswer) || op.Uncertain() || op.Ended.Sub(op.Due) != want {
+			t.Errorf("with a ttl of %v it ended after %v with %v (uncertain: %v)", ttl, op.Ended.Sub(op.Due), op.Err, op.Uncertain())
+		}
 	}
 }
 

@@ -279,6 +279,16 @@ func TestANodeThatKeepsChangingSessionsCostsLittleAndIsPassedOver(t *testing.T) 
 	}
 }
 
+func TestManyChangesOfSessionCostOneWalk(t *testing.T) {
+	f := canvassed(t)
+	for range 1000 {
+		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
+	}
+	if walks := f.chooser.walks.len(); walks != 1 {
+		t.Errorf("%d walks are queued", walks)
+	}
+}
+
 func TestAMoveNeedsNoCanvass(t *testing.T) {
 	f := held(t)
 	f.apply(&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Shard: "a", Node: "n3"}}})

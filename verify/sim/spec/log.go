@@ -60,6 +60,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
+		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
 	}
 	if call := cmd.GetCall(); call != nil {
 		s.commitCall(call, len(grants) > 0)
@@ -233,6 +234,8 @@ func (s *Spec) noteAcquire(p process, shard string, id uint64) {
 		n := st.nodes[p.name]
 		n.lastAcquire = max(n.lastAcquire, id)
 		st.nodes[p.name] = n
+		t := s.tenures[st.leases[shard].token]
+		t.askedBy = max(t.askedBy, id)
 	}
 }
 

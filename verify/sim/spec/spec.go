@@ -67,6 +67,7 @@ type tenure struct {
 	ttl   time.Duration
 	// The request id that it was granted on, and the highest that has been told of it.
 	grantedOn, toldTo uint64
+	askedBy           uint64 // The highest that has won or renewed it.
 
 	promisedUntil time.Duration
 	expiredAt     time.Duration // Zero unless it has expired.
@@ -169,7 +170,7 @@ func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 			if !st.holds(actor(call), shard, l.token) || s.tenures[l.token].grantedOn != r.RequestId {
 				return token == 0
 			}
-			return token == l.token || token == 0 && st.nodes[r.Node].lastAcquire > r.RequestId // An acquire has renewed it since.
+			return token == l.token || token == 0 && s.tenures[l.token].askedBy > r.RequestId // An acquire has renewed it since.
 		})
 }
 

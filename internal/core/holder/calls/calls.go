@@ -44,8 +44,9 @@ type revision uint64
 // Config is what a Table needs to know.
 type Config struct {
 	Node string
-	// Timeout is how long a call is tried for, unless it is persistent.
-	Timeout time.Duration
+	// Timeout is how long a call about leases is tried for, unless it is persistent. CallerTimeout is the same
+	// for reads and writes, which are still of use after a short ttl.
+	Timeout, CallerTimeout time.Duration
 	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else.
 	RenewBatch int
 }
@@ -60,7 +61,7 @@ type Traffic struct {
 
 // A Table has all of a node's unfinished calls.
 //
-// Each is in mortal or in immortal, and is finished exactly once. It is in a ready queue at most once,
+// Each is in mortal, in callers or in immortal, and is finished exactly once. It is in a ready queue at most once,
 // and has at most one unanswered copy on each stream.
 type Table struct {
 	cfg   Config
@@ -71,6 +72,7 @@ type Table struct {
 	seenRevision revision    // The highest in any answer.
 
 	mortal     queue[*Op] // In the order in which they will be given up.
+	callers    queue[*Op] // Likewise.
 	immortal   []*Op
 	unfinished int // Apart from renewals, which never run out.
 
@@ -132,9 +134,13 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	if op.purpose != ToRenew {
 		t.unfinished++
 	}
-	if op.purpose.persistent() {
+	switch {
+	case op.purpose.persistent():
 		t.immortal = append(t.immortal, op)
-	} else {
+	case op.purpose == ForCaller:
+		op.giveUpAt = now.Add(t.cfg.CallerTimeout)
+		t.callers.push(op)
+	default:
 		op.giveUpAt = now.Add(t.cfg.Timeout)
 		t.mortal.push(op)
 	}
@@ -294,21 +300,23 @@ func (t *Table) Abandon(now mono.Instant, op *Op, why error) bool {
 
 // Expire finishes and returns an Op that has had its time, or returns nil if there is none.
 func (t *Table) Expire(now mono.Instant) *Op {
-	for t.mortal.len() > 0 && t.mortal.first().done {
-		t.mortal.pop()
+	for _, q := range []*queue[*Op]{&t.mortal, &t.callers} {
+		for q.len() > 0 && q.first().done {
+			q.pop()
+		}
+		if q.len() > 0 && t.alarm.Due(now, q.first().giveUpAt) {
+			op := q.pop()
+			t.finish(now, op, op.explain(ErrNoAnswer))
+			return op
+		}
 	}
-	if t.mortal.len() == 0 || !t.alarm.Due(now, t.mortal.first().giveUpAt) {
-		return nil
-	}
-	op := t.mortal.pop()
-	t.finish(now, op, op.explain(ErrNoAnswer))
-	return op
+	return nil
 }
 
 // FailAll finishes every Op, and yields each as it does.
 func (t *Table) FailAll(now mono.Instant, err error) iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
-		for _, op := range slices.Concat(t.mortal.all(), t.immortal) {
+		for _, op := range slices.Concat(t.mortal.all(), t.callers.all(), t.immortal) {
 			if op.done {
 				continue
 			}

@@ -38,7 +38,7 @@ tests:
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 0+1x30}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x14 1x15}
       - {series: 'tenure_unled_shards{job="tenure", instance="s1"}', values: 3x30}
-      - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s1"}', values: 0x24 25 0x4}
+      - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s1"}', values: 0x14 25 0x14}
       - {series: 'tenure_failures_tolerated{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_change_phase{job="tenure", phase="catching_up"}', values: 1x30}
       - {series: 'tenure_change_phase{job="tenure-joint", phase="handing_over"}', values: 1x30}

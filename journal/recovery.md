@@ -43,6 +43,7 @@ log that lacks an entry which it has applied. The same reviewer had come back wi
 - **Deserting the server that was waited for.** A follower left a slow leader, and then could vote for nobody else. It first catches up with it.
 - **A heartbeat's commit index.** A disk can be rolled back to a tail that was later replaced. The leader's heartbeat would then commit the old entries. A recovering server
   ignores that index, and the leader's evidence names a term as well as an index.
+- **A new term hid a lost one.** The first gossip raised a restarted server's term, and a second server's record against its disk then no longer looked like one. Records are now compared with what is synced.
 
 ## An excuse is a check too
 

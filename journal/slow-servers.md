@@ -67,7 +67,8 @@ The reviewer then drew 1,500 clusters in which each server of a majority is slow
   quicker ones. It now is.
 - **Hung disks granted pre-votes**, with which a shorter log raised the term 680 times. A stuck log now promises nothing.
 - **A server in a crash loop won every pre-vote**, since it had the only quick disk. After two restarts it is passed over for a minute, if the others can do without it. We first used the half second
-  for which a restart is excused. But that was over before the others had stored their last vote.
+  for which a restart is excused. But that was over before the others had stored their last vote. We then passed it over in silence, and three seeds in 100,000 stopped: a voter ignored it while another, which
+  saw things differently, deferred to it. Gossip now says whom a server refuses, for this reason as for the others.
 - **A server between two slices was taken for gone**, so the limit on a call fell to 2 s just when a write needed longer.
 
 ## Repairs

@@ -174,6 +174,7 @@ func (r *run) requireEnd() {
 }
 
 func (r *run) healAll() {
+	r.switchOffOld() // If a change has only just ended, this must not befall a server that is about to be healed.
 	r.endOverload()
 	for _, listed := range r.involved() {
 		r.heal(r.Server(listed.Name))

@@ -64,7 +64,7 @@ The design passed those scripts at the first try, and was wrong in all of these 
 The reviewer then drew 1,500 clusters in which each server of a majority is slow in its own way, and the minority does anything. That found more.
 
 - **A candidate waited for a hung disk's vote**, and its other voter held to it, while a healthy majority could have elected a third server. That one refused the candidate, so it was not counted among the
-  quicker ones. It now is.
+  quicker ones. It now is. A server that would give up for this reason also goes last in turn: in one seed of 100,000 it came first, and gave up, 177 times.
 - **Hung disks granted pre-votes**, with which a shorter log raised the term 680 times. A stuck log now promises nothing.
 - **A server in a crash loop won every pre-vote**, since it had the only quick disk. After two restarts it is passed over for a minute, if the others can do without it. We first used the half second
   for which a restart is excused. But that was over before the others had stored their last vote. We then passed it over in silence, and three seeds in 100,000 stopped: a voter ignored it while another, which

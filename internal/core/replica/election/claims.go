@@ -40,14 +40,18 @@ func (t *Timer) standing() bool {
 	if t.raft.Status().RaftState != raft.StateCandidate || !t.life.MayStand() {
 		return false
 	}
-	config := t.peers.Applied()
-	wait := t.disks.QuorumDelay(config, t.mayYetVote)
+	wait := t.disks.QuorumDelay(t.peers.Applied(), t.mayYetVote)
+	return wait != membership.Forever && !t.needless(wait)
+}
+
+// needless reports whether a wait for votes is too long, because another election could do with much quicker ones.
+func (t *Timer) needless(wait time.Duration) bool {
 	steady := func(id uint64) bool {
 		g := t.peers.Get(id).Gossip
 		electable := t.peers.InTouch(id) && !g.GetRecovering() && !g.GetOutOfReach()
 		return (t.supports(id) || electable) && !t.peers.Flapping(id)
 	}
-	return wait != membership.Forever && (wait <= t.peers.Timeout() || wait/latency.SlowerBy <= t.disks.QuorumDelay(config, steady))
+	return wait > t.peers.Timeout() && wait/latency.SlowerBy > t.disks.QuorumDelay(t.peers.Applied(), steady)
 }
 
 // claim says what others should defer to, and how long a write would wait if we led.

@@ -93,7 +93,8 @@ func (t *Timer) myTurn() time.Duration {
 			ahead++
 		}
 	}
-	if t.disks.Outclassed(t.env.ID, t.disks.Delay(t.env.ID), t.peers.Timeout()) {
+	votes := t.disks.QuorumDelay(t.peers.Applied(), t.supports)
+	if t.disks.Outclassed(t.env.ID, t.disks.Delay(t.env.ID), t.peers.Timeout()) || votes != membership.Forever && t.needless(votes) {
 		ahead += 2 * pb.MaxVoters
 	}
 	return time.Duration(ahead) * t.turn

@@ -54,8 +54,8 @@ func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error
 	return w, w.op.Err
 }
 
-// Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or a
-// ttl has passed. It fills in only the request id of a write. A call that would win or end this
+// Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or its time is up
+// (see [Tuning]). It fills in only the request id of a write. A call that would win or end this
 // node's leases is refused as [ErrInvalid]: the Node must know of each, and only [Lease.Release] knows when to end one.
 func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 	if ctx.Err() != nil {

@@ -52,6 +52,8 @@ type Tuning struct {
 	RenewInterval time.Duration
 	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else.
 	RenewBatch int
+	// CallTimeout is how long a read or a write is tried for. By default it is the ttl, or 10 s if that is longer.
+	CallTimeout time.Duration
 	// Observer is told of all that the node does.
 	Observer Observer
 }
@@ -95,6 +97,6 @@ func (c *Config) deciding() holder.Config {
 		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID,
 		TTL: c.TTL, Margin: c.Margin, Positions: c.Position != nil,
 		HeartbeatInterval: c.Tuning.HeartbeatInterval, RenewInterval: c.Tuning.RenewInterval,
-		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase,
+		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase, CallTimeout: c.Tuning.CallTimeout,
 	}
 }

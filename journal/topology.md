@@ -95,7 +95,7 @@ feedback again, but it is one comparison in each node, with nothing told or dial
 - **That a call which stays late should be tried again.** One slow write drew a trial every 52 ms. Only a call that no later one has passed counts as late.
 - **That sessions can be judged one at a time.** One session's trial sent a heartbeat on another, which was hung up in the same instant, and the client crashed. 5,000 simulated seeds had missed it, and overloaded machines found it at once.
 - **That a call may as well be given up after a ttl.** A relayed call crosses one more server, and on servers that run in slices nodes with 2 s leases then never saw an answer (two seeds in 100,000).
-  Reads and writes now get at least 10 s. Reads and writes that were "given up" above, with 1 s leases, would now wait instead.
+  Reads and writes now get at least 10 s. The lab still gives them a ttl, as it does every system.
 
 ## What is left
 

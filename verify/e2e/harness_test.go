@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -49,6 +50,9 @@ func TestMain(m *testing.M) {
 	}
 	if os.Getenv(asTenure) != "" {
 		os.Exit(cli.Main(os.Args[1:], func(o *server.Options) { o.Linger, _ = time.ParseDuration(os.Getenv(lingerFor)) }))
+	}
+	if signal.Ignored(syscall.SIGHUP) { // Under nohup, which the processes that we hang up on must not inherit.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
 	flag.Set("test.parallel", "4") // Whatever the cores: these tests mostly wait.
 	os.Exit(m.Run())

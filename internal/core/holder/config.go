@@ -34,12 +34,14 @@ type Config struct {
 	TTL, Margin       time.Duration
 	HeartbeatInterval time.Duration
 	RenewInterval     time.Duration
+	CallTimeout       time.Duration
 	RenewBatch        int
 	RenewPhase        func(shard string) time.Duration
 }
 
 func (c *Config) complete() error {
 	c.TTL = cmp.Or(c.TTL, defaultTTL)
+	c.CallTimeout = cmp.Or(c.CallTimeout, max(c.TTL, defaultTTL))
 	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
 	if c.RenewPhase == nil {
@@ -52,6 +54,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("a margin of %v and a renewal every %v do not fit in a ttl of %v", c.Margin, c.RenewInterval, c.TTL)
 	case c.HeartbeatInterval <= 0:
 		return fmt.Errorf("the heartbeat interval is %v", c.HeartbeatInterval)
+	case c.CallTimeout < 0:
+		return fmt.Errorf("the timeout for calls is %v", c.CallTimeout)
 	case c.RenewBatch < 0:
 		return fmt.Errorf("the renewal batch is %d", c.RenewBatch)
 	}
@@ -63,7 +67,7 @@ func (c *Config) terms() leases.Terms {
 }
 
 func (c *Config) calls() calls.Config {
-	return calls.Config{Node: c.Name, Timeout: c.TTL, CallerTimeout: max(c.TTL, defaultTTL), RenewBatch: c.RenewBatch}
+	return calls.Config{Node: c.Name, Timeout: c.TTL, CallerTimeout: c.CallTimeout, RenewBatch: c.RenewBatch}
 }
 
 func (c *Config) heartbeats() heartbeats.Config {

@@ -84,7 +84,7 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, OnLease: n.onLease, Position: n.position,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
-			Observer: n,
+			CallTimeout: w.LeaseTTL, Observer: n,
 		},
 	}
 	if !t.riding {

@@ -78,5 +78,8 @@ for 5 s, or that keeps a ready one waiting for a minute. The search found the si
 
 ## What is left
 
+Of the second search's 1,500 clusters, 3 still elect nobody, 6 serve but keep electing, and 3 refuse over half their writes. All but one have a server in a crash loop beside a throttled one. In the one that we
+traced, each restart was taken for the cause of the majority's silence, so the timeout never grew to fit the throttled server.
+
 The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused. A leader that loses most of its messages, and still hears a majority,
 stays. A voter that is both slow and throttled can still be taken from one rival by another, if its view makes the first look outclassed. The links between real servers hang up after a second of silence, so servers that are frozen for longer, and never run at the same moment, elect only in the simulator.

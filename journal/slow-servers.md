@@ -71,6 +71,24 @@ The reviewer then drew 1,500 clusters in which each server of a majority is slow
   saw things differently, deferred to it. Gossip now says whom a server refuses, for this reason as for the others.
 - **A server between two slices was taken for gone**, so the limit on a call fell to 2 s just when a write needed longer.
 
+## At full size
+
+The scripts have no load. With the brief's fleet, `slow-follower-leader-lost.yaml` lost nearly every lease. The election took 2 s, but the new leader's first entry took 14 s more to commit, and it renews nothing before that.
+Entries count as in flight until they are synced, and 2 MB might be, so a follower with syncs of a second had fallen far behind the fleet's 6 MB/s. Each row below is one run.
+
+| in flight | the log's memtable | slow follower, leader lost | every sync 1 s |
+|---|---|---|---|
+| 2 MB | 8 MB | 119,849 leases lost | 21 lost |
+| 24 MB | 8 MB | 119,871 lost. The election now took 10 s, as the vote waited behind the entries | |
+| **24 MB** | **64 MB** | none lost; the longest renewal 6.4 s | none lost, with 100 MB of state; not yet run at full size |
+
+Our first guess, that the window alone was to blame, only moved the queue: each new memtable costs several syncs in a row. Both workloads still fail their limit on waits, since some writes are given up after 10 s.
+
+The price, in one run each at `8166764`: `main-job.yaml` took 1,019 MB and 5.1 cores, where it had taken about 670 and 4.6, with a p99.9 of 94 ms (59 to 91 before). `narrow-links.yaml` lost no lease, but failed with
+a write that waited 2.9 s. It was not run on that machine without the change. We would rather pay that than lose every lease.
+
+Larger sizes only move the limit. A follower that is slower still, or already far behind, holds up the next leader in the same way. The cure is a leader that may renew before its first commit.
+
 ## Repairs
 
 A repair whose newcomer had gone waited for ever, and so did every later one. Nobody has asked for a repair, so nobody will cancel it. It now lets go of a newcomer that is silent

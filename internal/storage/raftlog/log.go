@@ -24,10 +24,9 @@ import (
 )
 
 const (
-	// memTableSize holds eight seconds of ordinary traffic. Starting and flushing one takes several syncs in
-	// a row, so with a small one a slow disk would fall behind.
-	memTableSize = 64 << 20
-	// maxMemTables lets a flush lag by a few seconds of the heaviest traffic before Append waits.
+	// memTableSize holds a second of ordinary traffic, and two of the largest entries.
+	memTableSize = 8 << 20
+	// maxMemTables lets a flush lag by half a second of the heaviest traffic before Append waits.
 	maxMemTables = 4
 )
 

@@ -27,10 +27,9 @@ import (
 
 const (
 	maxMessageBytes = 512 << 10
-	// Entries count as in flight until they are synced, so this is what a follower can take in two syncs: the
-	// fleet's writes, if a sync takes a second. One that fell behind would hold up the next leader's first
-	// commit, and so all renewals. It fits in the transport's queue; TCP bounds what is in the network's.
-	maxInflightBytes = 24 << 20
+	// 100 MB/s to a follower 20 ms away. More would let one that is catching up fill the queues of the
+	// leader's network, ahead of the renewals.
+	maxInflightBytes = 2 << 20
 	// Committed entries are handed out this much at a time, so that the applier can pause.
 	applyPageBytes = 16 << 10
 	// Appending stops while this much is in memory, and the leader sends again what was dropped. A follower
@@ -87,7 +86,7 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 		// Ticks only send heartbeats. Package election has the timeouts.
 		ElectionTick: math.MaxInt / 4, HeartbeatTick: int(timing.RaftHeartbeat / timing.Tick),
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: applyPageBytes,
-		MaxInflightMsgs: 8192, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		ReadOnlyOption: raft.ReadOnlySafe,
 		Logger:         &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},

@@ -68,7 +68,8 @@ type Node struct {
 	applyAcks []*raftpb.Message // Held back to pause applying.
 
 	ballots     []*raftpb.Message // Our requests for votes or pre-votes, once they may be sent.
-	readIndexes uint64            // How many we have begun in this term.
+	binding     binding
+	readIndexes uint64 // How many we have begun in this term.
 	streams     map[uint64]stream
 }
 

@@ -68,7 +68,9 @@ func (n *Node) backlogged() bool {
 }
 
 func (n *Node) Step(m *raftpb.Message) {
-	_ = n.raft.Step(m) // It fails only for a response from a server that is no longer a member.
+	if n.counts(m) {
+		_ = n.raft.Step(m) // It fails only for a response from a server that is no longer a member.
+	}
 }
 
 func (n *Node) deliver(messages ...*raftpb.Message) {
@@ -96,6 +98,7 @@ func (n *Node) send(m *raftpb.Message) {
 			n.ballots = append(n.ballots, m)
 		}
 	}
+	n.markBinding(m)
 	e := n.peers.Envelope(m.GetTo(), lane, SizeOf(m.Entries...))
 	e.Raft = append(e.Raft, wire.Encode(m))
 }

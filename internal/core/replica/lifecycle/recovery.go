@@ -2,12 +2,15 @@ package lifecycle
 
 import (
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -21,6 +24,7 @@ import (
 //   - it votes for no candidate whose log ends before one of theirs.
 //
 // Whatever it did help to decide, a majority decided with it. So if any of those is present, nothing is lost.
+// A vote or an acknowledgement that has decided nothing yet is the concern of consensus.Binding and of cleared.
 type recovery struct {
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
@@ -76,8 +80,31 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 			return false
 		}
 	}
-	noLonger := func(id uint64) bool { return l.confirmed(id) && !l.holdsMore(id, end) }
-	return !l.strict || membership.MeetEveryMajority(l.peers.Applied(), noLonger) || membership.MeetEveryMajority(l.peers.Known(), noLonger)
+	return l.cleared(end, 0)
+}
+
+// cleared reports whether a strict server has the word of others that a log which ends so lacks nothing that its
+// forgotten acknowledgements could commit. That of all the voters is enough. Otherwise one that is away may be a
+// leader with our acknowledgement in hand, which can still make a majority of servers that lack the entry now. So
+// servers that meet every majority must have stored the candidate's term, and can take nothing more from that leader.
+//
+// They learn the term from the first round of votes, which binds nobody, and for which it is given as zero.
+func (l *Life) cleared(end *wire.EntryID, term uint64) bool {
+	if !l.strict || l.recovery.caughtUp {
+		return true
+	}
+	mayHoldMore := func(s *pb.Server) bool {
+		return s.Role == pb.Voter && s.Id != l.env.ID && (!l.confirmed(s.Id) || l.holdsMore(s.Id, end))
+	}
+	fenced := func(id uint64) bool {
+		g := l.peers.Get(id).Gossip
+		there := l.confirmed(id) && l.peers.Live(id) && g.GetStage() == pb.Description_MEMBER
+		return there && g.Own.GetTerm() >= term && !end.Before(g.LogEnd)
+	}
+	enough := func(c *pb.Configuration) bool {
+		return !slices.ContainsFunc(c.Servers, mayHoldMore) || membership.MeetEveryMajority(c, fenced)
+	}
+	return enough(l.peers.Applied()) || enough(l.peers.Known())
 }
 
 // Awaits reports whether a server is there to give us what a log that ends so may lack.
@@ -133,6 +160,7 @@ func (l *Life) Vote() uint64 {
 // Screen reports whether Raft may act on a message without going against something that we have forgotten.
 // It may take out the part that would.
 func (l *Life) Screen(m *raftpb.Message) (safe bool) {
+	mayBind := func(end *wire.EntryID) bool { return !consensus.Binding(m) || l.cleared(end, m.GetTerm()) }
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		if m.GetTerm() <= l.recovery.spentTerm && l.Vote() != m.GetFrom() {
@@ -140,9 +168,10 @@ func (l *Life) Screen(m *raftpb.Message) (safe bool) {
 		}
 		fallthrough
 	case raftpb.MsgPreVote:
-		return l.MayVoteFor(&wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
+		end := &wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
+		return l.MayVoteFor(end) && mayBind(end)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		return m.GetReject() || l.MayStand()
+		return m.GetReject() || l.MayStand() && mayBind(l.raft.End())
 	case raftpb.MsgTimeoutNow:
 		return l.MayStand()
 	case raftpb.MsgHeartbeat:

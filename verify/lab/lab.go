@@ -34,6 +34,7 @@ type commands struct {
 	Fleet    fleetCommand    `cmd:"" help:"Run one machine's share of a workload's nodes against servers elsewhere."`
 	Check    checkCommand    `cmd:"" help:"Merge records and judge them."`
 	Sim      simCommand      `cmd:"" help:"Run replicas and clients in a simulated world, under seeded faults."`
+	Squeeze  squeezeCommand  `cmd:"" help:"Run a fleet against simulated servers that are short of CPU for a while."`
 	Campaign campaignCommand `cmd:"" help:"Run random timelines of faults and reshapes."`
 }
 

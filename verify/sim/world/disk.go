@@ -133,9 +133,13 @@ func (s *store) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 }
 
 func (s *store) Set(key, value []byte) {
-	s.Delete(key)
-	i, _ := s.find(key)
-	s.records = slices.Insert(s.records, i, record{string(key), string(value)})
+	i, found := s.find(key)
+	if found {
+		s.digest -= maphash.Comparable(digestSeed, s.records[i])
+		s.records[i].value = string(value)
+	} else {
+		s.records = slices.Insert(s.records, i, record{string(key), string(value)})
+	}
 	s.digest += maphash.Comparable(digestSeed, s.records[i])
 }
 

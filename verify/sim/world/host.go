@@ -40,6 +40,8 @@ type host struct {
 	download *download
 	policy   backpressure.Policy
 	intake   intake
+	loop     *loop // Nil, like poller, unless the world has Hardware.
+	poller   *poller
 	calls    []*openCall
 	view     *pb.View
 
@@ -48,7 +50,7 @@ type host struct {
 
 	awayAt, uncontradictedAt map[*Server]Time // See rollback.go.
 
-	stirred             bool
+	stirred, ticking    bool
 	bootedAt            Time
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
@@ -64,6 +66,9 @@ func (s *Server) boot(disk replica.Disk) {
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
 	if disk.State != nil && !disk.Identity.Retired {
 		disk.SyncTime = s.syncTime().Min
+	}
+	if s.w.Hardware != nil {
+		h.loop, h.poller = &loop{h: h}, newPoller(h)
 	}
 	h.uncontradictedAt = map[*Server]Time{}
 	h.termsAtBoot = map[*Server]uint64{}
@@ -81,10 +86,22 @@ func (s *Server) boot(disk replica.Disk) {
 			h.awake(tick)
 		} else if h.host == h {
 			h.w.After(h.until(h.Clock().Add(timing.Tick)), tick)
-			h.tick()
+			h.beat()
 		}
 	}
 	s.w.After(s.w.Draw(Range{0, timing.Tick}), tick)
+}
+
+// beat is a ticker, which drops the ticks that its loop is too busy to take.
+func (h *host) beat() {
+	switch {
+	case h.loop == nil:
+		h.tick()
+		h.stir()
+	case !h.ticking:
+		h.ticking = true
+		h.loop.post(func() { h.ticking = false; h.tick() })
+	}
 }
 
 // after gives the replica an event, if it is still there by then.
@@ -92,7 +109,9 @@ func (h *host) after(d time.Duration, event func()) { h.w.After(d, func() { h.po
 
 func (h *host) post(event func()) {
 	h.awake(func() {
-		if h.host == h {
+		if h.host == h && h.loop != nil {
+			h.loop.post(event)
+		} else if h.host == h {
 			event()
 			h.stir()
 		}
@@ -103,6 +122,8 @@ func (h *host) post(event func()) {
 func (h *host) stir() {
 	switch {
 	case h.host != h || h.stirred:
+	case h.loop != nil:
+		h.loop.ring()
 	case h.w.Batching.Max == 0:
 		h.flush()
 	default:
@@ -140,9 +161,7 @@ func (h *host) tick() {
 		h.close()
 		h.logf("has stopped")
 		h.exit()
-		return
 	}
-	h.stir()
 }
 
 func (h *host) carryOut(fx replica.Effects) {
@@ -204,10 +223,12 @@ func (h *host) write() {
 	}
 	if n := len(h.updates); n > 0 && !h.updating {
 		h.updating = true
-		h.read(State, func() {
-			for h.updating = false; n > 0; n-- {
-				h.replica.Stored(h.Clock(), h.storeNext())
-			}
+		h.storing(h.updates, func() {
+			h.read(State, func() {
+				for h.updating = false; n > 0; n-- {
+					h.replica.Stored(h.Clock(), h.storeNext())
+				}
+			})
 		})
 	}
 	if h.identity != nil && !h.saving {

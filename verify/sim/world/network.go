@@ -120,9 +120,17 @@ func (w *World) arrive(m *Message) {
 		if w.Verbose {
 			m.To.logf("<- %v", m)
 		}
-		h.replica.Receive(m.To.Clock(), m.Envelope)
-		h.stir()
+		h.receive(m.Envelope)
 	}
+}
+
+func (h *host) receive(e *wire.Envelope) {
+	if h.loop != nil {
+		h.loop.receive(e)
+		return
+	}
+	h.replica.Receive(h.Clock(), e)
+	h.stir()
 }
 
 // lose tells the sender of lost entries, as the transport does.

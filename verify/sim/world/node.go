@@ -85,10 +85,10 @@ func (n *Node) Crash(outliving []Tenure) {
 func (n *Node) flush() {
 	n.incarnation = uint64(n.holder.Incarnation())
 	fx := n.holder.Flush(n.Clock())
-	n.open = append(n.open, fx.Started...)
-	for _, op := range fx.Finished {
-		n.open = slices.DeleteFunc(n.open, func(other *holder.Op) bool { return other == op })
-		n.w.record(n, op)
+	if n.w.OnFlush != nil {
+		n.w.OnFlush(n, fx)
+	} else {
+		n.recordOps(fx)
 	}
 	for _, event := range fx.Leases {
 		n.act(event)
@@ -109,6 +109,14 @@ func (n *Node) flush() {
 		n.holder = nil
 	} else if n.wakeAt <= n.Clock() || fx.Wake < n.wakeAt {
 		n.wake(fx.Wake)
+	}
+}
+
+func (n *Node) recordOps(fx *holder.Effects) {
+	n.open = append(n.open, fx.Started...)
+	for _, op := range fx.Finished {
+		n.open = slices.DeleteFunc(n.open, func(other *holder.Op) bool { return other == op })
+		n.w.record(n, op)
 	}
 }
 
@@ -150,7 +158,11 @@ func (n *Node) dial(id holder.SessionID, s *Server) {
 		n.Do(func(h *holder.Node, now mono.Instant) { h.Delivered(now, id, d) })
 	}
 	broke := func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Broke(now, id, errBroken) }) }
-	n.sessions[id] = s.open(&n.Machine, delivered, broke)
+	reached := func() {
+		accepted = true
+		n.Do(func(h *holder.Node, now mono.Instant) { h.Reached(now, id) })
+	}
+	n.sessions[id] = s.open(&n.Machine, reached, delivered, broke)
 	n.w.After(dialTimeout, func() {
 		if !accepted {
 			broke()

@@ -37,7 +37,16 @@ func (h *host) takeIn() {
 // read takes a frame of calls off the session's socket.
 func (c *session) read(calls *pb.Calls) {
 	h := c.server.host
-	saturated := h.w.Chance(h.w.Saturation)
+	if h.poller != nil {
+		h.poller.arrive(c, calls)
+		return
+	}
+	c.take(calls, h.w.Chance(h.w.Saturation))
+	h.stir()
+}
+
+func (c *session) take(calls *pb.Calls, saturated bool) {
+	h := c.server.host
 	for _, call := range calls.Calls {
 		kind := call.Kind()
 		send := h.w.checked(call, func(a *pb.Answer) { c.push(replica.Reply{Kind: kind, Answer: a}) })
@@ -52,7 +61,6 @@ func (c *session) read(calls *pb.Calls) {
 			h.submit(replica.Request{Session: c.id, Call: call}, answer, func() {})
 		}
 	}
-	h.stir()
 }
 
 // push sends a reply. It counts as unsent until it arrives, as if the sockets had no buffers.
@@ -73,9 +81,21 @@ func (c *session) push(reply replica.Reply) {
 	} else {
 		d.Notices = []*pb.Notice{reply.Notice}
 	}
-	c.unsentBytes += reply.Size()
+	c.write(d, reply.Size())
+}
+
+func (c *session) write(d *pb.Delivery, bytes int) {
+	c.unsentBytes += bytes
+	if p := c.server.host.poller; p == nil {
+		c.carry(d, bytes)
+	} else if c.accepted {
+		p.write(c, d, bytes)
+	}
+}
+
+func (c *session) carry(d *pb.Delivery, bytes int) {
 	c.down.send(func() {
-		c.unsentBytes -= reply.Size()
+		c.unsentBytes -= bytes
 		c.delivered(d)
 	})
 }

@@ -16,6 +16,7 @@ type Server struct {
 	// Timeless stops the replica's ticks, so that it answers but starts nothing: no election, no heartbeat.
 	Timeless bool
 
+	cpu      cpu
 	disk     *Disk
 	ids      uint64 // How many it has had.
 	host     *host  // Nil while it is down.
@@ -41,7 +42,7 @@ func (w *World) Server(name string) *Server {
 	if s := w.serverAt(name); s != nil {
 		return s
 	}
-	s := &Server{Machine: w.newMachine(name)}
+	s := &Server{Machine: w.newMachine(name), cpu: cpu{w: w}}
 	w.Servers = append(w.Servers, s)
 	s.format()
 	s.Start()

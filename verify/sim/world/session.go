@@ -59,6 +59,9 @@ func (h *host) reply(reply replica.Reply) {
 }
 
 func (h *host) checkCalls() {
+	if h.loop != nil {
+		return // Its time is not its own. Package squeeze times each call at its node instead.
+	}
 	// A write that is to be confirmed at all waits for a few syncs, and for the servers that make them to run.
 	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+6*(h.w.slowest+h.w.frozen) {
 		h.w.Violate(answered, "%s has left %v unanswered for %v", h, h.calls[0].call, Promptly)
@@ -116,6 +119,7 @@ type session struct {
 
 	exemption   backpressure.Exemption
 	unsentBytes int
+	socket
 
 	delivered func(*pb.Delivery)
 	broke     func()
@@ -143,15 +147,20 @@ func (p *pipe) advance() {
 }
 
 // open connects a machine to the server. One that is switched off says nothing at all.
-func (s *Server) open(from *Machine, delivered func(*pb.Delivery), broke func()) *session {
+func (s *Server) open(from *Machine, reached func(), delivered func(*pb.Delivery), broke func()) *session {
 	s.w.sessions++
 	c := &session{id: s.w.sessions, server: s, up: pipe{from: from, to: &s.Machine}, down: pipe{from: &s.Machine, to: from}, delivered: delivered, broke: broke}
 	c.up.send(func() {
-		if s.Up() {
-			s.sessions = append(s.sessions, c)
-			c.show(s.Status().View)
-		} else {
+		if !s.Up() {
 			c.close()
+			return
+		}
+		s.sessions = append(s.sessions, c)
+		if p := s.host.poller; p != nil {
+			c.down.send(reached) // The kernel accepts it, however busy the server is.
+			p.accept(c)
+		} else {
+			c.show(s.Status().View)
 		}
 	})
 	return c
@@ -159,7 +168,7 @@ func (s *Server) open(from *Machine, delivered func(*pb.Delivery), broke func())
 
 func (c *session) show(view *pb.View) {
 	if !c.closed {
-		c.down.send(func() { c.delivered(&pb.Delivery{View: view}) })
+		c.write(&pb.Delivery{View: view}, 0)
 	}
 }
 

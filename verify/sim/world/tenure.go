@@ -24,8 +24,9 @@ type Tenure struct {
 // token is the live one in the committed log. That fails as soon as a lease is ended too early, whether
 // or not another node happens to be waiting for the shard.
 type tenures struct {
-	live      map[string]uint64 // By shard.
-	granted   map[uint64]string // The shard of every token so far.
+	live      map[string]uint64  // By shard.
+	granted   map[uint64]string  // The shard of every token so far.
+	actors    map[string][]*Node // All that have ever acted on each shard.
 	lastToken uint64
 }
 
@@ -34,8 +35,8 @@ func (t *tenures) Grants() int { return len(t.granted) }
 
 // changeHolder takes a change of holder as it commits.
 func (w *World) changeHolder(lease *pb.Lease, at *Server) {
-	for _, n := range w.Nodes {
-		if slices.ContainsFunc(n.Acting(), func(t Tenure) bool { return t.Shard == lease.Shard }) {
+	for _, n := range w.actors[lease.Shard] {
+		if n.actsOn(lease.Shard) {
 			w.Violate(oneHolder, "token %d of %s is ended while %s acts on it", w.live[lease.Shard], lease.Shard, n)
 		}
 	}
@@ -58,9 +59,16 @@ func (w *World) acts(n *Node, shard string, token uint64) {
 	if w.live[shard] != token {
 		w.Violate(oneHolder, "%s acts on token %d of %s, and the live one is %d", n, token, shard, w.live[shard])
 	}
-	for _, other := range w.Nodes {
-		if other != n && slices.ContainsFunc(other.Acting(), func(t Tenure) bool { return t.Shard == shard }) {
+	if !slices.Contains(w.actors[shard], n) {
+		w.actors[shard] = append(w.actors[shard], n)
+	}
+	for _, other := range w.actors[shard] {
+		if other != n && other.actsOn(shard) {
 			w.Violate(oneHolder, "%s and %s both act on %s", n, other, shard)
 		}
 	}
+}
+
+func (n *Node) actsOn(shard string) bool {
+	return slices.ContainsFunc(n.acting, func(t Tenure) bool { return t.Shard == shard && t.until > n.Clock() })
 }

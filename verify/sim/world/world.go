@@ -13,6 +13,9 @@
 //	snapshot.go  downloading and installing a state
 //	session.go   calls to a server, plain or in a session
 //	queues.go    the queues in which those may be refused for load
+//	cpu.go       what work costs a server, if the world has Hardware
+//	poller.go    such a server's threads for its sockets
+//	loop.go      and for its replica
 //	node.go      carrying out a holder's effects, as package client does in earnest
 //	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
@@ -32,6 +35,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
 	"tenure/internal/core/replica"
 	"tenure/verify/history"
 )
@@ -75,6 +79,8 @@ var Calm = Physics{
 
 type World struct {
 	Physics
+	// Hardware, if set before the first server starts, is that of every server.
+	Hardware *Hardware
 	// Replica has the options of every replica started from now on, apart from Self and Rand.
 	Replica replica.Options
 	Rand    *rand.Rand
@@ -90,6 +96,9 @@ type World struct {
 	OnPhase func(Phase, *Server)
 	// OnGrant, if set, hears of each grant at the first server to apply it, before any answer has left.
 	OnGrant func(*pb.Lease, *Server)
+
+	// OnFlush, if set, sees what each node is about to do. Its calls are then not recorded for Judge.
+	OnFlush func(*Node, *holder.Effects)
 
 	// Overloads counts the refusals for load that sessions have met, by their message.
 	Overloads map[string]int
@@ -128,7 +137,7 @@ func (e *event) before(other *event) bool {
 func New(seed uint64) *World {
 	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}}
 	w.Ledger = newLedger(w)
-	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]string{}}
+	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]string{}, actors: map[string][]*Node{}}
 	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}
 	return w
 }

@@ -297,7 +297,10 @@ type HeartbeatRequest struct {
 	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans.
 	Complete *TokenRange `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Optional, for the metrics: how much of its time the node had used up when it was last renewed. At 100 it lapses.
-	UsedPercent   uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	// For as long as a lease lasts, the node has had no answer to a heartbeat in time to use it. A node that goes on saying so
+	// for 2 s, while the cluster is serving, cannot lead: its leases are revoked, and it is given no more until it stops.
+	Late          bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +375,13 @@ func (x *HeartbeatRequest) GetUsedPercent() uint32 {
 		return x.UsedPercent
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // A TokenRange includes both its ends.
@@ -1071,14 +1081,15 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"releaseAll\x12%\n" +
 	"\rrelease_token\x18\x04 \x01(\x04H\x00R\freleaseTokenB\t\n" +
 	"\arelease\"\x14\n" +
-	"\x12DeregisterResponse\"\xd1\x01\n" +
+	"\x12DeregisterResponse\"\xe5\x01\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
 	"\x06tokens\x18\x03 \x03(\x04R\x06tokens\x12\x19\n" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x121\n" +
 	"\bcomplete\x18\x05 \x01(\v2\x15.tenure.v1.TokenRangeR\bcomplete\x12!\n" +
-	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\"6\n" +
+	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\x12\x12\n" +
+	"\x04late\x18\a \x01(\bR\x04late\"6\n" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +

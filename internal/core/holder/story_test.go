@@ -164,6 +164,9 @@ func (s *story) changeCluster() {
 	for _, token := range s.numbers("stale") {
 		delete(s.live, token)
 	}
+	if s.d.HasArg("keeps") {
+		s.revoked = s.text("keeps") == "nothing"
+	}
 	for i, token := range s.numbers("tokens") {
 		s.live[token] = s.list("unheard")[i] // Granted, and the answer lost.
 	}

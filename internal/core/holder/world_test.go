@@ -33,6 +33,8 @@ type world struct {
 	live   map[uint64]string // The shard of each token that has been granted, and not released or made stale.
 	missed []uint64          // The servers that the others have not heard from.
 
+	revoked bool // Heartbeats keep nothing.
+
 	showsBeats bool
 
 	links []*link
@@ -213,6 +215,9 @@ func (w *world) receive(send Send) {
 	var calls []string
 	for _, call := range send.Calls.Calls {
 		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; (d != "heartbeat" || w.showsBeats) && d != "probe" {
+			if w.showsBeats && call.GetHeartbeat().GetLate() {
+				d += " late"
+			}
 			calls = append(calls, d)
 		}
 	}
@@ -335,7 +340,7 @@ func (w *world) reflex(state string, view *pb.View, call *pb.Call) *pb.Answer {
 }
 
 func (w *world) heartbeat(r *pb.HeartbeatRequest) *pb.Answer {
-	response := &pb.HeartbeatResponse{Kept: r.KeepAll, Stale: slices.DeleteFunc(slices.Clone(r.Tokens), func(t uint64) bool { return w.live[t] != "" })}
+	response := &pb.HeartbeatResponse{Kept: r.KeepAll && !w.revoked, Stale: slices.DeleteFunc(slices.Clone(r.Tokens), func(t uint64) bool { return w.live[t] != "" })}
 	for _, token := range slices.Sorted(maps.Keys(w.live)) {
 		response.TokenSum += token
 		if r.Complete != nil && r.Complete.Has(token) && !slices.Contains(r.Tokens, token) {
@@ -357,7 +362,9 @@ func (w *world) answer(server, what string, answer *pb.Answer) bool {
 			for shard, token := range Won(l.pending[i], answer) {
 				w.live[token] = shard
 			}
-			delete(w.live, l.pending[i].GetRelease().GetToken())
+			if r := answer.GetRefusal(); r == nil || r.Reason == pb.Reason_STALE_TOKEN {
+				delete(w.live, l.pending[i].GetRelease().GetToken())
+			}
 			delete(w.live, 0)
 			answer.Id = l.pending[i].Id
 			l.pending = slices.Delete(l.pending, i, i+1)

@@ -258,7 +258,7 @@ func (b *Broker) AnsweredLate(now mono.Instant, call *pb.Call, answer *pb.Answer
 	}
 }
 
-// Release gives a token back, however long that takes.
+// Release gives a token back, however long that takes. If it is refused, heartbeats find the lease as an orphan.
 func (b *Broker) Release(now mono.Instant, l leases.Lease) *calls.Op {
 	release := b.book.Surrender(now, l)
 	release.Node = b.calls.Node()
@@ -277,8 +277,7 @@ func (b *Broker) ReleaseAll(now mono.Instant) {
 
 // Released takes a release that has finished.
 func (b *Broker) Released(op *calls.Op) {
-	if op.Err == nil || errors.Is(op.Err, errStaleToken) {
-		r := op.Call.GetRelease()
-		b.book.Dead(leases.Lease{Shard: r.Shard, Token: leases.Token(r.Token)})
-	}
+	r := op.Call.GetRelease()
+	dead := op.Err == nil || errors.Is(op.Err, errStaleToken)
+	b.book.ReleaseEnded(leases.Lease{Shard: r.Shard, Token: leases.Token(r.Token)}, dead)
 }

@@ -91,7 +91,7 @@ func (s *Sender) following(now, last mono.Instant, every time.Duration) mono.Ins
 // it and will answer for both, so an outage leaves a backlog of one renewal a lease however long
 // it lasts.
 func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
-	op := s.newOp(&pb.HeartbeatRequest{Tokens: tokens, KeepAll: s.cfg.KeepAll})
+	op := s.newOp(now, &pb.HeartbeatRequest{Tokens: tokens, KeepAll: s.cfg.KeepAll})
 	if tokens == nil {
 		op.Call.GetHeartbeat().UsedPercent = s.book.TakeUsed()
 	}
@@ -104,7 +104,8 @@ func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
 	return op
 }
 
-func (s *Sender) newOp(r *pb.HeartbeatRequest) *calls.Op {
+func (s *Sender) newOp(now mono.Instant, r *pb.HeartbeatRequest) *calls.Op {
+	r.Late = s.book.Late(now)
 	r.Node = s.calls.Node()
 	r.Incarnation = uint64(s.calls.Incarnation())
 	return calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}})
@@ -126,7 +127,7 @@ func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []le
 	response := op.Answer.GetHeartbeat()
 	resumed = s.book.Renewed(now, op.Sent, beat, response)
 	if beat.KeepAll {
-		s.reconcile(now, op.Sent, response.GetTokenSum())
+		s.reconcile(now, op.Sent, response)
 	}
 	return resumed, s.orphans(response)
 }

@@ -9,9 +9,10 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A node whose heartbeats keep all of its leases names tokens for two reasons: to resume those that have lapsed, and
-// to find out why the cluster's tokens are not the same as its own. A list costs the leader a step for each lease, so
-// a node has only one open at a time, and a slow leader is sent fewer.
+// A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed,
+// to renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as
+// its own. A list costs the leader a step for each lease, so a node has only one open at a time, and a slow
+// leader is sent fewer.
 
 func (s *Sender) isList(beat *pb.HeartbeatRequest) bool { return s.cfg.KeepAll && !beat.KeepAll }
 
@@ -24,14 +25,19 @@ func (s *Sender) listLapsed(now mono.Instant) {
 	}
 }
 
-// reconcile takes the sum of the cluster's tokens, from a heartbeat that was sent at the given time.
-func (s *Sender) reconcile(now, sent mono.Instant, theirs uint64) {
-	s.sums.add(sent, theirs-s.book.TokenSum())
-	if s.openLists == 0 && s.sums.unexplained(s.cfg.TTL) {
+// reconcile takes the answer to a heartbeat that asked to keep all leases, and was sent at the given time.
+func (s *Sender) reconcile(now, sent mono.Instant, response *pb.HeartbeatResponse) {
+	s.sums.add(sent, response.GetTokenSum()-s.book.TokenSum())
+	switch {
+	case s.openLists > 0:
+	case s.sums.unexplained(s.cfg.TTL):
 		s.sums.listed()
 		s.list(now, s.book.Tokens(), true)
+	case !response.GetKept() && !s.book.Empty():
+		s.list(now, s.book.Tokens(), false)
+	default:
+		s.listLapsed(now)
 	}
-	s.listLapsed(now)
 }
 
 // list sends tokens, which are in order, in as many heartbeats as it takes. If they are all that the node has, each
@@ -50,7 +56,7 @@ func (s *Sender) list(now mono.Instant, tokens []uint64, complete bool) {
 		}
 		first = last + 1
 		s.openLists++
-		s.calls.Start(now, s.newOp(r))
+		s.calls.Start(now, s.newOp(now, r))
 	}
 }
 

@@ -33,7 +33,7 @@ type Event struct {
 	At       mono.Instant
 	Deadline mono.Instant
 	// Shared means that from here on the lease has the node's deadline, which is moved on by Kept and not by
-	// Renewed. That lasts until the lease lapses or ends.
+	// Renewed. That lasts until its next event that is not Shared.
 	Shared bool
 	// Awaited means that an Acquire finishes with this lease in the same Effects.
 	Awaited bool

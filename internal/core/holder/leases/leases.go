@@ -69,12 +69,15 @@ type Book struct {
 	alone     []*lease     // The others, and some that have been forgotten.
 	nextLapse mono.Instant // None of those lapses before this.
 	used      uint32       // See TakeUsed.
+	waiting   mono.Instant // See Late.
 
 	// The highest token of each shard that is spent and may still be live.
 	spent map[string]Token
 	// Once a token is known to be dead, only a call that is already under way can return it. So each
 	// shard that is sought has the highest token that was spent at any time during the search.
 	sought map[string]Token
+	// How many releases of each token are under way.
+	releasing map[Token]int
 }
 
 // A Token fences off earlier holders of a shard. Each grant raises it; a renewal keeps it. It is a plain
@@ -101,9 +104,9 @@ type lease struct {
 // New returns an empty Book, which appends to events what the application must be told.
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
-		terms: terms, events: events, kept: longAgo,
+		terms: terms, events: events, kept: longAgo, waiting: mono.Never,
 		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
-		spent: map[string]Token{}, sought: map[string]Token{},
+		spent: map[string]Token{}, sought: map[string]Token{}, releasing: map[Token]int{},
 	}
 }
 
@@ -219,6 +222,7 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 		}
 	}
 	until := deadline(sent, b.terms.TTL)
+	b.noteAnswer(now, until)
 	for _, token := range beat.Tokens {
 		l := b.byToken[Token(token)]
 		if l == nil {
@@ -282,8 +286,13 @@ func (b *Book) forgotten(l *lease) bool { return b.byToken[l.Token] != l }
 
 func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed bool) {
 	b.lapseIfDue(now, l)
-	if l.shared || until <= l.deadline || now >= b.stopAt(until) {
+	if until <= b.deadlineOf(l) || now >= b.stopAt(until) {
 		return false
+	}
+	if l.shared { // The others may not have been renewed: a heartbeat keeps nothing while one lease is revoked.
+		b.unshare(l)
+		b.alone = append(b.alone, l)
+		b.nextLapse = min(b.nextLapse, b.stopAt(until))
 	}
 	b.noteUsed(now, l.deadline)
 	l.deadline = until
@@ -359,6 +368,7 @@ func (b *Book) Surrender(now mono.Instant, given Lease) *pb.ReleaseRequest {
 		b.forget(now, l, Released)
 	}
 	b.spend(given)
+	b.releasing[given.Token]++
 	return &pb.ReleaseRequest{Shard: given.Shard, Token: uint64(given.Token)}
 }
 
@@ -371,9 +381,14 @@ func (b *Book) spend(l Lease) {
 	}
 }
 
-// Dead takes the cluster's word that a spent token is dead. No call made from now on can return it.
-func (b *Book) Dead(l Lease) {
-	if b.spent[l.Shard] == l.Token {
+// ReleaseEnded takes the end of a release that Surrender returned. If the cluster has said that the token is dead, no
+// call made from now on can return it. Otherwise it stays spent, and is an orphan, so that it will be released again.
+func (b *Book) ReleaseEnded(l Lease, dead bool) {
+	b.releasing[l.Token]--
+	if b.releasing[l.Token] == 0 {
+		delete(b.releasing, l.Token)
+	}
+	if dead && b.spent[l.Shard] == l.Token {
 		delete(b.spent, l.Shard)
 	}
 }

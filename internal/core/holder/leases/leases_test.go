@@ -18,6 +18,7 @@ const (
 // A leader is the cluster, for one shard and one node. It ends a lease as early as it may.
 type leader struct {
 	live, last leases.Token
+	revoked    leases.Token // It is extended no more.
 	expires    mono.Instant
 }
 
@@ -31,6 +32,9 @@ func (l *leader) grant(now mono.Instant) leases.Token {
 	if l.live == 0 {
 		l.last++
 		l.live = l.last
+	}
+	if l.live == l.revoked {
+		return 0
 	}
 	l.expires = now.Add(ttl)
 	return l.live
@@ -70,6 +74,8 @@ func (a *adversary) step() {
 		a.release(a.someToken())
 	case dice == 9 && a.keeps:
 		a.keepAll()
+	case dice == 10 && a.IntN(10) == 0:
+		a.leader.revoked = a.leader.live
 	case len(a.possible) > 0:
 		recent := a.possible[max(0, len(a.possible)-12):]
 		recent[a.IntN(len(recent))]()
@@ -93,7 +99,7 @@ func (a *adversary) toggleSearch() {
 func (a *adversary) answer(search int, token leases.Token, from mono.Instant) {
 	a.may(func() {
 		g := leases.Grant{Lease: leases.Lease{Shard: shard, Token: token}, From: from}
-		if search == a.search && search%2 == 1 && a.book.Judge(a.now, g) == leases.Usable {
+		if token != 0 && search == a.search && search%2 == 1 && a.book.Judge(a.now, g) == leases.Usable {
 			a.book.Take(a.now, g)
 		}
 	})
@@ -129,8 +135,7 @@ func (a *adversary) renew(token leases.Token) {
 	sent := a.now
 	a.may(func() {
 		response := &pb.HeartbeatResponse{Stale: beat.Tokens}
-		if token != 0 && token == a.leader.live {
-			a.leader.grant(a.now)
+		if token != 0 && token == a.leader.live && a.leader.grant(a.now) != 0 {
 			response.Stale = nil
 		}
 		a.may(func() { a.book.Renewed(a.now, sent, beat, response) })
@@ -140,11 +145,9 @@ func (a *adversary) renew(token leases.Token) {
 func (a *adversary) keepAll() {
 	sent := a.now
 	a.may(func() {
-		if a.leader.live != 0 {
-			a.leader.grant(a.now)
-		}
+		kept := a.leader.live == 0 || a.leader.grant(a.now) != 0
 		a.may(func() {
-			a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{Kept: true})
+			a.book.Renewed(a.now, sent, &pb.HeartbeatRequest{KeepAll: true}, &pb.HeartbeatResponse{Kept: kept})
 		})
 	})
 }
@@ -156,8 +159,9 @@ func (a *adversary) release(token leases.Token) {
 		if leases.Token(request.Token) == a.leader.live {
 			a.leader.live = 0
 		}
-		a.may(func() { a.book.Dead(l) })
+		a.may(func() { a.book.ReleaseEnded(l, true) })
 	})
+	a.may(func() { a.book.ReleaseEnded(l, false) }) // One copy is refused, and another may still arrive.
 }
 
 func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {

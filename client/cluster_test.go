@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -238,6 +239,7 @@ func (c *cluster) join(t *testing.T, cfg client.Config) *client.Node {
 	if cfg.Cluster.Dialer == nil {
 		cfg.Cluster = c.way()
 	}
+	cfg.Margin = cmp.Or(cfg.Margin, client.NoMargin)
 	node, err := client.Join(patient(t), cfg)
 	check(t, err)
 	t.Cleanup(node.Drop)

@@ -2,12 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tenure/internal/core/holder"
 )
 
-// Config describes a node. Only Name and a way to find the Cluster are required.
+// Config describes a node. Name, Margin and a way to find the Cluster are required.
 type Config struct {
 	Cluster Cluster
 
@@ -21,9 +22,10 @@ type Config struct {
 	TTL time.Duration
 	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
 	// time ends this long before its deadline, and one that Close ends is kept this long before it
-	// is released. So is one whose process has died.
+	// is released. It has no default, since one that is too short makes two leaders. See [NoMargin].
 	Margin time.Duration
-	// Coroner ends the node's leases early if its process dies.
+	// Work says whether the node's leases may be released as soon as its process has died.
+	Work    Work
 	Coroner Coroner
 
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
@@ -31,6 +33,10 @@ type Config struct {
 	// own and may stay for as long as the lease lasts; the next call for the same shard waits for it
 	// to return, and so does Close. Returning does not release the lease.
 	OnLease func(*Lease)
+	// OnOverrun is called when a Lease has no time [Lease.Remaining], and the call of OnLease that was given it has
+	// neither returned nor released it. The Margin was too short, or the process was frozen, and another node may be
+	// about to lead. That is always logged as an error. If the work dies with the process, set this to [Die].
+	OnOverrun func(*Lease)
 	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
 	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
 	// result before ctx ends, declines the shard this time. Nil means that every position is zero.
@@ -38,6 +44,10 @@ type Config struct {
 
 	Tuning Tuning
 }
+
+// NoMargin is the [Config.Margin] of a node that has nothing to stop, because it checks [Lease.Held] before each act.
+// Such a node cannot overrun.
+const NoMargin = time.Nanosecond
 
 // Tuning is for load generators and experiments. The zero value suits a database.
 type Tuning struct {
@@ -90,6 +100,17 @@ const (
 	Dropped  = holder.Dropped  // The Node has ended.
 	Kept     = holder.Kept     // The deadline of every Shared lease has moved on. The event names none.
 )
+
+func (c *Config) check() error {
+	switch {
+	case c.Margin == 0:
+		return errors.New("set Config.Margin to the longest that the node takes to stop leading a shard, " +
+			"or to client.NoMargin if it checks Lease.Held before each act")
+	case c.Margin == NoMargin && c.OnOverrun != nil:
+		return errors.New("Config.OnOverrun needs a Margin to overrun")
+	}
+	return nil
+}
 
 func (c *Config) deciding() holder.Config {
 	return holder.Config{

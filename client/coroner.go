@@ -1,95 +1,104 @@
 package client
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"os/exec"
-	"time"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"tenure/internal/coroner"
 )
 
-// Coroner configures the small process, `tenure coroner`, that a Node starts beside its own. If the Node's process
-// dies and its machine lives, the coroner releases its leases, and its shards do not wait for the ttl.
+// Work says what becomes of all that a node does under its leases if its process dies. Only the program can know.
 //
-// It does so once the kernel says that the process has exited, and so has every child that it started after
-// Join and that has kept its inherited descriptors; and then it waits for [Config.Margin]. That is safe unless something
-// else acts under the leases for longer, such as another process that was given a [Lease.Deadline]. If so, set Off.
+// If it says that the work dies too, [Join] starts a coroner or fails. That is a small process which releases the
+// node's leases when the kernel says that the node's own has exited, so that its shards need not wait for the ttl.
 //
-// The zero value starts one if it can: on Linux, with tenure on the PATH, and with a [Cluster] that has no TLS or
-// Dialer, which another process could not use. Otherwise the Log says why not.
+// The coroner also waits for every child that was started after Join and has kept the descriptors that it inherited.
+// That is a second line of defence only: sudo and Python's subprocess, among others, close them.
+type Work int
+
+const (
+	// MayOutliveProcess has no coroner, and after a crash the leases run out. It is right whenever another process
+	// leads on the node's word, such as a child or a daemon that was given a [Lease.Deadline].
+	MayOutliveProcess Work = iota
+	// DiesWithinMargin has the leases released a [Config.Margin] after the death, which covers writes that were on
+	// their way.
+	DiesWithinMargin
+	// DiesWithProcess has them released at once.
+	DiesWithProcess
+)
+
+// Coroner says how to run the coroner that [Config.Work] asks for. The zero value suits most programs. A coroner needs
+// Linux 5.3, and [Cluster.Certs] in place of [Cluster.TLS].
 type Coroner struct {
-	Off bool
-	// Program is the tenure program. If it is set, Join fails rather than go without a coroner, and a Dialer is no
-	// obstacle: the coroner dials in the ordinary way.
+	// Program is any Go program that imports this package, such as tenure. By default it is the running one. It
+	// becomes the coroner while this package is initialized, so neither main nor any package that imports this one
+	// runs. Other packages' init functions may. Name another if those must not run twice, or if the node is a library
+	// in a program of another language.
 	Program string
-	// SkipMargin says that the Margin is only for work that dies with the process, so a death need not be
-	// followed by it.
-	SkipMargin bool
+	// SkipDialer says that the servers can also be reached without [Cluster.Dialer], which another process cannot use.
+	SkipDialer bool
 }
 
 // A coroner that has ended is replaced after this long. One that cannot run then logs no more than an outage does.
 const replaceCoronerAfter = logEvery
 
-// coronerProgram returns what to run, or "" if the node goes without.
-func (c *Config) coronerProgram() (string, error) {
-	if c.Coroner.Off {
-		return "", nil
+// It is here, and not a call that main has to make, because a program that forgot the call would start a second
+// copy of its database.
+func init() {
+	if !coroner.IsOne(os.Args) {
+		return
 	}
-	program, err := c.findCoroner()
-	if err != nil {
-		return "", c.goWithoutCoroner(err)
+	if err := beCoroner(); err != nil {
+		fmt.Fprintln(os.Stderr, "tenure:", err)
+		os.Exit(1)
 	}
-	return program, nil
+	os.Exit(0)
 }
 
-// goWithoutCoroner returns the obstacle if a coroner was insisted on, and otherwise logs it.
-func (c *Config) goWithoutCoroner(obstacle error) error {
-	if c.Coroner.Program != "" {
-		return fmt.Errorf("start the coroner: %w", obstacle)
+func beCoroner() error {
+	// A service manager signals whatever a crash has left, and the log's reader may have died too.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	will, err := coroner.Await[Will](os.Stdin)
+	if err != nil {
+		return fmt.Errorf("the coroner has no proof of a death: %w", err)
 	}
-	c.Cluster.log().Info("there is no coroner, so after a crash the node's shards will wait for the ttl", "node", c.Name, "because", obstacle)
+	if err := will.ReleaseAll(context.Background()); err != nil {
+		return fmt.Errorf("node %s is dead, and its leases will have to run out: %w", will.Node, err)
+	}
+	fmt.Fprintf(os.Stderr, "tenure: node %s is dead, and its leases have been released\n", will.Node)
 	return nil
 }
 
-func (c *Config) findCoroner() (string, error) {
+// startCoroner returns nil if none was asked for.
+func (c *Config) startCoroner(ctx context.Context) (*coroner.Coroner, error) {
 	switch {
-	case !coroner.Supported:
-		return "", errors.New("a coroner needs Linux")
+	case c.Work == MayOutliveProcess && c.Coroner != Coroner{}:
+		return nil, errors.New("a node has one only if Config.Work says that its work dies with its process")
+	case c.Work == MayOutliveProcess:
+		return nil, nil
 	case c.Cluster.TLS != nil && c.Cluster.Certs == "":
-		return "", errors.New("a coroner cannot use Cluster.TLS; set Cluster.Certs")
-	case c.Cluster.Dialer != nil && c.Coroner.Program == "":
-		return "", errors.New("a coroner cannot use Cluster.Dialer")
+		return nil, errors.New("it cannot use Cluster.TLS; set Cluster.Certs")
+	case c.Cluster.Dialer != nil && !c.Coroner.SkipDialer:
+		return nil, errors.New("it cannot use Cluster.Dialer; set Coroner.SkipDialer if it can do without")
 	}
-	return exec.LookPath(cmp.Or(c.Coroner.Program, "tenure"))
+	return coroner.Start(ctx, c.Coroner.Program)
 }
 
-// appointCoroner sees that the node has a coroner for as long as it lives. A Node that has ended needs none: it has
-// released its leases, or has promised that they will run out.
-func (n *Node) appointCoroner(program string) error {
-	first, err := n.startCoroner(program)
-	if err != nil {
-		return n.cfg.goWithoutCoroner(err)
+// keepCoroner sees that the node has a coroner for as long as it lives, and returns once it has none. A Node that
+// has ended has released its leases, or has promised that they will run out.
+func (n *Node) keepCoroner(first *coroner.Coroner) {
+	for err := n.keepTold(first); n.Err() == nil; err = n.replaceCoroner() {
+		go n.cfg.Cluster.log().Warn("the coroner has ended, and will be replaced", "node", n.cfg.Name, "error", err)
 	}
-	go func() {
-		for err := n.keepTold(first); n.Err() == nil; err = n.replaceCoroner(program) {
-			n.cfg.Cluster.log().Warn("the coroner has ended, and will be replaced", "node", n.cfg.Name, "error", err)
-		}
-	}()
-	return nil
-}
-
-func (n *Node) startCoroner(program string) (*coroner.Coroner, error) {
-	c, err := coroner.Start(n.life, program)
-	if err == nil {
-		c.Tell(n.Will())
-	}
-	return c, err
 }
 
 // keepTold gives the coroner each new list of servers, and returns how it ended.
 func (n *Node) keepTold(c *coroner.Coroner) error {
+	defer context.AfterFunc(n.life, c.Kill)()
 	for {
 		select {
 		case <-n.reshaped:
@@ -100,11 +109,14 @@ func (n *Node) keepTold(c *coroner.Coroner) error {
 	}
 }
 
-func (n *Node) replaceCoroner(program string) error {
-	time.Sleep(replaceCoronerAfter)
-	c, err := n.startCoroner(program)
+func (n *Node) replaceCoroner() error {
+	if err := sleep(n.life, replaceCoronerAfter); err != nil {
+		return err
+	}
+	c, err := n.cfg.startCoroner(n.life)
 	if err != nil {
 		return err
 	}
+	c.Tell(n.Will())
 	return n.keepTold(c)
 }

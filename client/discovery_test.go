@@ -94,7 +94,7 @@ func serveDNS(t *testing.T, lose int) string {
 func TestADamagedStateFileIsNotPassedOverInSilence(t *testing.T) {
 	cluster := client.Cluster{Servers: []string{"127.0.0.1:1"}, StateFile: filepath.Join(t.TempDir(), "servers.json"), Log: quiet}
 	check(t, os.WriteFile(cluster.StateFile, []byte(`{"cluster_id": "ab`), 0o644))
-	if _, err := client.Join(t.Context(), client.Config{Name: "n", Cluster: cluster}); err == nil || !strings.Contains(err.Error(), cluster.StateFile) {
+	if _, err := client.Join(t.Context(), client.Config{Name: "n", Margin: client.NoMargin, Cluster: cluster}); err == nil || !strings.Contains(err.Error(), cluster.StateFile) {
 		t.Errorf("Join returned %v", err)
 	}
 	cluster.ID = "abcd"

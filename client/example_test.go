@@ -19,7 +19,11 @@ func Example() {
 	defer stop()
 	ctx := context.Background()
 
-	node, err := client.Join(ctx, client.Config{Name: "db-1", Cluster: client.Cluster{Servers: servers}})
+	node, err := client.Join(ctx, client.Config{
+		Name:    "db-1",
+		Cluster: client.Cluster{Servers: servers},
+		Margin:  client.NoMargin, // It has nothing to demote.
+	})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -169,7 +169,7 @@ func (n *Node) handle(l *Lease) {
 			<-previous
 		}
 		if l.Held() {
-			n.cfg.OnLease(l)
+			n.lead(l)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -178,4 +178,13 @@ func (n *Node) handle(l *Lease) {
 			delete(n.handlers, l.shard)
 		}
 	}()
+}
+
+func (n *Node) lead(l *Lease) {
+	if n.cfg.Margin != NoMargin {
+		returned := make(chan struct{})
+		defer close(returned)
+		defer context.AfterFunc(l.Context(), func() { n.watchForOverrun(l, returned) })()
+	}
+	n.cfg.OnLease(l)
 }

@@ -27,6 +27,8 @@ type Lease struct {
 
 	// until is the deadline, or shared. It is negated once the Lease has ended, and zero once it is void.
 	until atomic.Int64
+	// released means that its own holder has called Release.
+	released atomic.Bool
 
 	// The context and the channels are made when first asked for. Most leases never need them.
 	mu       sync.Mutex
@@ -106,7 +108,7 @@ func (l *Lease) read() (until int64, deadline Instant) {
 }
 
 // Remaining is the time for which no other node can be granted the shard, unless this Lease is
-// released, its Node is closed, or its process dies and has a [Coroner]. Once the Lease has ended it counts
+// released, its Node is closed, or its process dies with its [Work]. Once the Lease has ended it counts
 // down the time left for stopping, which nothing but its own Release, or that death, cuts short.
 func (l *Lease) Remaining() time.Duration { return max(0, l.deadline().Sub(Now())) }
 
@@ -159,6 +161,7 @@ func (l *Lease) Yield() <-chan struct{} {
 func (l *Lease) Release(ctx context.Context) error {
 	n := l.node
 	var stopping []*Lease
+	l.released.Store(true)
 	n.mu.Lock()
 	l.void(ErrReleased)
 	if g := n.grants[l.token]; g != nil {

@@ -28,7 +28,8 @@ type Node struct {
 	life        context.Context // Ends with the Node, and with the same cause.
 	end         context.CancelCauseFunc
 	file        *stateFile
-	reshaped    mailbox.Bell // Rung when servers has changed.
+	reshaped    mailbox.Bell   // Rung when servers has changed.
+	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.
@@ -50,19 +51,24 @@ type Node struct {
 // Join finds the cluster and registers the node, which supersedes any earlier process with its
 // name. It keeps trying until ctx ends; ctx has no bearing on the Node that it returns.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
-	program, err := cfg.coronerProgram()
-	if err != nil {
+	if err := cfg.check(); err != nil {
 		return nil, err
+	}
+	// Before registering, so that a process which cannot have one does not supersede one that works.
+	c, err := cfg.startCoroner(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start a coroner: %w", err)
 	}
 	n, err := register(ctx, cfg)
-	if err != nil || program == "" {
+	if c == nil {
 		return n, err
 	}
-	err = n.appointCoroner(program)
 	if err != nil {
-		n.Drop()
+		c.Kill()
 		return nil, err
 	}
+	c.Tell(n.Will())
+	n.coroner.Go(func() { n.keepCoroner(c) })
 	return n, nil
 }
 
@@ -153,6 +159,7 @@ func (n *Node) Close(ctx context.Context) error {
 // Drop ends the Node at once and tells nobody, as the loss of its machine would. Its leases run out by themselves.
 func (n *Node) Drop() {
 	n.step(n.core.Drop)
+	n.coroner.Wait() // Or it would release them, if the process now exited.
 	n.file.wait()
 }
 

@@ -310,7 +310,7 @@ func TestANodeJoinsAnotherClusterOnlyWhenToldItsID(t *testing.T) {
 	check(t, err)
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 	defer cancel()
-	if _, err := client.Join(ctx, client.Config{Name: "a", Cluster: way}); err == nil || !strings.Contains(err.Error(), "belongs to cluster "+status.ClusterId) {
+	if _, err := client.Join(ctx, client.Config{Name: "a", Margin: client.NoMargin, Cluster: way}); err == nil || !strings.Contains(err.Error(), "belongs to cluster "+status.ClusterId) {
 		t.Fatalf("Join returned %v", err)
 	}
 

@@ -43,7 +43,7 @@ func (n *Node) Will() Will {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	w := Will{Node: n.cfg.Name, Incarnation: n.Incarnation(), ClusterID: n.servers.GetClusterId(), Certs: n.cfg.Cluster.Certs}
-	if !n.cfg.Coroner.SkipMargin {
+	if n.cfg.Work != DiesWithProcess {
 		w.Margin = n.cfg.Margin
 	}
 	for _, server := range n.servers.GetServers() {
@@ -85,6 +85,7 @@ func (w Will) deregister(ctx context.Context, request *pb.DeregisterRequest) err
 func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 	outcomes := make(chan error)
 	first := rand.IntN(len(c.Servers))
+	patience := hedgeAfter
 	var trouble error
 	for tries := 0; ctx.Err() == nil; tries++ {
 		go func() {
@@ -100,7 +101,8 @@ func (c *Cluster) relay(ctx context.Context, call *pb.Call) error {
 				return trouble
 			}
 			_ = sleep(ctx, retryDelay(tries, refusal)) // The loop sees ctx end.
-		case <-time.After(hedgeAfter):
+		case <-time.After(patience):
+			patience *= 2 // The cluster may be slow rather than the server, and then copies only slow it further.
 		case <-ctx.Done():
 		}
 	}

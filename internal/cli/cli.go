@@ -43,7 +43,6 @@ type program struct {
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`
 	Promoter     promoter        `cmd:"" hidden:""`
-	Coroner      coronerCommand  `cmd:"" hidden:""`
 	Scribe       scribe          `cmd:"" hidden:""`
 	Backup       backupCommand   `cmd:"" help:"Write a verified backup of a running cluster's metadata."`
 	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`

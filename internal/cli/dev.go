@@ -162,7 +162,7 @@ func startSampleNodes(ctx context.Context, servers []string) (nodes []*client.No
 		node, err := client.Join(ctx, client.Config{
 			Cluster: client.Cluster{Servers: servers, Log: slog.New(slog.DiscardHandler)},
 			Name:    name, Address: name + ".example:5432",
-			Coroner: client.Coroner{Off: true}, // The servers die with this process.
+			Margin:  client.NoMargin,
 			OnLease: func(lease *client.Lease) { leadSample(name, lease, led) },
 		})
 		if err != nil {

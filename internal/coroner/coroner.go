@@ -1,10 +1,11 @@
 // Package coroner proves that a process is dead, so that its leases need not be waited out.
 //
-// A process starts its coroner, `tenure coroner`, as a child, and hands it three open files:
+// A process starts its coroner, which is usually its own program run again, as a child. It hands it these open files:
 //
 //	standard input   what to do after the death, as lines of JSON; the last whole one counts
 //	3                a pidfd that the process has opened on itself
 //	4                the reading end of the lifeline, a pipe whose other end all its later children inherit
+//	5                a pipe on which the coroner says that it is ready
 //
 // A wrong proof makes two holders, so there is one rule (Await): the pidfd says that every thread has exited,
 // and the lifeline says that no child lives on. Neither is enough alone. A pipe can be closed by a process that
@@ -22,47 +23,103 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime/debug"
+	"slices"
 	"syscall"
+	"time"
 )
 
-// Command is the argument on which the tenure program is a coroner.
-const Command = "coroner"
+// argument makes a program a coroner. One that does not know it is likely to refuse it.
+const argument = "--tenure-coroner"
 
 // The descriptors that a coroner is started with.
-const processFD, lifelineFD = 3, 4
+const processFD, lifelineFD, readyFD = 3, 4, 5
+
+// A coroner is ready within milliseconds, or seconds if hundreds start together. What takes longer than this is not one.
+const startTimeout = 30 * time.Second
+
+// IsOne reports whether a process with this command line is a coroner, and so should call Await.
+func IsOne(args []string) bool { return len(args) == 2 && args[1] == argument }
 
 // A Coroner is the watched process's end of one.
 type Coroner struct {
-	input  io.WriteCloser
-	exited chan error
+	process *os.Process
+	input   io.WriteCloser
+	exited  chan error
 }
 
-// Start starts a coroner for this process. It is killed when ctx ends.
+// Start returns once a coroner is watching this process. It runs the named program, or by default this one.
 func Start(ctx context.Context, program string) (*Coroner, error) {
+	cmd, err := command(program)
+	if err != nil {
+		return nil, err
+	}
 	self, err := openSelf()
 	if err != nil {
-		return nil, fmt.Errorf("open a pidfd: %w", err)
+		return nil, fmt.Errorf("open a pidfd, which needs Linux 5.3: %w", err)
 	}
 	defer self.Close()
 	line, err := lifeline()
 	if err != nil {
 		return nil, fmt.Errorf("make the lifeline: %w", err)
 	}
-	cmd := exec.CommandContext(ctx, program, Command)
-	cmd.Stderr = os.Stderr
-	cmd.ExtraFiles = []*os.File{self, line}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // What kills our group must miss it.
-	input, err := cmd.StdinPipe()
+	ready, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	defer ready.Close()
+	cmd.Stderr = os.Stderr
+	cmd.ExtraFiles = []*os.File{self, line, theirs}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // What kills our group must miss it.
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	theirs.Close()
+	if err != nil {
 		return nil, err
 	}
-	c := &Coroner{input: input, exited: make(chan error, 1)}
+	c := &Coroner{process: cmd.Process, input: input, exited: make(chan error, 1)}
 	go func() { c.exited <- cmd.Wait() }()
+	if err := awaitReady(ctx, ready); err != nil {
+		c.Kill()
+		return nil, fmt.Errorf("%s did not become one: %w", cmd.Path, err)
+	}
 	return c, nil
 }
+
+func command(program string) (*exec.Cmd, error) {
+	if program != "" {
+		return exec.Command(program, argument), nil
+	}
+	if !isGoProgram() {
+		return nil, errors.New("this may not be a Go program, which could safely be run again; name another, such as tenure")
+	}
+	// The very file that is running, even after an upgrade has put another at its path.
+	return &exec.Cmd{Path: "/proc/self/exe", Args: []string{"tenure", argument}}, nil
+}
+
+// isGoProgram is false of a library in another language's program, whose main would run whatever its arguments.
+func isGoProgram() bool {
+	build, known := debug.ReadBuildInfo()
+	return known && slices.ContainsFunc(build.Settings, func(s debug.BuildSetting) bool {
+		return s.Key == "-buildmode" && (s.Value == "exe" || s.Value == "pie")
+	})
+}
+
+func awaitReady(ctx context.Context, ready *os.File) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { ready.Close() })()
+	_, err := ready.Read(make([]byte, 1))
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// Kill ends the coroner, which then proves nothing.
+func (c *Coroner) Kill() { _ = c.process.Kill() } // It may have ended.
 
 // Tell replaces the coroner's instructions.
 func (c *Coroner) Tell(instructions any) {
@@ -76,6 +133,9 @@ func (c *Coroner) Exited() <-chan error { return c.exited }
 func Await[T any](input io.Reader) (last T, err error) {
 	if err := closeStrays(); err != nil {
 		return last, fmt.Errorf("close inherited files: %w", err)
+	}
+	if _, err := syscall.Write(readyFD, []byte{'\n'}); err != nil {
+		return last, fmt.Errorf("say that it is ready: %w", err)
 	}
 	last, err = readLast[T](input)
 	if err != nil {

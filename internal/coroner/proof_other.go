@@ -7,9 +7,6 @@ import (
 	"os"
 )
 
-// Supported reports whether this system can prove a death.
-const Supported = false
-
 func openSelf() (*os.File, error) { return nil, errors.ErrUnsupported }
 func lifeline() (*os.File, error) { return nil, errors.ErrUnsupported }
 func closeStrays() error          { return errors.ErrUnsupported }

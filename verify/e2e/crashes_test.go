@@ -33,14 +33,13 @@ func runDatabase(args []string) {
 	shard := flags.String("shard", "orders", "")
 	flags.StringVar(&cfg.Cluster.Certs, "certs", "", "")
 	flags.StringVar(&cfg.Cluster.StateFile, "state-file", "", "")
-	flags.DurationVar(&cfg.Margin, "margin", 0, "")
-	flags.BoolVar(&cfg.Coroner.SkipMargin, "skip-margin", false, "")
-	flags.BoolVar(&cfg.Coroner.Off, "no-coroner", false, "")
+	flags.DurationVar(&cfg.Margin, "margin", client.NoMargin, "")
+	flags.IntVar((*int)(&cfg.Work), "work", int(client.DiesWithinMargin), "")
 	flags.Parse(args)
 	cfg.Cluster.Servers = strings.Split(*servers, ",")
 	node := must(client.Join(context.Background(), cfg))
 	must(node.Acquire(context.Background(), *shard))
-	fmt.Println("holding")
+	fmt.Println("holding", *shard)
 	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println("done:", orders.Text()) {
 		switch orders.Text() {
 		case "fork":
@@ -51,12 +50,19 @@ func runDatabase(args []string) {
 			closePipes()
 		case "drop":
 			node.Drop()
+		case "drop and exit":
+			node.Drop()
+			os.Exit(1)
+		case "exec":
+			must(0, syscall.Exec(os.Args[0], append(os.Args, "-shard="+*shard+"x"), os.Environ()))
 		case "panic":
 			go func() { os.Stderr.Close(); panic("as ordered") }()
 		}
 	}
 	select {}
 }
+
+func workFlag(w client.Work) string { return fmt.Sprint("-work=", int(w)) }
 
 // closePipes closes all but the standard three, as a careless library might.
 func closePipes() {
@@ -78,7 +84,7 @@ func (c *cluster) embedder(flags ...string) embedder {
 	return c.embedderIn(c.issue(certs.Request{Role: certs.Node, Name: "a"}), nil, flags...)
 }
 
-// embedderIn runs it under a wrapper, if there is one. It has the default Coroner, and tenure on its PATH.
+// embedderIn runs it under a wrapper, if there is one. It has tenure on its PATH, which must make no difference.
 func (c *cluster) embedderIn(dir string, wrapper []string, flags ...string) embedder {
 	bin := c.t.TempDir()
 	check(c.t, os.Symlink(must(os.Executable()), filepath.Join(bin, "tenure")))
@@ -110,7 +116,7 @@ func (db embedder) crash() { db.signal(syscall.SIGKILL) }
 
 func (db embedder) coroners() (pids []int) {
 	for pid, command := range descendants(db.cmd.Process.Pid) {
-		if strings.HasSuffix(command, "/tenure coroner ") {
+		if strings.HasSuffix(command, " --tenure-coroner ") {
 			pids = append(pids, pid)
 		}
 	}
@@ -160,10 +166,7 @@ func TestNothingButADeathIsProof(t *testing.T) {
 		"it is frozen":        func(db embedder) { db.freeze() },
 		"it closes its pipes": func(db embedder) { db.order("close every pipe") },
 		// A service manager does that to everything that it is about to stop.
-		"its coroner is asked to stop": func(db embedder) {
-			time.Sleep(time.Second) // Until a program has started, it cannot withstand a signal.
-			db.signalBelow(syscall.SIGTERM, "")
-		},
+		"its coroner is asked to stop": func(db embedder) { db.signalBelow(syscall.SIGTERM, "") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t).secured().founded()
@@ -213,20 +216,48 @@ func TestADeadProcessIsLeftItsMargin(t *testing.T) {
 		t.Errorf("the lease ended %v after the death", waited)
 	}
 
-	c.embedder("-margin=40s", "-skip-margin").crash()
+	c.embedder("-margin=40s", workFlag(client.DiesWithProcess)).crash()
 	c.fallsVacant("orders")
 }
 
 func TestLeasesRunOutIfThatWasPromised(t *testing.T) {
 	c := newCluster(t).secured().founded()
-	c.embedder("-no-coroner").crash()
+	c.embedder(workFlag(client.MayOutliveProcess)).crash()
 	c.staysHeld("orders")
 
 	dropped := c.embedder("-shard=carts")
 	dropped.order("drop")
-	eventually(t, "the coroner to be dismissed", func() bool { return len(dropped.coroners()) == 0 })
+	equal(t, len(dropped.coroners()), 0)
 	dropped.crash()
 	c.staysHeld("carts")
+
+	fmt.Fprintln(c.embedder("-shard=users").orders, "drop and exit")
+	c.staysHeld("users")
+}
+
+// A program that is upgraded in place keeps its children and its descriptors, and forgets them.
+func TestAnExecLeavesNothingOfItsCoronerBehind(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.embedder()
+	pipes := func() (n int) {
+		for _, fd := range must(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", db.cmd.Process.Pid))) {
+			if target, _ := os.Readlink(fd); strings.HasPrefix(target, "pipe:") {
+				n++
+			}
+		}
+		return n
+	}
+	before, shard := pipes(), "orders"
+	for range 3 {
+		fmt.Fprintln(db.orders, "exec")
+		shard += "x"
+		db.prints("holding " + shard)
+	}
+	equal(t, len(descendants(db.cmd.Process.Pid)), 1)
+	equal(t, pipes(), before)
+	c.staysHeld("orders")
+	db.crash()
+	c.fallsVacant(shard)
 }
 
 // The clone has the original's name, certificate and files, and even its boot id and inodes. Both run.

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -359,6 +360,7 @@ func (c *cluster) settles(voters ...*member) {
 func (c *cluster) join(config client.Config) *client.Node {
 	c.t.Helper()
 	config.Cluster = c.reach(certs.Node, config.Name)
+	config.Margin = cmp.Or(config.Margin, client.NoMargin)
 	node, err := client.Join(within(c.t, patience), config)
 	check(c.t, err)
 	c.t.Cleanup(node.Drop)

@@ -23,7 +23,6 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tenure/internal/coroner"
 	"tenure/verify/lab/fleet"
 	"tenure/verify/lab/system"
 )
@@ -64,7 +63,7 @@ func Main(args []string, driver system.Driver) int {
 	_ = os.WriteFile("/proc/self/comm", []byte("lab-"+args[0]), 0)
 	var err error
 	switch args[0] {
-	case "serve", coroner.Command:
+	case "serve":
 		return driver.Serve(args)
 	case fleet.WorkerCommand:
 		err = fleet.Work(driver.Open)

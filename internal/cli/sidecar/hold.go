@@ -107,9 +107,7 @@ func Run(ctx context.Context, o Options) error {
 	starting.Wait()
 
 	o.Node.Margin = o.DemoteTime + o.StopTime
-	// The database outlives us, so our death proves nothing. The watchdog releases in a coroner's place, when it
-	// has done what the margin is for.
-	o.Node.Coroner = client.Coroner{Off: true, SkipMargin: true}
+	o.Node.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
 	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
 	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
 		if ctx.Err() != nil {

@@ -82,6 +82,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) er
 	if !keeperDead {
 		return nil
 	}
+	latest.Will.Margin = 0 // We have done what it is for.
 	if err := latest.Will.Release(context.Background(), db.Token); err != nil {
 		return fmt.Errorf("release shard %s, whose lease will run out instead: %w", db.Shard, err)
 	}

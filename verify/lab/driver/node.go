@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,7 +19,6 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/verify/history"
-	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"
 )
 
@@ -81,7 +79,7 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	w, self := t.Workload, n.host.Number()
 	cfg = client.Config{
 		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: dialFrom(n.host.Address())},
-		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, OnLease: n.onLease, Position: n.position,
+		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Position: n.position,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
 			CallTimeout: w.LeaseTTL, Observer: n,
@@ -99,7 +97,10 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		cfg.Name, cfg.Cluster.Log = "reader-"+rand.Text(), slog.New(slog.DiscardHandler) // It runs in the process that speaks to the user.
 	}
 	cfg.Cluster.StateFile = filepath.Join(lists, cfg.Name)
-	cfg.Coroner = client.Coroner{Off: !w.HasCoroner(int(self)), Program: cmp.Or(t.Program, process.Self().Path)}
+	if w.HasCoroner(int(self)) {
+		cfg.Work = client.DiesWithProcess
+		cfg.Coroner.SkipDialer = true
+	}
 	if t.authority != nil {
 		cfg.Cluster.Certs, err = t.certificate(certs.Node, cfg.Name)
 	}

@@ -22,7 +22,7 @@ type Driver struct {
 	Name string
 	// Open makes the system for one process of a run.
 	Open func(Settings) (System, error)
-	// Serve is what the program does when its first argument is "serve" or "coroner". It gets all the
+	// Serve is what the program does when its first argument is "serve". It gets all the
 	// arguments, and returns the exit code. With process.Self, it lets a driver be its own server.
 	Serve func(args []string) int
 	// Hollow means that its server only echoes, so that there is nothing to judge.

@@ -85,7 +85,9 @@ func (t *Table) CloseStream(s *Stream) {
 	for _, c := range s.copies.all() {
 		if c.Op != nil {
 			t.writeOff(s, c.Op)
-			c.Op.Unaccounted = c.Op.Unaccounted || !c.Op.done
+			if !c.Op.done { // One that is done is its caller's, who reads it without a lock.
+				c.Op.Unaccounted = true
+			}
 			t.resend(c.Op)
 		}
 	}

@@ -20,8 +20,9 @@ type Machine struct {
 	origin mono.Instant
 	links  []Link // By the receiver's index.
 
-	paused       bool     // For either of these reasons:
-	held, sliced bool     // by Pause, or by Throttle.
+	paused       bool     // For any of these reasons:
+	held, sliced bool     // by Pause, by Throttle,
+	busyUntil    Time     // or by Server.Busy.
 	inbox        []func() // What has happened to it while paused.
 }
 
@@ -84,7 +85,7 @@ func (m *Machine) Throttle(running, frozen time.Duration) {
 }
 
 func (m *Machine) wake() {
-	if m.held || m.sliced {
+	if m.held || m.sliced || m.w.now < m.busyUntil {
 		return
 	}
 	inbox := m.inbox

@@ -20,9 +20,28 @@ type Link struct {
 	Cut   bool
 	Loss  float64
 	Delay Range // On top of the latency.
+	// Larger envelopes are lost, unless it is zero.
+	MaxBytes int
+	// What each lane but Control can carry, unless it is zero. The rest queues.
+	BytesPerSecond int
+
+	freeAt [wire.Lanes]Time
 }
 
 func (l *Link) sound() bool { return !l.Cut && l.Loss == 0 && l.Delay.Max == 0 }
+
+func (l *Link) tooLarge(m *Message) bool {
+	return l.MaxBytes > 0 && proto.Size(m.Envelope) > l.MaxBytes
+}
+
+// queue returns how long an envelope waits for those before it, and takes to cross.
+func (l *Link) queue(now Time, m *Message) time.Duration {
+	if l.BytesPerSecond == 0 || m.Lane == wire.Control {
+		return 0
+	}
+	l.freeAt[m.Lane] = max(now, l.freeAt[m.Lane]) + time.Duration(proto.Size(m.Envelope))*time.Second/time.Duration(l.BytesPerSecond)
+	return l.freeAt[m.Lane] - now
+}
 
 // To returns the link from m to another machine.
 func (m *Machine) To(other *Machine) *Link {
@@ -82,7 +101,7 @@ func (w *World) send(m *Message) {
 	case fate == Drop:
 	case fate == Hold:
 		w.held = append(w.held, m)
-	case link.Cut || w.Chance(w.Loss+link.Loss):
+	case link.Cut || link.tooLarge(m) || w.Chance(w.Loss+link.Loss):
 		w.lose(m)
 	case w.Chance(w.Duplication):
 		w.carry(m)
@@ -93,7 +112,8 @@ func (w *World) send(m *Message) {
 }
 
 func (w *World) carry(m *Message) {
-	late, purges := w.Draw(m.From.To(&m.To.Machine).Delay), w.purges
+	link := m.From.To(&m.To.Machine)
+	late, purges := w.Draw(link.Delay)+link.queue(w.now, m), w.purges
 	if w.Chance(w.Straggling) {
 		late += w.Draw(w.Straggle)
 	}

@@ -2,6 +2,7 @@ package world
 
 import (
 	"slices"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
@@ -95,6 +96,9 @@ func (w *World) Leader() (leader *Server) {
 func (s *Server) ID() uint64 { return s.disk.Identity.Id }
 func (s *Server) Up() bool   { return s.host != nil }
 
+// Term is the one on its disk.
+func (s *Server) Term() uint64 { return s.disk.Hard.GetTerm() }
+
 // Stopping reports whether the server has been asked to stop, and has not yet.
 func (s *Server) Stopping() bool { return s.Up() && s.host.signalled }
 
@@ -176,7 +180,7 @@ func (s *Server) halt() {
 		session.close()
 	}
 	s.host, s.held, s.inbox, s.blocked = nil, false, nil, nil
-	s.paused = s.sliced
+	s.paused, s.busyUntil = s.sliced, 0
 }
 
 // Wipe kills the server and empties its disk.
@@ -227,6 +231,13 @@ func (s *Server) Free() {
 		s.w.After(0, work)
 	}
 	s.stalled, s.blocked = 0, nil
+}
+
+// Busy keeps the server's loop in one turn for so long. The rest of its process runs.
+func (s *Server) Busy(lasts time.Duration) {
+	s.logf("is busy for %v", lasts)
+	s.paused, s.busyUntil = true, max(s.busyUntil, s.w.now+lasts)
+	s.w.After(lasts, s.wake)
 }
 
 // SlowSyncs makes each of the server's syncs take that much longer, from now on.

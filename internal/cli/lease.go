@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -13,10 +14,11 @@ import (
 const pollEvery = 50 * time.Millisecond
 
 type leaseCommands struct {
-	Get   leaseGet   `cmd:"" help:"Show who holds a shard."`
-	List  leaseList  `cmd:"" help:"List the shards and their holders."`
-	Watch leaseWatch `cmd:"" help:"List the holders, and then every change as it happens."`
-	Move  leaseMove  `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
+	Get    leaseGet    `cmd:"" help:"Show who holds a shard."`
+	List   leaseList   `cmd:"" help:"List the shards and their holders."`
+	Watch  leaseWatch  `cmd:"" help:"List the holders, and then every change as it happens."`
+	Move   leaseMove   `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
+	Revoke leaseRevoke `cmd:"" help:"Take a shard from a holder that will not yield: renew its lease no more, and wait the ttl out."`
 }
 
 type leaseGet struct {
@@ -68,9 +70,12 @@ func allPages[Page interface{ GetNext() string }, Item any](items func(Page) []I
 func leaseTable(leases ...*pb.Lease) *table {
 	t := newTable("SHARD", "HOLDER", "TOKEN", "TTL", "ADDRESS", "MOVING TO")
 	for _, l := range leases {
-		if l.Holder == "" {
+		switch {
+		case l.Holder == "":
 			t.add(l.Shard, "(vacant)", "", "", "", l.Successor)
-		} else {
+		case l.Revoked:
+			t.add(l.Shard, l.Holder+" (revoked)", l.Token, l.Ttl.AsDuration(), l.Address, l.Successor)
+		default:
 			t.add(l.Shard, l.Holder, l.Token, l.Ttl.AsDuration(), l.Address, l.Successor)
 		}
 	}
@@ -137,10 +142,42 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		case lease.Holder != "" && lease.Successor != c.Node:
 			return fmt.Errorf("%s is held by %s, and is no longer moving to %s; see whether that is live in `tenure node list`", c.Shard, lease.Holder, c.Node)
 		case time.Since(began) > longestTTL+p.Timeout: // A holder that has died is gone by now.
-			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing is never overridden; see `tenure lease get %[1]s`", c.Shard, c.Node)
+			return fmt.Errorf("%s has not reached %s yet. The move stands, but a holder that goes on renewing keeps the shard; `tenure lease revoke %[1]s` takes it away", c.Shard, c.Node)
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
 			return fmt.Errorf("the move goes on without this command: %w", err)
+		}
+	}
+}
+
+type leaseRevoke struct {
+	Shard  string `arg:""`
+	Token  uint64 `help:"Revoke only the lease with this token. The default is the present one."`
+	NoWait bool   `help:"Return once the revocation is logged."`
+}
+
+func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+	if err != nil {
+		return err
+	}
+	if lease.Token == 0 {
+		return fmt.Errorf("%s has no holder", c.Shard)
+	}
+	token := cmp.Or(c.Token, lease.Token)
+	if _, err := o.Leases.Revoke(ctx, &pb.RevokeRequest{Shard: c.Shard, Token: token}); err != nil {
+		return err
+	}
+	for {
+		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+		switch {
+		case err != nil:
+			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)
+		case c.NoWait, lease.Token != token:
+			return p.print(lease, leaseTable(lease))
+		}
+		if err := operator.Pause(ctx, pollEvery); err != nil {
+			return fmt.Errorf("token %d is revoked, and runs out without this command: %w", token, err)
 		}
 	}
 }

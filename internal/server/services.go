@@ -139,6 +139,10 @@ func (s leaseService) Move(ctx context.Context, r *pb.MoveRequest) (*pb.MoveResp
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Move{Move: r}}, empty[pb.MoveResponse])
 }
 
+func (s leaseService) Revoke(ctx context.Context, r *pb.RevokeRequest) (*pb.RevokeResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Revoke{Revoke: r}}, empty[pb.RevokeResponse])
+}
+
 type metaService struct {
 	pb.UnimplementedMetaServiceServer
 	*server

@@ -28,6 +28,7 @@ type caller struct {
 	revision uint64 // The highest seen.
 
 	silentUntil world.Time
+	late        bool // All its heartbeats say so.
 }
 
 type grant struct {
@@ -44,7 +45,7 @@ type sentCall struct {
 // startCallers leaves some runs to the holders alone, whose leases then change hands undisturbed.
 func (r *run) startCallers() {
 	for i := range pick(r, 0, 1, 1, 2) {
-		c := &caller{run: r, name: fmt.Sprint("c", i+1)}
+		c := &caller{run: r, name: fmt.Sprint("c", i+1), late: r.Chance(0.2)}
 		r.callers = append(r.callers, c)
 		r.repeat(pick(r, 20*ms, 50*ms, 200*ms), c.work)
 	}
@@ -170,6 +171,10 @@ func (c *caller) renew(incarnation uint64) *pb.Call {
 		}
 	}
 	byToken.KeepAll = c.Chance(0.5)
+	if byToken.KeepAll && c.Chance(0.3) {
+		byToken.IfTokenSum = new(c.lease().token)
+	}
+	byToken.Late = c.late
 	if c.Chance(0.3) {
 		byToken.Complete = &pb.TokenRange{First: pick(c.run, 0, c.lease().token), Last: pick(c.run, math.MaxUint64, c.lease().token)}
 	}

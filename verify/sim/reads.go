@@ -68,12 +68,21 @@ func (r *run) steer() {
 	call := pb.CallOf(&pb.MoveRequest{Shard: r.anyShard(), Node: r.anyNode()})
 	if r.Chance(0.4) {
 		call = pb.CallOf(&pb.DrainRequest{Node: r.anyNode(), Undo: r.Chance(0.8)})
+	} else if r.Chance(0.3) {
+		call = r.revocation()
 	}
 	if s := r.Server(pick(r, r.Config().Servers...).Name); r.Chance(0.3) {
 		s.Call(call, func(*pb.Answer) {})
 	} else {
 		s.Relay(call, func(*pb.Answer) {})
 	}
+}
+
+// revocation names a shard's present token as a rule.
+func (r *run) revocation() *pb.Call {
+	shard := r.anyShard()
+	present := r.Spec().Lease(shard).Token
+	return pb.CallOf(&pb.RevokeRequest{Shard: shard, Token: pick(r, present, present, present, r.anyToken().Token)})
 }
 
 // inquire asks a server about the cluster. The answer must be of a configuration that was in force at some

@@ -110,6 +110,8 @@ func (c *Call) Validate() *Refusal {
 		return validPage(r.ListNodes)
 	case *Call_Move:
 		return validPair(r.Move)
+	case *Call_Revoke:
+		return ValidName("shard", r.Revoke.GetShard())
 	case *Call_Drain:
 		return ValidName("node", r.Drain.GetNode())
 	case *Call_Reshape:

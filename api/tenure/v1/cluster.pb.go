@@ -662,7 +662,7 @@ type StatusResponse struct {
 	Tolerates uint32 `protobuf:"varint,9,opt,name=tolerates,proto3" json:"tolerates,omitempty"`
 	Nodes     uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Leases    uint32 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
-	// Shards that have a candidate and no holder.
+	// Shards that have a candidate and no holder, and those whose holder cannot lead: its lease is revoked, or it is late.
 	Unled         uint32    `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
 	Granting      *Granting `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -46,6 +46,8 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
 	case *Call_Move, *Call_Drain:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+	case *Call_Revoke: // It names a token, which can be revoked only once.
+		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}
 
 	case *Call_Put:
 		size := len(r.Put.GetKey()) + len(r.Put.GetValue())

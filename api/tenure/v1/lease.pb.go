@@ -32,7 +32,9 @@ type Lease struct {
 	// The address that the holder had registered when it was granted the lease.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
 	// The node that a move has named as the next holder.
-	Successor     string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The lease has been revoked, and is being waited out. A watch tells only of its end.
+	Revoked       bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Lease) GetSuccessor() string {
 		return x.Successor
 	}
 	return ""
+}
+
+func (x *Lease) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 type AcquireRequest struct {
@@ -779,6 +788,96 @@ func (*MoveResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
+// It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
+// refused with STALE_TOKEN.
+type RevokeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RevokeRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
+}
+
 type WatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -792,7 +891,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +903,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +916,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -848,7 +947,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +959,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +972,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -907,7 +1006,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1018,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1058,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1070,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1083,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1005,14 +1104,15 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb0\x01\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xca\x01\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12+\n" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
-	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\"\xa8\x01\n" +
+	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\x12\x18\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\"\xa8\x01\n" +
 	"\x0eAcquireRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -1053,7 +1153,11 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\vMoveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\"\x0e\n" +
-	"\fMoveResponse\"M\n" +
+	"\fMoveResponse\";\n" +
+	"\rRevokeRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
+	"\x0eRevokeResponse\"M\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"\xe0\x01\n" +
@@ -1063,7 +1167,7 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xfb\x03\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xba\x04\n" +
 	"\fLeaseService\x12@\n" +
 	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12:\n" +
 	"\x05Renew\x12\x17.tenure.v1.RenewRequest\x1a\x18.tenure.v1.RenewResponse\x12@\n" +
@@ -1071,7 +1175,8 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x03Get\x12\x1a.tenure.v1.GetLeaseRequest\x1a\x10.tenure.v1.Lease\x12:\n" +
 	"\x05Check\x12\x17.tenure.v1.CheckRequest\x1a\x18.tenure.v1.CheckResponse\x12C\n" +
 	"\x04List\x12\x1c.tenure.v1.ListLeasesRequest\x1a\x1d.tenure.v1.ListLeasesResponse\x127\n" +
-	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12<\n" +
+	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12=\n" +
+	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12<\n" +
 	"\x05Watch\x12\x17.tenure.v1.WatchRequest\x1a\x18.tenure.v1.WatchResponse0\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
@@ -1086,7 +1191,7 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_lease_proto_rawDescData
 }
 
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tenure_v1_lease_proto_goTypes = []any{
 	(*Lease)(nil),                // 0: tenure.v1.Lease
 	(*AcquireRequest)(nil),       // 1: tenure.v1.AcquireRequest
@@ -1102,19 +1207,21 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*ListLeasesResponse)(nil),   // 11: tenure.v1.ListLeasesResponse
 	(*MoveRequest)(nil),          // 12: tenure.v1.MoveRequest
 	(*MoveResponse)(nil),         // 13: tenure.v1.MoveResponse
-	(*WatchRequest)(nil),         // 14: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 15: tenure.v1.WatchResponse
-	(*RenewRequest_Held)(nil),    // 16: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 17: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 18: google.protobuf.Duration
+	(*RevokeRequest)(nil),        // 14: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 15: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),         // 16: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),        // 17: tenure.v1.WatchResponse
+	(*RenewRequest_Held)(nil),    // 18: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil), // 19: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),  // 20: google.protobuf.Duration
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	18, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	18, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	16, // 2: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	20, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	20, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	18, // 2: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
 	0,  // 3: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
 	0,  // 4: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	17, // 5: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	19, // 5: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
 	0,  // 6: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
 	1,  // 7: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
 	3,  // 8: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
@@ -1123,17 +1230,19 @@ var file_tenure_v1_lease_proto_depIdxs = []int32{
 	8,  // 11: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
 	10, // 12: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
 	12, // 13: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	14, // 14: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	2,  // 15: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	4,  // 16: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	6,  // 17: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	0,  // 18: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	9,  // 19: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	11, // 20: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	13, // 21: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	15, // 22: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
+	14, // 14: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	16, // 15: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	2,  // 16: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	4,  // 17: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	6,  // 18: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	0,  // 19: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	9,  // 20: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	11, // 21: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	13, // 22: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	15, // 23: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	17, // 24: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1150,7 +1259,7 @@ func file_tenure_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	LeaseService_Check_FullMethodName   = "/tenure.v1.LeaseService/Check"
 	LeaseService_List_FullMethodName    = "/tenure.v1.LeaseService/List"
 	LeaseService_Move_FullMethodName    = "/tenure.v1.LeaseService/Move"
+	LeaseService_Revoke_FullMethodName  = "/tenure.v1.LeaseService/Revoke"
 	LeaseService_Watch_FullMethodName   = "/tenure.v1.LeaseService/Watch"
 )
 
@@ -49,8 +50,11 @@ type LeaseServiceClient interface {
 	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	List(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
-	// logged. A holder that does not release is waited out.
+	// logged. A holder that does not release keeps the shard, unless its lease is revoked.
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
+	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
+	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
+	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
 	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
 	// stream ends, resume from the last revision received.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -134,6 +138,16 @@ func (c *leaseServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...
 	return out, nil
 }
 
+func (c *leaseServiceClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RevokeResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaseServiceClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &LeaseService_ServiceDesc.Streams[0], LeaseService_Watch_FullMethodName, cOpts...)
@@ -173,8 +187,11 @@ type LeaseServiceServer interface {
 	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
-	// logged. A holder that does not release is waited out.
+	// logged. A holder that does not release keeps the shard, unless its lease is revoked.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
+	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
+	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
+	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
 	// stream ends, resume from the last revision received.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -208,6 +225,9 @@ func (UnimplementedLeaseServiceServer) List(context.Context, *ListLeasesRequest)
 }
 func (UnimplementedLeaseServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
+}
+func (UnimplementedLeaseServiceServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
 }
 func (UnimplementedLeaseServiceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -359,6 +379,24 @@ func _LeaseService_Move_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Revoke(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Revoke_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -404,6 +442,10 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Move",
 			Handler:    _LeaseService_Move_Handler,
+		},
+		{
+			MethodName: "Revoke",
+			Handler:    _LeaseService_Revoke_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -300,7 +300,10 @@ type HeartbeatRequest struct {
 	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
 	// For as long as a lease lasts, the node has had no answer to a heartbeat in time to use it. A node that goes on saying so
 	// for 2 s, while the cluster is serving, cannot lead: its leases are revoked, and it is given no more until it stops.
-	Late          bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
+	// Optional, with keep_all: the sum of the tokens that the caller has, modulo 2^64. Unless the cluster's is the same,
+	// nothing is kept but what is named. So a lease that the caller does not know of runs out, and needs no release.
+	IfTokenSum    *uint64 `protobuf:"varint,8,opt,name=if_token_sum,json=ifTokenSum,proto3,oneof" json:"if_token_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +387,13 @@ func (x *HeartbeatRequest) GetLate() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetIfTokenSum() uint64 {
+	if x != nil && x.IfTokenSum != nil {
+		return *x.IfTokenSum
+	}
+	return 0
+}
+
 // A TokenRange includes both its ends.
 type TokenRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -447,7 +457,8 @@ type HeartbeatResponse struct {
 	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Release them.
 	// Like the sum, they may not yet show a grant, release or expiry of which the caller has not been told.
 	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
-	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named.
+	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named, and name the
+	// rest at once. It does not act while one of the node's leases is revoked, or if if_token_sum differs.
 	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,7 +1092,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"releaseAll\x12%\n" +
 	"\rrelease_token\x18\x04 \x01(\x04H\x00R\freleaseTokenB\t\n" +
 	"\arelease\"\x14\n" +
-	"\x12DeregisterResponse\"\xe5\x01\n" +
+	"\x12DeregisterResponse\"\x9d\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -1089,7 +1100,10 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\bkeep_all\x18\x04 \x01(\bR\akeepAll\x121\n" +
 	"\bcomplete\x18\x05 \x01(\v2\x15.tenure.v1.TokenRangeR\bcomplete\x12!\n" +
 	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\x12\x12\n" +
-	"\x04late\x18\a \x01(\bR\x04late\"6\n" +
+	"\x04late\x18\a \x01(\bR\x04late\x12%\n" +
+	"\fif_token_sum\x18\b \x01(\x04H\x00R\n" +
+	"ifTokenSum\x88\x01\x01B\x0f\n" +
+	"\r_if_token_sum\"6\n" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -1211,6 +1225,7 @@ func file_tenure_v1_node_proto_init() {
 		(*DeregisterRequest_ReleaseAll)(nil),
 		(*DeregisterRequest_ReleaseToken)(nil),
 	}
+	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -41,9 +41,9 @@ const (
 	Reason_NOT_FOUND         Reason = 9
 	// An if_revision or if_config did not match.
 	Reason_CONFLICT Reason = 10
-	// The shard is vacant but not for the asking: it has live candidates, the node is drained, or
-	// the cluster was restored less than the longest ttl ago. To a registration: the cluster was
-	// restored, and its leader's wall clock is earlier than the backup.
+	// Nobody may use the shard, but it is not for the asking: it has live candidates, its lease is revoked,
+	// the node is drained or late, or the cluster was restored less than the longest ttl ago. To a
+	// registration: the cluster was restored, and its leader's wall clock is earlier than the backup.
 	Reason_RESERVED Reason = 11
 	// The request id has been used, or is too old to tell.
 	Reason_TOO_OLD Reason = 12

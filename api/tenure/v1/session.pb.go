@@ -103,6 +103,7 @@ type Call struct {
 	//	*Call_Transfer
 	//	*Call_Accept
 	//	*Call_Deregister
+	//	*Call_Revoke
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -382,6 +383,15 @@ func (x *Call) GetDeregister() *DeregisterRequest {
 	return nil
 }
 
+func (x *Call) GetRevoke() *RevokeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -482,6 +492,10 @@ type Call_Deregister struct {
 	Deregister *DeregisterRequest `protobuf:"bytes,27,opt,name=deregister,proto3,oneof"`
 }
 
+type Call_Revoke struct {
+	Revoke *RevokeRequest `protobuf:"bytes,30,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -529,6 +543,8 @@ func (*Call_Transfer) isCall_Request() {}
 func (*Call_Accept) isCall_Request() {}
 
 func (*Call_Deregister) isCall_Request() {}
+
+func (*Call_Revoke) isCall_Request() {}
 
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,8 +1381,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xec\n" +
-	"\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xa0\v\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x12\n" +
@@ -1399,7 +1414,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x06accept\x18\x19 \x01(\v2\x18.tenure.v1.AcceptRequestH\x00R\x06accept\x12>\n" +
 	"\n" +
 	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
-	"deregisterB\t\n" +
+	"deregister\x122\n" +
+	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revokeB\t\n" +
 	"\arequest\"\xa1\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -1509,25 +1525,26 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*CancelRequest)(nil),       // 29: tenure.v1.CancelRequest
 	(*TransferRequest)(nil),     // 30: tenure.v1.TransferRequest
 	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
-	(*Refusal)(nil),             // 32: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 33: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 34: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 35: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 36: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 37: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 38: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 39: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 40: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 41: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 42: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 43: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 44: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 45: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 46: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 47: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 48: tenure.v1.TransferResponse
-	(*Configuration)(nil),       // 49: tenure.v1.Configuration
-	(*durationpb.Duration)(nil), // 50: google.protobuf.Duration
+	(*RevokeRequest)(nil),       // 32: tenure.v1.RevokeRequest
+	(*Refusal)(nil),             // 33: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),   // 34: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),    // 35: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),     // 36: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),       // 37: tenure.v1.RenewResponse
+	(*Lease)(nil),               // 38: tenure.v1.Lease
+	(*WriteResponse)(nil),       // 39: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),     // 40: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),    // 41: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),  // 42: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),   // 43: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),       // 44: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),      // 45: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),     // 46: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),     // 47: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),      // 48: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),    // 49: tenure.v1.TransferResponse
+	(*Configuration)(nil),       // 50: tenure.v1.Configuration
+	(*durationpb.Duration)(nil), // 51: google.protobuf.Duration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1555,37 +1572,38 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	30, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
 	7,  // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
 	31, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	32, // 25: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	33, // 26: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	34, // 27: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	35, // 28: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	36, // 29: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	37, // 30: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	38, // 31: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	39, // 32: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	40, // 33: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	41, // 34: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	42, // 35: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	43, // 36: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	44, // 37: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	45, // 38: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	46, // 39: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	47, // 40: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	48, // 41: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	8,  // 42: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	2,  // 43: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	5,  // 44: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	4,  // 45: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	49, // 46: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	9,  // 47: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	50, // 48: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	0,  // 49: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 50: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	32, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	33, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	34, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	35, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	36, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	37, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	38, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	39, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	40, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	41, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	42, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	43, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	44, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	45, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	46, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	47, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	48, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	49, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	8,  // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	2,  // 44: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	5,  // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	4,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	50, // 47: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	9,  // 48: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	51, // 49: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	0,  // 50: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 51: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	51, // [51:52] is the sub-list for method output_type
+	50, // [50:51] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1623,6 +1641,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Transfer)(nil),
 		(*Call_Accept)(nil),
 		(*Call_Deregister)(nil),
+		(*Call_Revoke)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),

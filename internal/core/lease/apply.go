@@ -34,6 +34,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.expire(k.Expire)
 	case *wire.Command_Suspect:
 		t.suspect(now, k.Suspect)
+	case *wire.Command_Revoke:
+		t.revoke(now, k.Revoke)
 	case *wire.Command_Clear:
 		if n := t.NodeNamed(k.Clear.Node); n != nil {
 			t.editNode(n).SuspectRemainingNs = 0
@@ -126,13 +128,17 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 // The leader keeps the deadlines that it has: they are exact.
 func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duration) {
 	for _, id := range n.Held {
-		switch s := t.Shard(id); {
-		case t.unrenewable(s):
-		case t.office != nil:
-			s.ownDeadline = t.deadline(s)
-		default:
-			s.ownDeadline = now.Add(s.timeLeft(remaining))
-		}
+		t.countDown(now, t.Shard(id), remaining)
+	}
+}
+
+func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
+	switch {
+	case t.unrenewable(s):
+	case t.office != nil:
+		s.ownDeadline = t.deadline(s)
+	default:
+		s.ownDeadline = now.Add(s.timeLeft(remaining))
 	}
 }
 
@@ -171,6 +177,8 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_INVALID, "the lease was granted with a ttl of %v; release it to change that", s.ttl)
 	case s.heldBy(n):
 		return nil
+	case s.revoked:
+		return pb.Refuse(pb.Reason_RESERVED, "the lease of shard %s has been revoked, and is being waited out", r.Shard)
 	case s.Token != 0:
 		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", r.Shard, t.name(s.Holder))
 	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
@@ -275,10 +283,13 @@ func (t *Table) vacate(id ShardID, releaser NodeID) {
 	if t.changes.Vacated == nil {
 		t.changes.Vacated = map[ShardID]NodeID{}
 	}
-	t.changes.Vacated[id] = releaser
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
-	if s.heldBy(n) && s.request > n.SpentAcquire {
+	if s.revoked {
+		releaser = n.ID // It too should come last in the choice of a successor.
+	}
+	t.changes.Vacated[id] = releaser
+	if s.grantedTo(n) && s.request > n.SpentAcquire {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request
 	}

@@ -32,6 +32,7 @@ type Office struct {
 	dying    map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	lifting  bool
 	backlog  backlog
+	lateness lateness
 
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name.
@@ -51,6 +52,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
 	t.office.backlog = newBacklog()
+	t.office.lateness.nodes = map[NodeID]lateNode{}
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
 			n.kept = now // Our predecessor may have renewed its leases just before it lost office.
@@ -105,6 +107,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
+	case cmd.GetRevoke() != nil:
+		add(o.changing, cmd.GetRevoke().Node, by)
 	case cmd.GetClear() != nil:
 		add(o.changing, cmd.GetClear().Node, by)
 	}
@@ -121,9 +125,11 @@ func add[K comparable](counts map[K]int, key K, by int) {
 	}
 }
 
-// Live reports whether the node has been heard from lately. A new leader gives every node that is not
+// Live reports whether the node has been heard from lately, and can hear us. A new leader gives every node that is not
 // suspected the benefit of the doubt.
-func (o *Office) Live(now mono.Instant, n *Node) bool { return n.expected() && !n.silent(now) }
+func (o *Office) Live(now mono.Instant, n *Node) bool {
+	return n.expected() && !n.silent(now) && !o.Late(now, n)
+}
 
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }
@@ -175,6 +181,10 @@ func (o *Office) Renew(now mono.Instant, c *pb.Call) *pb.Answer {
 }
 
 func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
+	revoking := o.revokeIfLate(now, n, r.Late)
+	if revoking {
+		return nil
+	}
 	var stale []uint64
 	for _, token := range r.Tokens {
 		if o.ending[Token(token)] > 0 {
@@ -189,10 +199,12 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 	}
 	response := &pb.HeartbeatResponse{Stale: stale}
 	if r.KeepAll {
+		response.TokenSum = n.tokenSum
+	}
+	if r.KeepAll && n.mayKeep(r) {
 		// This need not wait for a release or an expiry: by the time that one is proposed, the holder has stopped.
 		n.kept = now
 		response.Kept = true
-		response.TokenSum = n.tokenSum
 	}
 	if r.Complete != nil {
 		response.Orphans = o.orphans(n, r)

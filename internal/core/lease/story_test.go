@@ -89,13 +89,21 @@ func (s *story) play() {
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
-	case "keep": // NODE [token=N] [first=N [last=N]], where first makes the list complete.
+	case "keep": // NODE [token=N] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
 		call := s.renewal()
 		call.GetHeartbeat().KeepAll = true
+		call.GetHeartbeat().Late = s.option("late") != ""
+		if s.option("sum") != "" {
+			call.GetHeartbeat().IfTokenSum = new(s.number("sum"))
+		}
 		if s.option("first") != "" {
 			call.GetHeartbeat().Complete = &pb.TokenRange{First: s.number("first"), Last: cmp.Or(s.number("last"), math.MaxUint64)}
 		}
 		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, call)))
+	case "revoke": // SHARD token=N
+		s.say("%s: %s", s.line(), describe(s.office.Revoke(&pb.RevokeRequest{Shard: s.words[1], Token: s.number("token")})))
+	case "standing": // NODE
+		s.say("%s: live %t; %d leases are unusable", s.line(), s.office.Live(now, s.office.NodeNamed(s.words[1])), s.office.Unusable(now))
 	case "reacquire": // As acquire, but brought to the office after a round.
 		s.say("%s: %s", s.line(), describe(s.office.Acquire(now, s.acquire())))
 	case "grantable":
@@ -212,6 +220,8 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 		}
 	case *wire.Command_Suspect:
 		s.say("%.1f: %s is silent; suspected: %t", at, k.Suspect.Node, s.leader.NodeNamed(k.Suspect.Node).suspected())
+	case *wire.Command_Revoke:
+		s.say("%.1f: tokens %v are revoked", at, k.Revoke.Tokens)
 	case *wire.Command_Clear:
 		s.say("%.1f: %s is cleared", at, k.Clear.Node)
 	case *wire.Command_LiftEmbargo:
@@ -259,6 +269,9 @@ func describeKept(a *pb.Answer) string {
 	text := describe(a)
 	if r := a.GetHeartbeat(); r != nil {
 		text += fmt.Sprint(", sum ", r.TokenSum)
+		if !r.Kept {
+			text += ", nothing kept"
+		}
 		for _, orphan := range r.Orphans {
 			text += fmt.Sprintf(", orphan %s#%d", orphan.Shard, orphan.Token)
 		}

@@ -115,7 +115,9 @@ func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 }
 
 // Weight is the pb.Kind.Weight of a command that is no call. Ending a lease costs about as much as accepting one.
-func Weight(cmd *wire.Command) int { return 1 + len(cmd.GetExpire().GetTokens())/4 }
+func Weight(cmd *wire.Command) int {
+	return 1 + (len(cmd.GetExpire().GetTokens())+len(cmd.GetRevoke().GetTokens()))/4
+}
 
 func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 	var remaining time.Duration

@@ -15,7 +15,8 @@
 //     mono.AtMost(ttl) from sending the request, and the leader mono.AtLeast(ttl) from acting on it. Any
 //     copy of an accept may be the one that was granted, so there the holder counts from the first;
 //   - a heartbeat that names no lease cannot say which it has kept. So the holder counts it only for a lease whose
-//     time has not run out when the answer comes, which for that very reason no leader has begun to expire;
+//     time has not run out when the answer comes, which for that very reason no leader has begun to expire. While one
+//     of the node's leases is revoked, and so is extended no more, such a heartbeat keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
 //     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable).
 //
@@ -62,6 +63,7 @@ type Node struct {
 	Stands []ShardID
 
 	tokenSum uint64 // Of the current incarnation's leases.
+	revoked  int    // How many of Held are.
 	dirty    bool
 
 	// The rest is not replicated.
@@ -83,6 +85,7 @@ type Shard struct {
 	ttl         time.Duration
 	address     string
 	request     uint64
+	revoked     bool
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
 	touched     bool  // ...or at least its candidates have.
@@ -121,6 +124,7 @@ type Table struct {
 	tokens   map[Token]ShardID
 
 	candidacies int
+	revoked     int // Of the leases.
 	limits      limits
 
 	office     *Office // Nil unless this server leads.
@@ -140,7 +144,7 @@ type Changes struct {
 	// Every change of holder, in order.
 	Holders []HolderChange
 	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
-	// it released.
+	// it released or was revoked.
 	Touched []ShardID
 	Vacated map[ShardID]NodeID
 }
@@ -197,6 +201,9 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	s.ttl = time.Duration(record.TtlNs)
 	s.address = record.Address
 	s.request = record.RequestId
+	if record.Revoked {
+		t.markRevoked(n, s)
+	}
 	// How long we were down is unknown, so an unrenewable lease's count starts again.
 	s.extend(0)
 	if n.suspected() && s.heldBy(n) {
@@ -253,7 +260,7 @@ func (t *Table) Lease(shard string) *pb.Lease {
 
 // Describe turns a stored shard into what callers see of it.
 func Describe(s *wire.Shard) *pb.Lease {
-	l := &pb.Lease{Shard: s.Name, Holder: s.Holder, Token: s.Token, Address: s.Address, Successor: s.Successor}
+	l := &pb.Lease{Shard: s.Name, Holder: s.Holder, Token: s.Token, Address: s.Address, Successor: s.Successor, Revoked: s.Revoked}
 	if s.Token != 0 {
 		l.Ttl = durationpb.New(time.Duration(s.TtlNs))
 	}
@@ -262,7 +269,7 @@ func Describe(s *wire.Shard) *pb.Lease {
 
 // Check refuses every token but the shard's live one.
 func (t *Table) Check(shard string, token Token) *pb.Refusal {
-	if token == 0 || t.Shard(t.shardIDs[shard]).Token != token {
+	if s := t.Shard(t.shardIDs[shard]); token == 0 || s.Token != token || s.revoked {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "%d is not the live token of shard %s", token, shard)
 	}
 	return nil
@@ -304,8 +311,10 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 
 func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
 
-// heldBy reports whether the lease is that of the node's current incarnation.
-func (s *Shard) heldBy(n *Node) bool {
+// heldBy reports whether the node's current incarnation may use the lease.
+func (s *Shard) heldBy(n *Node) bool { return s.grantedTo(n) && !s.revoked }
+
+func (s *Shard) grantedTo(n *Node) bool {
 	return s.Holder == n.ID && s.incarnation == n.newest() && !n.Deregistered
 }
 
@@ -315,6 +324,13 @@ func (t *Table) enrol(n *Node, s *Shard) {
 		n.tokenSum += uint64(s.Token)
 	}
 	t.include(n, s)
+}
+
+// disown takes from the node's sum a lease that is about to end or be revoked.
+func (n *Node) disown(s *Shard) {
+	if s.heldBy(n) {
+		n.tokenSum -= uint64(s.Token)
+	}
 }
 
 // extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
@@ -377,7 +393,7 @@ func (t *Table) TakeChanges() Changes {
 func (t *Table) record(s *Shard) *wire.Shard {
 	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
-		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor),
+		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
 	}
 }
 
@@ -430,8 +446,10 @@ func (t *Table) drop(id ShardID) {
 	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
 		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
 	}
-	if s.heldBy(n) {
-		n.tokenSum -= uint64(s.Token)
+	n.disown(s)
+	if s.revoked {
+		n.revoked--
+		t.revoked--
 	}
 	last := n.Held[len(n.Held)-1]
 	t.Shard(last).slot = s.slot

@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -213,6 +213,7 @@ type Command struct {
 	//	*Command_LiftEmbargo
 	//	*Command_Step
 	//	*Command_RaiseRevision
+	//	*Command_Revoke
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -318,6 +319,15 @@ func (x *Command) GetRaiseRevision() *RaiseRevision {
 	return nil
 }
 
+func (x *Command) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -352,6 +362,10 @@ type Command_RaiseRevision struct {
 	RaiseRevision *RaiseRevision `protobuf:"bytes,7,opt,name=raise_revision,json=raiseRevision,proto3,oneof"`
 }
 
+type Command_Revoke struct {
+	Revoke *Revoke `protobuf:"bytes,12,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -365,6 +379,8 @@ func (*Command_LiftEmbargo) isCommand_Kind() {}
 func (*Command_Step) isCommand_Kind() {}
 
 func (*Command_RaiseRevision) isCommand_Kind() {}
+
+func (*Command_Revoke) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -535,6 +551,59 @@ func (x *Clear) GetNode() string {
 	return ""
 }
 
+// Revoke ends the renewals of those of a node's leases whose tokens are still live. Each then runs out.
+type Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Tokens        []uint64               `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_wire_disk_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Revoke) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Revoke) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
 type RaiseRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +614,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +626,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +639,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -589,7 +658,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +670,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +683,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -634,7 +703,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +715,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +728,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -721,7 +790,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +802,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +815,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -780,7 +849,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +861,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +874,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -856,7 +925,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +937,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +950,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -927,7 +996,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1008,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1021,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Node) GetName() string {
@@ -1043,13 +1112,14 @@ type Shard struct {
 	Address       string                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
 	RequestId     uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Successor     string                 `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	Revoked       bool                   `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1131,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1144,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shard) GetName() string {
@@ -1133,6 +1203,13 @@ func (x *Shard) GetSuccessor() string {
 	return ""
 }
 
+func (x *Shard) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
 // how they change: a node that restarts rewrites one record, and not ninety.
 type CandidacyPage struct {
@@ -1146,7 +1223,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1235,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1248,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1210,7 +1287,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1299,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1312,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1281,7 +1358,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1370,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1383,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1347,7 +1424,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1436,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1449,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1400,7 +1477,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf2\x02\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa1\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1408,7 +1485,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05clear\x18\x04 \x01(\v2\x12.tenure.wire.ClearH\x00R\x05clear\x12=\n" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
-	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevisionB\x06\n" +
+	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
+	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revokeB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +
@@ -1419,7 +1497,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
 	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1b\n" +
 	"\x05Clear\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"+\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"4\n" +
+	"\x06Revoke\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
@@ -1471,7 +1552,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xd9\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf3\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1481,7 +1562,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\a \x01(\x04R\trequestId\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"o\n" +
+	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12\x18\n" +
+	"\arevoked\x18\t \x01(\bR\arevoked\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
@@ -1511,7 +1593,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -1520,50 +1602,52 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Expire)(nil),            // 4: tenure.wire.Expire
 	(*Suspect)(nil),           // 5: tenure.wire.Suspect
 	(*Clear)(nil),             // 6: tenure.wire.Clear
-	(*RaiseRevision)(nil),     // 7: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 8: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 9: tenure.wire.Step
-	(*EntryID)(nil),           // 10: tenure.wire.EntryID
-	(*Head)(nil),              // 11: tenure.wire.Head
-	(*Membership)(nil),        // 12: tenure.wire.Membership
-	(*Node)(nil),              // 13: tenure.wire.Node
-	(*Shard)(nil),             // 14: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 15: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 16: tenure.wire.Identity
-	(*HighWater)(nil),         // 17: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 18: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 19: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 20: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 21: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 22: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 23: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 24: tenure.v1.Candidacy
+	(*Revoke)(nil),            // 7: tenure.wire.Revoke
+	(*RaiseRevision)(nil),     // 8: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 9: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 10: tenure.wire.Step
+	(*EntryID)(nil),           // 11: tenure.wire.EntryID
+	(*Head)(nil),              // 12: tenure.wire.Head
+	(*Membership)(nil),        // 13: tenure.wire.Membership
+	(*Node)(nil),              // 14: tenure.wire.Node
+	(*Shard)(nil),             // 15: tenure.wire.Shard
+	(*CandidacyPage)(nil),     // 16: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 17: tenure.wire.Identity
+	(*HighWater)(nil),         // 18: tenure.wire.HighWater
+	(*Node_Registration)(nil), // 19: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 20: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 21: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 22: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 23: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 24: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 25: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	19, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	20, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	6,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	8,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	9,  // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	7,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
-	0,  // 8: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	20, // 9: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	21, // 10: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	10, // 11: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	22, // 12: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	23, // 13: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	10, // 14: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	18, // 15: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	24, // 16: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	22, // 17: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	17, // 18: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	10, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	8,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	7,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
+	0,  // 9: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	21, // 10: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	22, // 11: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	11, // 12: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	23, // 13: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	24, // 14: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	11, // 15: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	19, // 16: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	25, // 17: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	23, // 18: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	18, // 19: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1579,6 +1663,7 @@ func file_wire_disk_proto_init() {
 		(*Command_LiftEmbargo)(nil),
 		(*Command_Step)(nil),
 		(*Command_RaiseRevision)(nil),
+		(*Command_Revoke)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1586,7 +1671,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,7 +70,7 @@ func (n *node) recordBeat(sent *client.Op, beat *pb.HeartbeatRequest) {
 		n.host.Journal().Add(op)
 	}
 	op := n.begin(sent)
-	if beat.KeepAll {
+	if beat.KeepAll && (sent.Err != nil || sent.Answer.GetHeartbeat().GetKept()) {
 		op.Flags = history.KeepsAll
 		op.Key = n.renewalsDue(op.Due)
 	}
@@ -143,6 +143,8 @@ func (n *node) conclude(op *history.Op, sent *client.Op) {
 		op.Attempt = n.at(sent.Sent)
 	case op.Kind == history.Read && answer.GetRefusal() == nil:
 		op.Value = identify(answer.GetGetMeta().GetValue())
+	case op.Kind == history.Lookup && answer.GetLease().GetRevoked():
+		op.Outcome, op.Token = history.Stale, answer.GetLease().GetToken()
 	case op.Kind == history.Lookup && answer.GetLease().GetHolder() != "":
 		op.Holder, op.Token = number(nodePrefix, answer.GetLease().GetHolder()), answer.GetLease().GetToken()
 	}

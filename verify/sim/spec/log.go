@@ -58,6 +58,9 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	for i, token := range cmd.GetExpire().GetTokens() {
 		s.expire(at, token, own+uint64(i))
 	}
+	for _, token := range cmd.GetRevoke().GetTokens() {
+		s.revoke(token)
+	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
@@ -212,7 +215,7 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 	case id != 0 && id <= s.spent(p, shard):
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
-	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address}
+	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false}
 	delete(st.successors, shard)
 	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), grantedOn: id, toldTo: id}
 	s.noteAcquire(p, shard, id)
@@ -230,7 +233,7 @@ func (s *Spec) spent(p process, shard string) (id uint64) {
 }
 
 func (s *Spec) noteAcquire(p process, shard string, id uint64) {
-	if st := s.latest(); st.current(p) && st.leases[shard].by == p {
+	if st := s.latest(); st.current(p) && st.leases[shard].usableBy(p) {
 		n := st.nodes[p.name]
 		n.lastAcquire = max(n.lastAcquire, id)
 		st.nodes[p.name] = n
@@ -264,11 +267,26 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 }
 
 func (s *Spec) expire(at time.Duration, token, revision uint64) {
-	if t := s.tenures[token]; t != nil && s.latest().holds(t.owner, t.shard, token) {
+	if t := s.tenures[token]; t != nil && s.latest().leases[t.shard].token == token {
 		t.expiredAt = at
 		s.checkExpiry(token)
 		s.vacate(t.shard, revision)
 	}
+}
+
+// revoke checks that somebody has asked for it: an operator, or the holder by saying that it was late.
+func (s *Spec) revoke(token uint64) {
+	t := s.tenures[token]
+	l := s.latest().leases[t.shard]
+	if l.token != token {
+		return
+	}
+	asked := s.copiesOf(identify(pb.CallOf(&pb.RevokeRequest{Shard: t.shard, Token: token})))
+	if asked.sent == asked.refused && !s.saidLate[t.owner] {
+		s.violate(noEffect, "token %d of %s is revoked, and no call for that is open", token, t.shard)
+	}
+	l.revoked = true
+	s.latest().leases[t.shard] = l
 }
 
 func (s *Spec) vacate(shard string, revision uint64) {
@@ -333,7 +351,7 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 	switch {
 	case !leased && !st.hasCandidates(r.Shard):
 		return refusedAs(pb.Reason_NOT_FOUND)
-	case l.by.name == r.Node && st.current(l.by):
+	case l.by.name == r.Node && st.current(l.by) && !l.revoked:
 		delete(st.successors, r.Shard)
 	case !stands || unfit || st.nodes[r.Node].drained:
 		return refusedAs(pb.Reason_INVALID)

@@ -49,8 +49,9 @@ type Spec struct {
 	tenures map[uint64]*tenure // By token.
 	memory
 
-	copies map[string]*copies // By request.
-	told   uint64             // The highest revision in any answer.
+	copies   map[string]*copies // By request.
+	saidLate map[process]bool   // At any time.
+	told     uint64             // The highest revision in any answer.
 }
 
 // A step is a command, and the state that it left.
@@ -85,7 +86,7 @@ func New(violate func(promise, format string, args ...any)) *Spec {
 	table := lease.NewTable(&wire.Head{})
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
-		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{},
+		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{},
 	}
 }
 
@@ -118,6 +119,9 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 			c.firstArrived = now
 		}
 	}
+	if call.GetHeartbeat().GetLate() {
+		s.saidLate[actor(call)] = true
+	}
 	if call.Kind().Is(pb.Diskless) {
 		// The leader does not wait to apply what has just committed, which is sound if nobody has heard of it.
 		w.from = s.stepAt(s.told)
@@ -147,6 +151,9 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 }
 
 func (s *Spec) explains(w Window, a *pb.Answer) bool {
+	if w.call.GetAcquire() != nil && s.saidLate[actor(w.call)] && a.GetRefusal().GetReason() == pb.Reason_RESERVED {
+		return true
+	}
 	for i, st := range s.steps[w.from:] {
 		logged := i > 0 && st.allows != nil && st.request == w.request
 		if logged && st.allows(a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
@@ -204,7 +211,7 @@ func (s *Spec) notePromises(now time.Duration, w Window, a *pb.Answer) {
 				s.promise(token, w.arrived)
 			}
 		}
-		if r.Heartbeat.KeepAll {
+		if a.GetHeartbeat().GetKept() {
 			s.promiseAll(now, actor(w.call), w.arrived)
 		}
 	case *pb.Call_Renew:

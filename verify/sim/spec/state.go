@@ -43,6 +43,7 @@ type held struct {
 	by      process
 	ttl     time.Duration
 	address string
+	revoked bool
 }
 
 type candidacy struct{ shard, node string }
@@ -74,8 +75,10 @@ func (s *state) current(p process) bool {
 
 func (s *state) holds(p process, shard string, token uint64) bool {
 	l, leased := s.leases[shard]
-	return leased && l.token == token && l.by == p
+	return leased && l.token == token && l.usableBy(p)
 }
+
+func (l held) usableBy(p process) bool { return l.by == p && !l.revoked }
 
 // fence returns why a claim on a lease is refused, or zero.
 func (s *state) fence(p process, shard string, token uint64) pb.Reason {
@@ -105,8 +108,13 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	case *pb.Call_Move: // The leader may find the node silent.
 		_, registered := s.nodes[r.Move.Node]
 		return reason == pb.Reason_INVALID && registered
+	case *pb.Call_Revoke:
+		if l, leased := s.leases[r.Revoke.Shard]; leased && l.token == r.Revoke.Token {
+			return reason == 0 && l.revoked
+		}
+		return reason == pb.Reason_STALE_TOKEN
 	case *pb.Call_Check:
-		if l, leased := s.leases[r.Check.Shard]; leased && l.token == r.Check.Token {
+		if l := s.leases[r.Check.Shard]; r.Check.Token != 0 && l.token == r.Check.Token && !l.revoked {
 			return reason == 0
 		}
 		return reason == pb.Reason_STALE_TOKEN
@@ -141,12 +149,21 @@ func (s *state) renews(p process, a *pb.Answer, rightOnesStale bool) bool {
 func (s *state) heartbeat(p process, r *pb.HeartbeatRequest) *pb.HeartbeatResponse {
 	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens), Kept: r.KeepAll}
 	for shard, l := range s.leases {
-		if l.by == p && r.KeepAll {
+		if l.by.name == p.name && l.revoked {
+			response.Kept = false
+		}
+		if !l.usableBy(p) {
+			continue
+		}
+		if r.KeepAll {
 			response.TokenSum += l.token
 		}
-		if l.by == p && r.Complete != nil && r.Complete.First <= l.token && l.token <= r.Complete.Last && !slices.Contains(r.Tokens, l.token) {
+		if r.Complete != nil && r.Complete.First <= l.token && l.token <= r.Complete.Last && !slices.Contains(r.Tokens, l.token) {
 			response.Orphans = append(response.Orphans, &pb.HeartbeatResponse_Orphan{Shard: shard, Token: l.token})
 		}
+	}
+	if r.IfTokenSum != nil && *r.IfTokenSum != response.TokenSum {
+		response.Kept = false
 	}
 	slices.SortFunc(response.Orphans, func(a, b *pb.HeartbeatResponse_Orphan) int { return cmp.Compare(a.Token, b.Token) })
 	return response
@@ -179,13 +196,13 @@ func (s *state) answersAcquire(p process, r *pb.AcquireRequest, a *pb.Answer) bo
 	case 0:
 		return s.holds(p, r.Shard, a.GetAcquire().GetToken()) && l.ttl == r.Ttl.AsDuration()
 	case pb.Reason_INVALID:
-		return l.by == p && l.ttl != r.Ttl.AsDuration()
+		return l.usableBy(p) && l.ttl != r.Ttl.AsDuration()
 	case pb.Reason_HELD:
-		return leased && l.by != p
+		return leased && l.by != p && !l.revoked
 	case pb.Reason_TOO_OLD:
 		return r.RequestId != 0 && r.RequestId <= s.nodes[p.name].lastAcquire
 	case pb.Reason_RESERVED:
-		return s.nodes[p.name].drained || s.hasCandidates(r.Shard)
+		return s.nodes[p.name].drained || s.hasCandidates(r.Shard) || l.revoked
 	}
 	return false
 }
@@ -201,7 +218,7 @@ func (s *state) hasCandidates(shard string) bool {
 
 func (s *state) describe(shard string) *pb.Lease {
 	l, leased := s.leases[shard]
-	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard]}
+	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard], Revoked: l.revoked}
 	if leased {
 		described.Ttl = durationpb.New(l.ttl)
 	}

@@ -93,7 +93,7 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 	shard := func(name string) int32 { return numberOf(&w.shards, name) }
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
-		if r.Heartbeat.KeepAll {
+		if a.GetHeartbeat().GetKept() {
 			kept := op
 			kept.Kind = history.Heartbeat
 			kept.Flags |= history.KeepsAll
@@ -123,6 +123,9 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 		op.Kind, op.Shard, op.Token = history.Release, shard(r.Release.Shard), r.Release.Token
 	case *pb.Call_GetLease:
 		op.Kind, op.Shard, op.Token = history.Lookup, shard(r.GetLease.Shard), a.GetLease().GetToken()
+		if a.GetLease().GetRevoked() {
+			op.Outcome = history.Stale
+		}
 		w.lookups[len(w.ops)] = a.GetLease().GetHolder()
 	case *pb.Call_Put:
 		op.Kind, op.Shard, op.Token = history.Write, shard(r.Put.Shard), r.Put.Token

@@ -75,7 +75,7 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 		return !d.office.Repeats(c.Call)
 	case *pb.Call_Release: // Once proposed it holds up the lease's renewals, so it must come from the holder.
 		return d.office.Fence(req.Release) == nil
-	case *pb.Call_Move:
+	case *pb.Call_Move, *pb.Call_Revoke:
 		return false
 	}
 	return c.Kind.Is(pb.Logged)
@@ -86,7 +86,7 @@ func (d *desk) mayGrant(a *pb.AcquireRequest) bool {
 }
 
 func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
-	return d.chooser.Permits(d.now(), shard, node)
+	return !d.office.Late(d.now(), d.office.Node(node)) && d.chooser.Permits(d.now(), shard, node)
 }
 
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch.
@@ -166,6 +166,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.proposeUnless(c, d.office.Fence(req.Release))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
+	case *pb.Call_Revoke:
+		d.revoke(c, req.Revoke)
 	case *pb.Call_GetLease:
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.office.Lease(req.GetLease.Shard)}})
 	case *pb.Call_Check:
@@ -185,6 +187,12 @@ func (d *desk) proposeUnless(c *requests.Call, refusal *pb.Refusal) {
 	}
 }
 
+func (d *desk) revoke(c *requests.Call, req *pb.RevokeRequest) {
+	answer := d.office.Revoke(req)
+	c.InDoubt = c.InDoubt || answer == nil // The proposal goes on, whatever becomes of the call.
+	d.answerOrBlock(c, answer)
+}
+
 func (d *desk) check(c *requests.Call, req *pb.CheckRequest) {
 	if refusal := d.office.Check(req.Shard, lease.Token(req.Token)); refusal != nil {
 		d.Requests.Refuse(c, refusal)
@@ -198,10 +206,18 @@ func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {
 	case d.mayGrant(req), d.office.Unrecorded(req):
 		d.propose(c)
 	case d.office.Grantable(d.now(), req):
-		d.Requests.Refuse(c, pb.Refuse(pb.Reason_RESERVED, "shard %s has live candidates; stand for it and wait to be invited", req.Shard))
+		d.Requests.Refuse(c, d.reserved(req))
 	default:
 		d.answerOrBlock(c, d.office.Acquire(d.now(), req))
 	}
+}
+
+// reserved says why the node is not permitted a vacant shard.
+func (d *desk) reserved(req *pb.AcquireRequest) *pb.Refusal {
+	if d.office.Late(d.now(), d.office.NodeNamed(req.Node)) {
+		return pb.Refuse(pb.Reason_RESERVED, "node %s says that its answers come too late to use", req.Node)
+	}
+	return pb.Refuse(pb.Reason_RESERVED, "shard %s has live candidates; stand for it and wait to be invited", req.Shard)
 }
 
 func (d *desk) recallOrPropose(c *requests.Call) {
@@ -214,7 +230,7 @@ func (d *desk) recallOrPropose(c *requests.Call) {
 
 func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 	if n := d.office.NodeNamed(req.Node); n != nil && !d.office.Live(d.now(), n) {
-		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent; choose a live candidate", req.Node)
+		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
 	}
 	return nil
 }

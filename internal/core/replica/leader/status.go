@@ -35,7 +35,7 @@ func (d *desk) status() *pb.StatusResponse {
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
 		Tolerates: uint32(max(0, membership.Margin(d.followers.keepsUp, membership.Deciders(config)...))),
-		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled),
+		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	if progress.Saturated > 0 {

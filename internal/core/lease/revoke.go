@@ -1,0 +1,140 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// A lease is revoked by an operator, or because its holder's answers come too late for it to lead. Revoking takes no
+// time from a holder, which may never hear of it. It only ends the renewals, and the lease expires as any other does:
+//
+//   - renewals of the node wait from when it is proposed (Office.count), so none is later than the command;
+//   - from then on the lease is not its node's (Shard.heldBy), just as if the incarnation had been superseded. Its
+//     token is stale, and every server counts its time down, so that elections do not prolong it;
+//   - until it has expired, its node's heartbeats keep nothing (Node.mayKeep).
+
+// revoke applies the command.
+func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
+	n := t.NodeNamed(m.Node)
+	for _, token := range m.Tokens {
+		id := t.tokens[Token(token)]
+		if id == 0 || t.Shard(id).revoked {
+			continue
+		}
+		s := t.editShard(id)
+		t.countDown(now, s, mono.AtLeast(s.ttl))
+		n.disown(s)
+		t.markRevoked(n, s)
+	}
+	t.survey(n)
+}
+
+func (t *Table) markRevoked(n *Node, s *Shard) {
+	s.revoked = true
+	n.revoked++
+	t.revoked++
+}
+
+// mayKeep reports whether a heartbeat may keep all of the node's leases. Its holder counts such a heartbeat for every
+// lease that has not lapsed, even one whose grant is still on its way. So it must extend them all, or say that it kept none.
+func (n *Node) mayKeep(r *pb.HeartbeatRequest) bool {
+	if n.revoked > 0 {
+		return false
+	}
+	return r.IfTokenSum == nil || *r.IfTokenSum == n.tokenSum
+}
+
+// Revoke answers an operator. It returns nil if the call must wait for a proposal, which it may have made.
+func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
+	s := o.Shard(o.ShardNamed(r.Shard))
+	switch holder := o.Node(s.Holder); {
+	case r.Token == 0 || s.Token != Token(r.Token):
+		return pb.Refuse(pb.Reason_STALE_TOKEN, "shard %s has no lease with token %d", r.Shard, r.Token).Answer()
+	case s.revoked:
+		return &pb.Answer{}
+	case o.changing[holder.Name] == 0: // Otherwise a copy of this call may have proposed it already.
+		o.proposeRevoke(holder, []uint64{r.Token})
+	}
+	return nil
+}
+
+func (o *Office) proposeRevoke(n *Node, tokens []uint64) {
+	for some := range slices.Chunk(tokens, pb.MaxShards) {
+		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some}}})
+	}
+}
+
+// The rest of this file decides only when to revoke, and does not bear on safety.
+//
+// A node that has had no answer in time cannot tell a fault of its own from an outage, after which it should resume. So it
+// only says that it is late. The Clock stands still in an outage, and one good answer ends the lateness.
+
+const (
+	// A cluster that is serving answers within 2 s. A node that is still late after that long is on a bad path.
+	lateGrace = 2 * time.Second
+	// If a whole fleet is late, the leader is slow, and a storm of grants would make it slower. So it revokes the leases of
+	// one node at a time: a rack of 40 takes 10 s, and an overload of 15 s costs 60 nodes of 4,000 their tokens.
+	revokeEvery = 250 * time.Millisecond
+)
+
+// lateness has the nodes whose last heartbeat said that they were late.
+type lateness struct {
+	nodes      map[NodeID]lateNode
+	nextRevoke mono.Instant
+}
+
+type lateNode struct {
+	incarnation Incarnation
+	since       mono.Instant
+}
+
+func (l *lateness) note(now mono.Instant, n *Node, late bool) {
+	switch {
+	case !late:
+		delete(l.nodes, n.ID)
+	case l.nodes[n.ID].incarnation != n.newest():
+		l.nodes[n.ID] = lateNode{n.newest(), now}
+	}
+}
+
+// Late reports whether the node's answers have been coming too late for so long that it should hold nothing.
+func (o *Office) Late(now mono.Instant, n *Node) bool {
+	late, found := o.lateness.nodes[n.ID]
+	return found && late.incarnation == n.newest() && now.Sub(late.since) > lateGrace
+}
+
+// revokeIfLate takes what a heartbeat says, and reports whether it has proposed to revoke the node's leases.
+func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
+	o.lateness.note(now, n, late)
+	if !o.Late(now, n) || now < o.lateness.nextRevoke {
+		return false
+	}
+	var tokens []uint64
+	for _, id := range n.Held {
+		if s := o.Shard(id); s.heldBy(n) {
+			tokens = append(tokens, uint64(s.Token))
+		}
+	}
+	if len(tokens) == 0 {
+		return false
+	}
+	slices.Sort(tokens)
+	o.proposeRevoke(n, tokens)
+	o.lateness.nextRevoke = now.Add(revokeEvery)
+	return true
+}
+
+// Unusable counts the leases under which nobody can go on leading: those that are revoked, or are about to be.
+func (o *Office) Unusable(now mono.Instant) int {
+	count := o.revoked
+	for id := range o.lateness.nodes {
+		if n := o.Node(id); o.Late(now, n) {
+			count += len(n.Held) - n.revoked
+		}
+	}
+	return count
+}

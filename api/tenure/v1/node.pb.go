@@ -459,7 +459,10 @@ type HeartbeatResponse struct {
 	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named, and name the
 	// rest at once. It does not act while one of the node's leases is revoked, or if if_token_sum differs.
-	Kept          bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The leader is new, and has yet to commit an entry. The renewal is as good as any, but there is no token_sum, and
+	// the revision may be lower than one that the caller has seen.
+	Interim       bool `protobuf:"varint,9,opt,name=interim,proto3" json:"interim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +521,13 @@ func (x *HeartbeatResponse) GetOrphans() []*HeartbeatResponse_Orphan {
 func (x *HeartbeatResponse) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetInterim() bool {
+	if x != nil {
+		return x.Interim
 	}
 	return false
 }
@@ -1107,12 +1117,13 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xcf\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe9\x01\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x03(\x04R\x05stale\x12\x1b\n" +
 	"\ttoken_sum\x18\x02 \x01(\x04R\btokenSum\x12=\n" +
 	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\bR\x04kept\x1a4\n" +
+	"\x04kept\x18\x04 \x01(\bR\x04kept\x12\x18\n" +
+	"\ainterim\x18\t \x01(\bR\ainterim\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"S\n" +

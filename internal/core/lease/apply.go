@@ -36,11 +36,10 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.suspect(now, k.Suspect)
 	case *wire.Command_Revoke:
 		t.revoke(now, k.Revoke)
+	case *wire.Command_Warn:
+		t.warn(k.Warn)
 	case *wire.Command_Clear:
-		if n := t.NodeNamed(k.Clear.Node); n != nil {
-			t.editNode(n).SuspectRemainingNs = 0
-			t.survey(n)
-		}
+		t.clear(k.Clear)
 	case *wire.Command_RaiseRevision:
 		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
 		t.restored.firstRevision = t.Revision()
@@ -157,6 +156,22 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	t.startCountdown(now, n, time.Duration(m.RemainingNs))
 	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 	t.survey(n)
+}
+
+func (t *Table) warn(m *wire.Warn) {
+	if n := t.NodeNamed(m.Node); n != nil {
+		t.editNode(n).Warned = true
+		n.visit.lookedAt = 0 // The last look was put off for this.
+		t.reschedule(n)
+	}
+}
+
+func (t *Table) clear(m *wire.Clear) {
+	if n := t.NodeNamed(m.Node); n != nil {
+		t.editNode(n).Warned = false
+		n.SuspectRemainingNs = 0
+		t.survey(n)
+	}
 }
 
 func (t *Table) expire(m *wire.Expire) {

@@ -30,6 +30,7 @@ type Office struct {
 	ending   map[Token]int
 	changing map[string]int
 	dying    map[process]int // By incarnation, since a proof of death may come when its successor is leading.
+	warning  map[string]int  // Warn and Clear, for which only the sweep waits.
 	lifting  bool
 	backlog  backlog
 	lateness lateness
@@ -51,11 +52,12 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		panic("a leader takes office before the last has left")
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
+	t.office.warning = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
-			n.kept = now // Our predecessor may have renewed its leases just before it lost office.
+			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
 		}
 		n.heard = now
 		n.visit = visit{}
@@ -109,8 +111,10 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetRevoke() != nil:
 		add(o.changing, cmd.GetRevoke().Node, by)
+	case cmd.GetWarn() != nil:
+		add(o.warning, cmd.GetWarn().Node, by)
 	case cmd.GetClear() != nil:
-		add(o.changing, cmd.GetClear().Node, by)
+		add(o.warning, cmd.GetClear().Node, by)
 	}
 }
 
@@ -161,7 +165,7 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 	n.heard = now
 	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.
-		o.Propose(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: node}}})
+		o.proposeClear(n)
 		return nil, nil
 	}
 	return n, nil

@@ -90,16 +90,10 @@ func (s *story) play() {
 	case "renew": // NODE [token=N], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
 	case "keep": // NODE [token=N] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
-		call := s.renewal()
-		call.GetHeartbeat().KeepAll = true
-		call.GetHeartbeat().Late = s.option("late") != ""
-		if s.option("sum") != "" {
-			call.GetHeartbeat().IfTokenSum = new(s.number("sum"))
-		}
-		if s.option("first") != "" {
-			call.GetHeartbeat().Complete = &pb.TokenRange{First: s.number("first"), Last: cmp.Or(s.number("last"), math.MaxUint64)}
-		}
-		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, call)))
+		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, s.keeping())))
+	case "interim": // [logged] RENEW-OR-KEEP [seen=N], at the follower. With logged, its log has what is proposed.
+		line := s.line()
+		s.say("%s: %s", line, describe(s.interim()))
 	case "revoke": // SHARD token=N
 		s.say("%s: %s", s.line(), describe(s.office.Revoke(&pb.RevokeRequest{Shard: s.words[1], Token: s.number("token")})))
 	case "standing": // NODE
@@ -178,6 +172,36 @@ func (s *story) renewal() *pb.Call {
 	return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: heartbeat}}
 }
 
+func (s *story) keeping() *pb.Call {
+	call := s.renewal()
+	call.GetHeartbeat().KeepAll = true
+	call.GetHeartbeat().Late = s.option("late") != ""
+	if s.option("sum") != "" {
+		call.GetHeartbeat().IfTokenSum = new(s.number("sum"))
+	}
+	if s.option("first") != "" {
+		call.GetHeartbeat().Complete = &pb.TokenRange{First: s.number("first"), Last: cmp.Or(s.number("last"), math.MaxUint64)}
+	}
+	return call
+}
+
+func (s *story) interim() *pb.Answer {
+	interim := s.follower.BeginInterim()
+	s.words = s.words[1:]
+	if s.words[0] == "logged" {
+		s.words = s.words[1:]
+		for _, cmd := range s.office.proposals {
+			interim.Foresee(cmd)
+		}
+	}
+	call := s.renewal()
+	if s.words[0] == "keep" {
+		call = s.keeping()
+	}
+	call.SeenRevision = s.number("seen")
+	return interim.Renew(call)
+}
+
 func (s *story) incarnation() uint64 {
 	if n := s.office.NodeNamed(s.words[1]); n != nil && s.option("as") == "" {
 		return n.Incarnation
@@ -222,6 +246,8 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 		s.say("%.1f: %s is silent; suspected: %t", at, k.Suspect.Node, s.leader.NodeNamed(k.Suspect.Node).suspected())
 	case *wire.Command_Revoke:
 		s.say("%.1f: tokens %v are revoked", at, k.Revoke.Tokens)
+	case *wire.Command_Warn:
+		s.say("%.1f: %s is warned", at, k.Warn.Node)
 	case *wire.Command_Clear:
 		s.say("%.1f: %s is cleared", at, k.Clear.Node)
 	case *wire.Command_LiftEmbargo:

@@ -59,10 +59,13 @@ func (n *Node) nextLook() mono.Instant {
 }
 
 func (n *Node) nextVisit() mono.Instant {
-	if n.expected() {
-		return min(n.nextLook(), n.silentAfter())
+	switch {
+	case !n.expected():
+		return n.nextLook()
+	case n.Warned: // It is about to be suspected or cleared.
+		return 0
 	}
-	return n.nextLook()
+	return min(n.nextLook(), n.silentAfter())
 }
 
 // reschedule brings a node's visit forward if need be. Putting it back is left to the visit, so that a
@@ -78,7 +81,8 @@ func (t *Table) reschedule(n *Node) {
 	}
 }
 
-// Sweep proposes the expiries and suspicions that are due.
+// Sweep proposes the expiries and suspicions that are due, the warnings that must come before them, and the
+// lifting of warnings that have served.
 //
 // While the log is slow it suspects nobody. The silence may be our own lateness, and a live node that is
 // suspected cannot renew until two entries have committed. Suspicion only saves time, so it can wait.
@@ -89,7 +93,11 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 			o.proposeExpiry(now, n)
 			swept += len(n.Held)
 		}
-		if n.silent(now) && n.expected() && !slowLog && !o.inFlux(n.Name, n.Incarnation) {
+		switch {
+		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
+		case !n.silent(now):
+			o.proposeClear(n)
+		case !slowLog && o.forewarn(n):
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
@@ -102,7 +110,9 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 func (o *Office) proposeExpiry(now mono.Instant, n *Node) {
 	var tokens []uint64
 	for _, id := range n.Held {
-		if s := o.Shard(id); now > o.deadline(s) && o.ending[s.Token] == 0 {
+		switch s := o.Shard(id); {
+		case now <= o.deadline(s), o.ending[s.Token] > 0:
+		case !s.heldBy(n), o.forewarn(n): // No Interim renews a lease that the log has taken from its node.
 			tokens = append(tokens, uint64(s.Token))
 		}
 	}

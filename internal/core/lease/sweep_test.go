@@ -78,6 +78,12 @@ func TestAMassExpiryIsPacedByTheLog(t *testing.T) {
 	const shards = 10 * fleetNodes
 	table, _ := fleet(shards)
 	o := table.TakeOffice(0)
+	for _, n := range o.Nodes() {
+		o.forewarn(n)
+	}
+	for _, warning := range o.TakeProposals() {
+		o.Apply(0, warning)
+	}
 	var commands int
 	for now := mono.Instant(2 * fleetTTL); o.Leases() > 0; now++ {
 		before := o.Leases()

@@ -18,7 +18,9 @@
 //     time has not run out when the answer comes, which for that very reason no leader has begun to expire. While one
 //     of the node's leases is revoked, and so is extended no more, such a heartbeat keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
-//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable).
+//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable);
+//   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
+//     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
 //
 // Every instant in this package is a reading of a Clock.
 package lease

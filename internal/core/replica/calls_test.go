@@ -133,6 +133,9 @@ func describeAnswer(a *pb.Answer) string {
 	case *pb.Answer_Refusal:
 		return r.Refusal.Reason.String()
 	case *pb.Answer_Heartbeat:
+		if r.Heartbeat.Interim {
+			return "ok, in the interim"
+		}
 		return "stale"
 	case *pb.Answer_Accept:
 		return fmt.Sprintf("%v at revision %d", r.Accept.Tokens, a.Revision)

@@ -31,11 +31,23 @@ func LastProposal(r Reader) (last *wire.Proposal, err error) {
 
 // ProposalIn returns nil for an entry that is only Raft's, or a step of a reshape.
 func ProposalIn(e *raftpb.Entry) *wire.Proposal {
-	var batch wire.Batch
-	if e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.Data, &batch) != nil {
+	batch, err := BatchIn(e)
+	if err != nil {
 		return nil
 	}
-	return proposalOf(e, &batch)
+	return proposalOf(e, batch)
+}
+
+// BatchIn returns an entry's commands. A configuration entry has none.
+func BatchIn(e *raftpb.Entry) (*wire.Batch, error) {
+	batch := &wire.Batch{}
+	if e.GetType() != raftpb.EntryNormal {
+		return batch, nil
+	}
+	if err := proto.Unmarshal(e.Data, batch); err != nil {
+		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	}
+	return batch, nil
 }
 
 func proposalOf(e *raftpb.Entry, batch *wire.Batch) *wire.Proposal {

@@ -125,11 +125,11 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		m.Members = m.Members.At(m.Applied)
 		return nil, nil
 	}
-	var batch wire.Batch
-	if err := proto.Unmarshal(e.Data, &batch); err != nil {
-		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	batch, err := BatchIn(e)
+	if err != nil {
+		return nil, err
 	}
-	m.noteProposal(proposalOf(e, &batch))
+	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)

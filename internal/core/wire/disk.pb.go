@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -214,6 +214,7 @@ type Command struct {
 	//	*Command_Step
 	//	*Command_RaiseRevision
 	//	*Command_Revoke
+	//	*Command_Warn
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -328,6 +329,15 @@ func (x *Command) GetRevoke() *Revoke {
 	return nil
 }
 
+func (x *Command) GetWarn() *Warn {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Warn); ok {
+			return x.Warn
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -366,6 +376,10 @@ type Command_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,12,opt,name=revoke,proto3,oneof"`
 }
 
+type Command_Warn struct {
+	Warn *Warn `protobuf:"bytes,20,opt,name=warn,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -381,6 +395,8 @@ func (*Command_Step) isCommand_Kind() {}
 func (*Command_RaiseRevision) isCommand_Kind() {}
 
 func (*Command_Revoke) isCommand_Kind() {}
+
+func (*Command_Warn) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -506,7 +522,52 @@ func (x *Suspect) GetAsOf() uint64 {
 	return 0
 }
 
-// Clear ends the suspicion of a node that has been heard again, so that its leases may be renewed.
+// Warn says that an Expire or a Suspect for the node may follow, which a later leader might not find in its log.
+type Warn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warn) Reset() {
+	*x = Warn{}
+	mi := &file_wire_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warn) ProtoMessage() {}
+
+func (x *Warn) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warn.ProtoReflect.Descriptor instead.
+func (*Warn) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Warn) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+// Clear lifts the warning of a node that is being heard, and any suspicion, so that any leader may renew its leases.
 type Clear struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -516,7 +577,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +589,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +602,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+	return file_wire_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Clear) GetNode() string {
@@ -562,7 +623,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +635,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +648,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revoke) GetNode() string {
@@ -614,7 +675,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +687,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +700,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -658,7 +719,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +731,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +744,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -703,7 +764,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +776,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +789,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -790,7 +851,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +863,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +876,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -849,7 +910,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +922,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +935,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -925,7 +986,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +998,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1011,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -989,14 +1050,16 @@ type Node struct {
 	SpentAcquire uint64 `protobuf:"varint,9,opt,name=spent_acquire,json=spentAcquire,proto3" json:"spent_acquire,omitempty"`
 	LastStand    uint64 `protobuf:"varint,10,opt,name=last_stand,json=lastStand,proto3" json:"last_stand,omitempty"`
 	// The incarnation has ended, and no other has begun.
-	Deregistered  bool `protobuf:"varint,11,opt,name=deregistered,proto3" json:"deregistered,omitempty"`
+	Deregistered bool `protobuf:"varint,11,opt,name=deregistered,proto3" json:"deregistered,omitempty"`
+	// From a Warn to the next Clear.
+	Warned        bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1071,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1084,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Node) GetName() string {
@@ -1101,6 +1164,13 @@ func (x *Node) GetDeregistered() bool {
 	return false
 }
 
+func (x *Node) GetWarned() bool {
+	if x != nil {
+		return x.Warned
+	}
+	return false
+}
+
 // A Shard is recorded while it has a holder or a candidate.
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1119,7 +1189,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1201,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1214,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shard) GetName() string {
@@ -1223,7 +1293,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1305,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1318,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1287,7 +1357,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1369,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1382,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1358,7 +1428,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1440,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1453,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1424,7 +1494,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1506,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1519,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1477,7 +1547,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa1\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xca\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1486,7 +1556,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
-	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revokeB\x06\n" +
+	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
+	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warnB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +
@@ -1495,7 +1566,9 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
-	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1b\n" +
+	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1a\n" +
+	"\x04Warn\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x1b\n" +
 	"\x05Clear\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"4\n" +
 	"\x06Revoke\x12\x12\n" +
@@ -1534,7 +1607,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xe9\x03\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\x81\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1548,7 +1621,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"last_stand\x18\n" +
 	" \x01(\x04R\tlastStand\x12\"\n" +
-	"\fderegistered\x18\v \x01(\bR\fderegistered\x1aO\n" +
+	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
+	"\x06warned\x18\x0f \x01(\bR\x06warned\x1aO\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -1593,7 +1667,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -1601,53 +1675,55 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Command)(nil),           // 3: tenure.wire.Command
 	(*Expire)(nil),            // 4: tenure.wire.Expire
 	(*Suspect)(nil),           // 5: tenure.wire.Suspect
-	(*Clear)(nil),             // 6: tenure.wire.Clear
-	(*Revoke)(nil),            // 7: tenure.wire.Revoke
-	(*RaiseRevision)(nil),     // 8: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 9: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 10: tenure.wire.Step
-	(*EntryID)(nil),           // 11: tenure.wire.EntryID
-	(*Head)(nil),              // 12: tenure.wire.Head
-	(*Membership)(nil),        // 13: tenure.wire.Membership
-	(*Node)(nil),              // 14: tenure.wire.Node
-	(*Shard)(nil),             // 15: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 16: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 17: tenure.wire.Identity
-	(*HighWater)(nil),         // 18: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 19: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 20: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 21: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 22: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 23: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 24: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 25: tenure.v1.Candidacy
+	(*Warn)(nil),              // 6: tenure.wire.Warn
+	(*Clear)(nil),             // 7: tenure.wire.Clear
+	(*Revoke)(nil),            // 8: tenure.wire.Revoke
+	(*RaiseRevision)(nil),     // 9: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 10: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 11: tenure.wire.Step
+	(*EntryID)(nil),           // 12: tenure.wire.EntryID
+	(*Head)(nil),              // 13: tenure.wire.Head
+	(*Membership)(nil),        // 14: tenure.wire.Membership
+	(*Node)(nil),              // 15: tenure.wire.Node
+	(*Shard)(nil),             // 16: tenure.wire.Shard
+	(*CandidacyPage)(nil),     // 17: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 18: tenure.wire.Identity
+	(*HighWater)(nil),         // 19: tenure.wire.HighWater
+	(*Node_Registration)(nil), // 20: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 21: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 22: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 23: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 24: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 25: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 26: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	20, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	21, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
-	6,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	9,  // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	10, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	8,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
-	7,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
-	0,  // 9: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	21, // 10: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	22, // 11: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	11, // 12: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	23, // 13: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	24, // 14: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	11, // 15: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	19, // 16: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	25, // 17: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	23, // 18: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	18, // 19: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
+	10, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	11, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	9,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	8,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
+	6,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
+	0,  // 10: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	22, // 11: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	23, // 12: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	12, // 13: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	24, // 14: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	25, // 15: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	12, // 16: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	20, // 17: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	26, // 18: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	24, // 19: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	19, // 20: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1664,6 +1740,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Step)(nil),
 		(*Command_RaiseRevision)(nil),
 		(*Command_Revoke)(nil),
+		(*Command_Warn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1671,7 +1748,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

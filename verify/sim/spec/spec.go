@@ -188,6 +188,9 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 	if r == nil {
 		return true
 	}
+	if a.GetHeartbeat().GetInterim() { // It says that it has no sum, and cannot speak for a complete list.
+		return r.Complete == nil && proto.Equal(a.GetHeartbeat(), &pb.HeartbeatResponse{Interim: true, Kept: r.KeepAll})
+	}
 	want := s.steps[s.stepAt(a.Revision)].heartbeat(actor(call), r)
 	return a.Revision >= call.SeenRevision && proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), want)
 }

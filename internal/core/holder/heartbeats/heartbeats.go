@@ -126,7 +126,7 @@ func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []le
 	}
 	response := op.Answer.GetHeartbeat()
 	resumed = s.book.Renewed(now, op.Sent, beat, response)
-	if beat.KeepAll {
+	if beat.KeepAll && !response.GetInterim() {
 		s.reconcile(now, op.Sent, response)
 	}
 	return resumed, s.orphans(response)

@@ -70,6 +70,7 @@ type Node struct {
 	ballots     []*raftpb.Message // Our requests for votes or pre-votes, once they may be sent.
 	binding     binding
 	readIndexes uint64 // How many we have begun in this term.
+	polls       polls
 	streams     map[uint64]stream
 }
 
@@ -124,6 +125,7 @@ func (n *Node) Observe() (was Role) {
 	if n.role.Term != was.Term {
 		n.ballots = nil
 		n.readIndexes = 0
+		n.polls = polls{}
 	}
 	return was
 }

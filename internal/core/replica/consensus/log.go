@@ -212,6 +212,11 @@ func (n *Node) Trimmed(base *wire.EntryID) {
 	l.terms = slices.DeleteFunc(l.terms, func(t *wire.EntryID) bool { return t.Index <= base.Index })
 }
 
+// Unapplied returns the next entries from an index that has not been applied, up to about so many bytes.
+func (n *Node) Unapplied(from uint64, bytes uint64) []*raftpb.Entry {
+	return cut(n.log.tail, from, n.log.last+1, bytes)
+}
+
 func (n *Node) Base() uint64                    { return n.log.base.Index }
 func (n *Node) Last() uint64                    { return n.log.last }
 func (n *Node) End() *wire.EntryID              { return n.log.idAt(n.log.last) }

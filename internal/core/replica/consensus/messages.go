@@ -40,7 +40,7 @@ func (n *Node) wellFormed(m *raftpb.Message) bool {
 			}
 		}
 	case raftpb.MsgHeartbeatResp:
-		if len(m.Context) > 0 && (len(m.Context) != 8 || n.Leads() && binary.LittleEndian.Uint64(m.Context) > n.readIndexes) {
+		if len(m.Context) > 0 && pollIn(m) == 0 && !n.answersReadIndex(m) {
 			return false
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow,
@@ -49,6 +49,10 @@ func (n *Node) wellFormed(m *raftpb.Message) bool {
 		return false
 	}
 	return m.GetTerm() != 0
+}
+
+func (n *Node) answersReadIndex(m *raftpb.Message) bool {
+	return len(m.Context) == 8 && (!n.Leads() || binary.LittleEndian.Uint64(m.Context) <= n.readIndexes)
 }
 
 // AcknowledgesUnsent reports whether a message tells this leader of entries that it does not have.
@@ -68,6 +72,10 @@ func (n *Node) backlogged() bool {
 }
 
 func (n *Node) Step(m *raftpb.Message) {
+	if pollIn(m) != 0 {
+		n.countPoll(m)
+		return
+	}
 	if n.counts(m) {
 		_ = n.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 	}

@@ -287,6 +287,15 @@ func (d *desk) noteRoute(c *requests.Call) {
 	}
 }
 
+// inheritRoutes takes those of the renewals that were answered before we took office.
+func (d *desk) inheritRoutes(routes map[string]requests.Origin) {
+	for name, origin := range routes {
+		if n := d.office.NodeNamed(name); n != nil {
+			d.routes[n.ID] = origin
+		}
+	}
+}
+
 func (d *desk) reachable(n lease.NodeID) bool {
 	_, known := d.routes[n]
 	return known

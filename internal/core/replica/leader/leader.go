@@ -3,6 +3,9 @@
 // A call that changes the state goes in the log, and is answered when it is applied (proposals.go). Any other
 // waits for a ReadIndex batch that begins after it arrived, and is answered from the state (readindex.go). No
 // clock is trusted to say that we still lead. Which way each call goes, and its answer, is in desk.go.
+//
+// All of that waits until an entry of this term is applied, which takes as long as a majority needs to catch up.
+// Leases cannot wait so long, so renewals are answered meanwhile (interim.go).
 package leader
 
 import (
@@ -57,7 +60,8 @@ type Term struct {
 	*Post
 	number uint64
 	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
-	desk *desk
+	desk    *desk
+	interim *interim // Nil from then on.
 
 	readIndex readIndex
 	proposals proposals
@@ -70,7 +74,7 @@ func (p *Post) Begin(term uint64) *Term {
 	if p.transfers == nil {
 		p.transfers = map[uint64]uint64{}
 	}
-	t := &Term{Post: p, number: term}
+	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
@@ -87,6 +91,9 @@ func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
 func (t *Term) takeOffice() {
 	t.State.Served()
 	t.desk = newDesk(t)
+	t.desk.inheritRoutes(t.interim.routes)
+	t.interim.end()
+	t.interim = nil
 	t.readIndex.confirmedAt = t.Env.Now
 	t.followers.expectedSince = t.Env.Now
 	t.reshape.steppedAt = t.Env.Now
@@ -103,6 +110,7 @@ func (t *Term) takeOffice() {
 func (t *Term) End() []*requests.Call {
 	t.Env.Note(slog.LevelInfo, "left office", "term", t.number)
 	if !t.InOffice() {
+		t.interim.end()
 		return t.Requests.TakeParked()
 	}
 	open := slices.Concat(t.readIndex.next, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
@@ -111,8 +119,14 @@ func (t *Term) End() []*requests.Call {
 	return open
 }
 
-// Serve starts on a call. The leader must be in office.
-func (t *Term) Serve(c *requests.Call) { t.desk.serve(c) }
+// Serve starts on a call.
+func (t *Term) Serve(c *requests.Call) {
+	if t.InOffice() {
+		t.desk.serve(c)
+	} else {
+		t.interim.serve(c)
+	}
+}
 
 func (t *Term) Tick() {
 	t.followers.track()
@@ -134,6 +148,7 @@ func (t *Term) WithdrawRefused() {
 // Flush decides what can be decided, and gives Raft all that has gathered since the last flush.
 func (t *Term) Flush() {
 	if !t.InOffice() {
+		t.interim.flush()
 		return
 	}
 	t.readIndex.takeCaughtUp(t.desk.decide)

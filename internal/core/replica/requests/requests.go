@@ -73,7 +73,6 @@ func (c *Call) anotherCopy() {
 
 // A Leader is this server's own term as leader.
 type Leader interface {
-	InOffice() bool
 	Serve(*Call)
 }
 
@@ -157,11 +156,9 @@ func (t *Table) route(c *Call) {
 		}
 	case c.InDoubt && !(mayRelay && c.mayResend()):
 		t.giveUp(c)
-	case t.local != nil && t.local.InOffice():
+	case t.local != nil:
 		c.anotherCopy()
 		t.local.Serve(c)
-	case t.local != nil:
-		t.parked = append(t.parked, c)
 	case !mayRelay || !t.life.Applying():
 		t.Refuse(c, t.notLeader())
 	case t.role.Leader == raft.None:
@@ -189,6 +186,9 @@ func (t *Table) Lead(local Leader) {
 	t.relay.ledTerm = t.role.Term
 	clear(t.relay.served)
 }
+
+// Park keeps a call until the next Reroute.
+func (t *Table) Park(c *Call) { t.parked = append(t.parked, c) }
 
 // TakeParked returns the calls that are waiting for a leader.
 func (t *Table) TakeParked() []*Call {

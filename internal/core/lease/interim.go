@@ -1,0 +1,149 @@
+package lease
+
+import (
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// A new leader takes office when it has committed an entry, and that waits for a voter that may be slow or far behind.
+// Leases would lapse meanwhile, so it renews them in the interim. The danger is an entry that its log lacks: A
+// proposes an expiry that reaches nobody; B is elected, renews, and dies; A is elected again, and commits the expiry.
+//
+// So a leader's word on how long a node's leases have left, which is an Expire or a Suspect, comes in two steps:
+//
+//  1. A leader proposes one only while a warning of the node is applied, and not about to be lifted (Office.forewarn).
+//  2. A leader that is not in office renews only for a node of which its whole log has no warning (Interim.Renew).
+//
+// What is applied is committed, and so is in the log of every later leader. No later leader renews in its interim,
+// then, what an earlier one may end. A later one cannot end it early either: it commits nothing before the majority that
+// confirmed B has moved on, and starts its counts after that.
+//
+// The other commands need no warning. A release or a proof of death says that the holder has stopped. A revocation or the end of an
+// incarnation gives no time: a server that is not in office counts a whole ttl from applying it (Table.countDown), and
+// if B's log lacks the entry, that is after B's confirmation. verify/models has searched all of this, in the small.
+
+// forewarn reports whether the node may be suspected, or have its leases expired. If not, it sees to the warning.
+func (o *Office) forewarn(n *Node) (stands bool) {
+	switch {
+	case o.warning[n.Name] > 0: // If that is a Clear, a later leader could have it and lack what follows.
+		return false
+	case !n.Warned:
+		o.Propose(&wire.Command{Kind: &wire.Command_Warn{Warn: &wire.Warn{Node: n.Name}}})
+	}
+	return n.Warned
+}
+
+// proposeClear lifts the node's warning, if it has one, and any suspicion with it.
+func (o *Office) proposeClear(n *Node) {
+	if n.Warned && o.warning[n.Name] == 0 {
+		o.Propose(&wire.Command{Kind: &wire.Command_Clear{Clear: &wire.Clear{Node: n.Name}}})
+	}
+}
+
+// An Interim renews leases for a leader that has yet to take office. It changes nothing, since TakeOffice starts
+// every count again. Its answers are sound only if the caller keeps two rules:
+//
+//   - show Foresee every command of the log that the table had not applied at BeginInterim, before the first Renew;
+//   - bring a call to Renew only after a majority has confirmed the leader, in a round that began after the call arrived.
+type Interim struct {
+	table *Table
+
+	// What the commands foreseen may do, if they commit.
+	changing map[string]bool
+	ending   map[Token]bool
+	unknown  bool   // Anything at all.
+	revision uint64 // No higher than this.
+}
+
+func (t *Table) BeginInterim() *Interim {
+	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revision: t.Revision()}
+}
+
+// Foresee takes a command that is in the log, and may or may not commit. One that it does not know stops all renewals.
+func (i *Interim) Foresee(cmd *wire.Command) {
+	i.revision++
+	switch k := cmd.Kind.(type) {
+	case *wire.Command_Call:
+		i.foreseeCall(k.Call)
+	case *wire.Command_Warn:
+		i.changing[k.Warn.Node] = true
+	case *wire.Command_Revoke:
+		i.changing[k.Revoke.Node] = true
+	case *wire.Command_Expire:
+		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
+	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
+	case *wire.Command_Step, *wire.Command_LiftEmbargo:
+	default:
+		i.unknown = true
+	}
+}
+
+func (i *Interim) foreseeCall(c *pb.Call) {
+	switch r := c.GetRequest().(type) {
+	case *pb.Call_Register:
+		i.changing[r.Register.Node] = true
+	case *pb.Call_Deregister:
+		i.changing[r.Deregister.Node] = true
+		i.revision += pb.MaxShards // As a rule. A caller that has seen more only has to wait.
+	case *pb.Call_Release:
+		i.ending[Token(r.Release.Token)] = true
+	case *pb.Call_Accept:
+		i.revision += uint64(len(r.Accept.Shards))
+	case *pb.Call_Acquire, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
+	default:
+		i.unknown = true
+	}
+}
+
+// Renew answers a Heartbeat or a Renew that succeeds whichever of the log's entries commit. It returns nil for any other,
+// which must wait for the Office: the table may be behind what its caller knows, so it can neither refuse nor call a token stale.
+func (i *Interim) Renew(c *pb.Call) *pb.Answer {
+	n := i.renewsFor(c)
+	if n == nil {
+		return nil
+	}
+	if r := c.GetRenew(); r != nil {
+		return i.renewByName(n, r.Leases)
+	}
+	return i.heartbeat(n, c.GetHeartbeat())
+}
+
+// renewsFor returns the caller's node, if the log has nothing against it.
+func (i *Interim) renewsFor(c *pb.Call) *Node {
+	n, refusal := i.table.Current(c.Actor())
+	switch {
+	case refusal != nil, i.unknown:
+		return nil
+	case n.Warned, i.changing[n.Name]:
+		return nil
+	case c.SeenRevision > i.revision: // Our log may have lost data.
+		return nil
+	}
+	return n
+}
+
+func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
+	doubtful := func(token uint64) bool { return !i.live(n, i.table.tokens[Token(token)], Token(token)) }
+	switch {
+	case r.Complete != nil, slices.ContainsFunc(r.Tokens, doubtful):
+		return nil
+	case r.KeepAll && !n.mayKeep(r):
+		return nil
+	}
+	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: &pb.HeartbeatResponse{Kept: r.KeepAll, Interim: true}}}
+}
+
+func (i *Interim) renewByName(n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
+	doubtful := func(l *pb.RenewRequest_Held) bool { return !i.live(n, i.table.shardIDs[l.Shard], Token(l.Token)) }
+	if slices.ContainsFunc(leases, doubtful) {
+		return nil
+	}
+	return &pb.Answer{Response: &pb.Answer_Renew{Renew: &pb.RenewResponse{}}}
+}
+
+func (i *Interim) live(n *Node, id ShardID, token Token) bool {
+	s := i.table.Shard(id)
+	return s.Token == token && s.heldBy(n) && !i.ending[token]
+}

@@ -1,0 +1,122 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/replica/applier"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
+)
+
+// A flush reads this much of the log, which is a few milliseconds' work. Decoding is quicker than applying, so it is done
+// before a leader that has much to apply could have taken office.
+const maxForeseenBytes = 512 << 10
+
+// An interim serves from the election until the leader takes office. It keeps the two rules of a lease.Interim, and
+// parks every call that that does not answer.
+type interim struct {
+	env      *effects.Env
+	raft     *consensus.Node
+	state    *applier.Applier
+	requests *requests.Table
+
+	leases   *lease.Interim
+	foreseen uint64 // The last entry that it has been shown.
+
+	next     []*requests.Call
+	polled   []poll // Oldest first.
+	polledAt mono.Instant
+	routes   map[string]requests.Origin // Where each node's last renewal came from.
+}
+
+type poll struct {
+	number uint64
+	calls  []*requests.Call // All arrived before it began.
+}
+
+func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, open *requests.Table) *interim {
+	return &interim{env: env, raft: raft, state: state, requests: open, routes: map[string]requests.Origin{}}
+}
+
+func (i *interim) serve(c *requests.Call) {
+	if c.Kind.Class == pb.Renewals {
+		i.next = append(i.next, c)
+	} else {
+		i.requests.Park(c)
+	}
+}
+
+func (i *interim) flush() {
+	whole := i.foresee()
+	for whole && len(i.polled) > 0 && i.raft.Polled(i.polled[0].number) {
+		for _, c := range queue.Shift(&i.polled).calls {
+			i.decide(c)
+		}
+	}
+	i.poll()
+}
+
+// foresee reads on in the log, and reports whether it has come to our own entry, which is the last.
+func (i *interim) foresee() (whole bool) {
+	if applied := i.state.Applied.Index; i.leases == nil || applied > i.foreseen {
+		i.leases = i.state.Leases.BeginInterim()
+		i.foreseen = applied
+	}
+	for _, e := range i.raft.Unapplied(i.foreseen+1, maxForeseenBytes) {
+		batch, err := state.BatchIn(e)
+		if err != nil {
+			panic(fmt.Sprintf("read the log: %v", err))
+		}
+		for _, cmd := range batch.Commands {
+			i.leases.Foresee(cmd)
+		}
+		i.foreseen = e.GetIndex()
+	}
+	return i.raft.IDAt(i.foreseen).Term == i.raft.Role().Term
+}
+
+// poll begins one for the calls that have gathered, or in case the last was lost.
+func (i *interim) poll() {
+	switch since := i.env.Since(i.polledAt); {
+	case len(i.next) > 0 && since >= crowdedBatchEvery:
+		i.polled = append(i.polled, poll{i.raft.Poll(), i.next})
+		i.next = nil
+	case len(i.polled) > 0 && since >= timing.RaftHeartbeat:
+		i.raft.Poll()
+	default:
+		return
+	}
+	i.polledAt = i.env.Now
+}
+
+func (i *interim) decide(c *requests.Call) {
+	if c.Answered() {
+		return
+	}
+	answer := i.leases.Renew(c.Call)
+	if answer == nil {
+		i.requests.Park(c)
+		return
+	}
+	if node, _ := c.Actor(); !c.Unary {
+		i.routes[node] = c.Origin()
+	}
+	i.requests.Answer(c, answer)
+}
+
+// end parks the calls that it still has.
+func (i *interim) end() {
+	for _, p := range slices.Concat(i.polled, []poll{{calls: i.next}}) {
+		for _, c := range p.calls {
+			i.requests.Park(c)
+		}
+	}
+}

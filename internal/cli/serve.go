@@ -60,6 +60,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if p.adjust != nil {
 		p.adjust(&options)
 	}
+	go paceCollector(ctx)
 	return server.Run(ctx, options)
 }
 

@@ -17,6 +17,7 @@ import (
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
+	"tenure/internal/punctual"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
@@ -159,8 +160,7 @@ func corrupt(err error) bool {
 func (h *host) run(stop context.Context) *ending {
 	h.startWorkers()
 	h.inbox.open()
-	tick, intake := time.NewTicker(timing.Tick), time.NewTimer(time.Hour)
-	defer tick.Stop()
+	tick, intake := punctual.Tick(h.ctx, timing.Tick), time.NewTimer(time.Hour)
 	stopping, stoppingSince := stop.Done(), mono.Never
 	var intakeAt mono.Instant
 	more := mailbox.NewBell()
@@ -189,7 +189,7 @@ func (h *host) run(stop context.Context) *ending {
 		case <-intake.C:
 			h.inbox.ring()
 			continue
-		case <-tick.C:
+		case <-tick:
 			woke = h.now()
 			h.hearAll() // So that a late tick does not find a leader silent whose heartbeat is waiting.
 			h.tick(stoppingSince)

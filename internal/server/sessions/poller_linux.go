@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"tenure/internal/mailbox"
+	"tenure/internal/punctual"
 )
 
 const (
@@ -167,6 +168,8 @@ func newReader() (*reader, error) {
 
 func (r *reader) run(ctx context.Context, afterPass func()) {
 	defer r.closeAll()
+	sleeper := punctual.NewSleeper()
+	defer sleeper.Close()
 	events := make([]unix.EpollEvent, maxReady)
 	sweptAt := time.Now()
 	var wait time.Duration
@@ -186,7 +189,7 @@ func (r *reader) run(ctx context.Context, afterPass func()) {
 			sweptAt = began
 			r.hangUpIdle(began)
 		}
-		time.Sleep(period(len(ready)) - time.Since(began))
+		sleeper.Sleep(period(len(ready)) - time.Since(began))
 	}
 }
 

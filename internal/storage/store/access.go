@@ -10,7 +10,21 @@ import (
 	"tenure/internal/storage/disk"
 )
 
-// A reader is a state.Reader of the store, of a view or of an update in the making.
+func (s *Store) Get(key []byte) (value []byte, found bool, err error) {
+	if value, changed := s.buffer.get(key); changed && !s.closing.Load() {
+		return value, value != nil, nil
+	}
+	return reader{s, s.db}.Get(key)
+}
+
+func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if err := s.use(s.buffer.drain); err != nil {
+		return err
+	}
+	return reader{s, s.db}.Scan(from, to, visit)
+}
+
+// A reader is a state.Reader of what Pebble has: now, in a snapshot, or under a batch.
 type reader struct {
 	store *Store
 	from  pebble.Reader
@@ -64,8 +78,11 @@ type View struct {
 // View returns a view of the latest update.
 func (s *Store) View() *View {
 	v := &View{reader: reader{store: s}}
-	// If the store is closed, the view's own reads will say so.
+	// If the store is closed or has failed, the view's own reads will say that it is closed.
 	_ = s.use(func() error {
+		if err := s.buffer.drain(); err != nil {
+			return err
+		}
 		v.snapshot = s.db.NewSnapshot()
 		v.from = v.snapshot
 		s.views.Store(v, nil)
@@ -113,35 +130,45 @@ func (v *View) release() error {
 	return v.snapshot.Close()
 }
 
-// A writer is the state.Writer of one update. It keeps its first error for the end.
+// A writer is the state.Writer of one update.
 type writer struct {
-	store *Store
-	batch *pebble.Batch
-	err   error
+	store   *Store
+	changes []change
+	// The last value of each key among the first so many changes. Most updates are never read, and are spared it.
+	latest  map[string][]byte
+	indexed int
 }
 
-func (w *writer) Set(key, value []byte) { w.note(w.batch.Set(key, value, nil)) }
-func (w *writer) Delete(key []byte)     { w.note(w.batch.Delete(key, nil)) }
+func (w *writer) Set(key, value []byte) {
+	w.changes = append(w.changes, change{string(key), append([]byte{}, value...)})
+}
 
-func (w *writer) note(err error) {
-	if w.err == nil {
-		w.err = err
+func (w *writer) Delete(key []byte) { w.changes = append(w.changes, change{key: string(key)}) }
+
+func (w *writer) Get(key []byte) ([]byte, bool, error) {
+	if w.latest == nil {
+		w.latest = map[string][]byte{}
 	}
+	for _, c := range w.changes[w.indexed:] {
+		w.latest[c.key] = c.value
+	}
+	w.indexed = len(w.changes)
+	if value, changed := w.latest[string(key)]; changed {
+		return bytes.Clone(value), value != nil, nil
+	}
+	return w.store.Get(key)
 }
-
-func (w *writer) Get(key []byte) ([]byte, bool, error) { return w.reader().Get(key) }
 
 func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return w.reader().Scan(from, to, visit)
-}
-
-// reader indexes the batch when it is first read. Most never are, and are spared the cost.
-func (w *writer) reader() reader {
-	if !w.batch.Indexed() {
-		indexed := w.store.db.NewIndexedBatch()
-		w.note(indexed.Apply(w.batch, nil))
-		w.note(w.batch.Close())
-		w.batch = indexed
+	if err := w.store.buffer.drain(); err != nil {
+		return err
 	}
-	return reader{w.store, w.batch}
+	batch := w.store.db.NewIndexedBatch()
+	defer batch.Close()
+	for _, c := range w.changes {
+		if err := c.addTo(batch); err != nil {
+			return err
+		}
+	}
+	return reader{w.store, batch}.Scan(from, to, visit)
 }

@@ -1,7 +1,7 @@
 // Package store keeps the replicated state in Pebble.
 //
 // Pebble's write-ahead log is off, because the Raft log is one already. An update is visible at once,
-// and durable when its memory table is flushed. Flushes keep the order of updates and never split
+// reaches Pebble through a buffer, and is durable when its memory table is flushed. Both keep the order of updates and never split
 // one, so a crash leaves the state as it was after some update, and that update's Head says where in
 // the log to go on from. The Head is all that the store knows of what it holds.
 //
@@ -33,9 +33,10 @@ const flushInterval = 10 * time.Second
 
 // A Store is a state.Reader of the latest update.
 type Store struct {
-	reader
-	disk disk.Disk
-	db   *pebble.DB
+	disk     disk.Disk
+	db       *pebble.DB
+	buffer   *buffer
+	readOnly bool
 
 	synced  atomic.Uint64
 	dirty   atomic.Bool
@@ -91,7 +92,8 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	s.db = db
-	s.reader = reader{s, db}
+	s.buffer = newBuffer(db)
+	s.readOnly = o.ReadOnly
 	if err := s.findSynced(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())
 	}
@@ -121,7 +123,7 @@ func (s *Store) Close() error {
 		err = errors.Join(err, v.(*View).release())
 	}
 	if s.dirty.Load() {
-		err = errors.Join(err, s.db.Flush())
+		err = errors.Join(err, s.flush())
 	}
 	return errors.Join(err, s.db.Close())
 }
@@ -140,17 +142,16 @@ func (s *Store) use(f func() error) error {
 
 // Update applies everything that change writes as one step, or nothing if it fails.
 func (s *Store) Update(change func(state.Writer) error) error {
+	if s.readOnly {
+		return fmt.Errorf("update the state: %w", pebble.ErrReadOnly)
+	}
 	return s.use(func() error {
-		w := &writer{store: s, batch: s.db.NewBatch()}
-		defer func() { w.batch.Close() }()
-		if err := errors.Join(change(w), w.err); err != nil {
+		w := &writer{store: s}
+		if err := change(w); err != nil {
 			return err
 		}
-		if err := w.batch.Commit(pebble.NoSync); err != nil {
-			return fmt.Errorf("update the state: %w", err)
-		}
-		s.dirty.Store(true)
-		return nil
+		defer s.dirty.Store(true) // Only afterwards, or a flush could clear it and miss this update.
+		return s.buffer.add(w.changes)
 	})
 }
 
@@ -179,11 +180,18 @@ func (s *Store) Synced() uint64 { return s.synced.Load() }
 // Flush makes every update so far durable.
 func (s *Store) Flush() error {
 	return s.use(func() error {
-		if err := s.db.Flush(); err != nil {
+		if err := s.flush(); err != nil {
 			return fmt.Errorf("flush the state: %w", err)
 		}
 		return s.findSynced()
 	})
+}
+
+func (s *Store) flush() error {
+	if err := s.buffer.drain(); err != nil {
+		return err
+	}
+	return s.db.Flush()
 }
 
 // findSynced reads the Head from the tables alone, passing over whatever is still in memory.
@@ -219,7 +227,7 @@ func (s *Store) tend() {
 			err = s.findSynced()
 		case <-time.After(cmp.Or(s.disk.FlushEvery, flushInterval)):
 			if s.dirty.Swap(false) {
-				err = s.db.Flush()
+				err = s.flush()
 			}
 		}
 		if err != nil {

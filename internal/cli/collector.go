@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// minGarbage is about two seconds of a busy leader's.
+const minGarbage = 128 << 20
+
+// paceCollector sets how much garbage may gather between two collections, unless the operator has.
+//
+// Go allows as much as is live, so that the work of marking stays in proportion to what is allocated. But most of
+// a server's heap is Pebble's memory tables and cache, which have no pointers and cost nothing to mark. Allowing for
+// those only wastes memory, so we allow for the rest.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	for current := 100; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+		metrics.Read(heap)
+		if next := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64()); next != current {
+			debug.SetGCPercent(next) // It stops the world for a moment, so it is not called for nothing.
+			current = next
+		}
+	}
+}
+
+// garbagePercent is a multiple of ten, and never above Go's own.
+func garbagePercent(live, withPointers uint64) int {
+	tenths := 10*max(withPointers, minGarbage)/max(live, 1) + 1
+	return 10 * int(min(tenths, 10))
+}

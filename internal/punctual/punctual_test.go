@@ -1,0 +1,67 @@
+package punctual
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestASleepIsNeverShort(t *testing.T) {
+	s := NewSleeper()
+	defer s.Close()
+	for _, d := range []time.Duration{-time.Second, 0, 1, time.Millisecond, 20 * time.Millisecond} {
+		began := time.Now()
+		s.Sleep(d)
+		if slept := time.Since(began); slept < d {
+			t.Errorf("a sleep of %v ended after %v", d, slept)
+		}
+	}
+}
+
+func TestTicksKeepComing(t *testing.T) {
+	const period = 2 * time.Millisecond
+	began := time.Now()
+	ticks := Tick(t.Context(), period)
+	for range 10 {
+		<-ticks
+	}
+	if took := time.Since(began); took < 10*period {
+		t.Errorf("ten ticks of %v came in %v", period, took)
+	}
+}
+
+// BenchmarkSleepWhileCollecting reports how long a sleep of a millisecond takes while a large heap is marked.
+func BenchmarkSleepWhileCollecting(b *testing.B) {
+	heap := make([]*[2]*int, 4<<20)
+	for i := range heap {
+		heap[i] = &[2]*int{new(int)}
+	}
+	var stop atomic.Bool
+	var collector sync.WaitGroup
+	collector.Go(func() {
+		for !stop.Load() {
+			runtime.GC()
+		}
+	})
+	s := NewSleeper()
+	defer s.Close()
+	b.Run("time", func(b *testing.B) { timeSleeps(b, time.Sleep) })
+	b.Run("punctual", func(b *testing.B) { timeSleeps(b, s.Sleep) })
+	stop.Store(true)
+	collector.Wait()
+	runtime.KeepAlive(heap)
+}
+
+func timeSleeps(b *testing.B, sleep func(time.Duration)) {
+	var took []time.Duration
+	for b.Loop() {
+		began := time.Now()
+		sleep(time.Millisecond)
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
+}

@@ -209,8 +209,10 @@ func period(ready int) time.Duration {
 		return 0
 	case ready < fleetReady:
 		return passEvery
+	case ready < 2*fleetReady:
+		return 2 * passEvery
 	}
-	return 2 * passEvery
+	return 4 * passEvery
 }
 
 func (r *reader) pass(now time.Time, ready []unix.EpollEvent) {

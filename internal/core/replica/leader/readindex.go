@@ -13,8 +13,10 @@ import (
 const (
 	// A batch waits for the one before, but on a slow network for no longer than this.
 	batchOverlap = 2 * time.Millisecond
-	// A batch wakes several threads on every server. After one that has served a crowd, the next waits for
-	// this long, and serves a larger crowd for the same price.
+	// A batch wakes several threads on every server. After one that has served a crowd, the next waits this long
+	// for a few calls, and serves a larger crowd for the same price. A pass over a fleet's sessions brings a throng,
+	// which has gathered for long enough already.
+	throng                   = 24
 	crowd, crowdedBatchEvery = 8, 5 * time.Millisecond
 )
 
@@ -47,7 +49,9 @@ func (r *readIndex) begin() {
 		return
 	case len(r.unconfirmed) > 0 && since < batchOverlap:
 		return
-	case r.crowded && since < crowdedBatchEvery:
+	case r.crowded && since < batchOverlap:
+		return
+	case r.crowded && since < crowdedBatchEvery && len(r.next) < throng:
 		return
 	}
 	r.crowded = len(r.next) >= crowd

@@ -51,9 +51,11 @@ func (t *Table) WhoLeads() *pb.Answer {
 }
 
 func (t *Table) giveUp(c *Call) {
-	if c.InDoubt {
+	switch {
+	case c.Answered():
+	case c.InDoubt:
 		t.Refuse(c, t.outcomeUnknown())
-	} else if !c.Answered() {
+	default:
 		t.Refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has answered in time").After(t.Policy.RetryHint()))
 	}
 }

@@ -85,6 +85,9 @@ func (o *Office) Withdraw(unwanted func(*wire.Command) bool) {
 	})
 }
 
+// Queued shows what TakeProposals would return.
+func (o *Office) Queued() []*wire.Command { return o.proposals }
+
 // TakeProposals returns the commands queued since the last call.
 func (o *Office) TakeProposals() []*wire.Command {
 	taken := o.proposals

@@ -14,8 +14,13 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// An entry ends after this much, by pb.Kind.Weight. It is applied in one go, and this is a few milliseconds' work.
-const maxEntryKiB = 256
+const (
+	// An entry ends after this much, by pb.Kind.Weight. It is applied in one go, and this is a few milliseconds' work.
+	maxEntryKiB = 256
+	// An entry costs every server a sync and wakes a dozen threads, whatever it holds. So after one that served a crowd
+	// of sessions, writes of metadata gather for this long (group commit). Nothing else waits for them.
+	gatherWrites = 3500 * time.Microsecond
+)
 
 // proposals packs commands into entries, and remembers the call behind each until it is applied.
 type proposals struct {
@@ -24,6 +29,7 @@ type proposals struct {
 	waiting      map[*wire.Command]*requests.Call // Until the command is in an entry.
 	entries      []entry                          // Until they are applied.
 	backlogBytes int                              // Of all those.
+	gatherUntil  mono.Instant
 }
 
 type entry struct {
@@ -60,15 +66,48 @@ func (p *proposals) withdrawRefused(office *lease.Office) {
 	})
 }
 
-// flush proposes all that the office has queued.
+// flush proposes all that the office has queued, unless that is only a few writes, and more are expected.
 func (p *proposals) flush(office *lease.Office) {
+	if p.Env.Now < p.gatherUntil && fewWrites(office.Queued()) {
+		return
+	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
 		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Proposer: p.Env.Boot})
 		p.Raft.Propose(batch)
 		p.record(calls, len(batch))
 		commands = commands[len(calls):]
+		if fromCrowd(calls) {
+			p.gatherUntil = p.Env.Now.Add(gatherWrites)
+		}
 	}
+}
+
+// fewWrites reports whether the commands are all writes, and would not fill an entry.
+func fewWrites(commands []*wire.Command) bool {
+	kib := 0
+	for _, cmd := range commands {
+		kind := cmd.GetCall().Kind()
+		kib += kind.Weight
+		if !kind.Is(pb.Write) || kib >= maxEntryKiB {
+			return false
+		}
+	}
+	return true
+}
+
+// fromCrowd tells a fleet from a few callers with many calls each. Those may be waiting for their answers before
+// they send more, and would only be slowed. A session's calls come together, so it is enough to count the changes.
+func fromCrowd(calls []*requests.Call) bool {
+	var last requests.Origin
+	sessions := 0
+	for _, c := range calls {
+		if c != nil && c.Origin() != last {
+			last = c.Origin()
+			sessions++
+		}
+	}
+	return sessions >= crowd
 }
 
 // fill takes as many commands as make an entry, and returns the call behind each.

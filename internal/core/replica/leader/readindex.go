@@ -13,11 +13,12 @@ import (
 const (
 	// A batch waits for the one before, but on a slow network for no longer than this.
 	batchOverlap = 2 * time.Millisecond
-	// A batch wakes several threads on every server. After one that has served a crowd, the next waits this long
-	// for a few calls, and serves a larger crowd for the same price. A pass over a fleet's sessions brings a throng,
-	// which has gathered for long enough already.
-	throng                   = 24
+	// A batch wakes several threads on every server. After one that has served a crowd, the next waits for
+	// this long, and serves a larger crowd for the same price.
 	crowd, crowdedBatchEvery = 8, 5 * time.Millisecond
+	// So many calls are worth that price already. One pass over a busy fleet's sessions brings them, and they would
+	// otherwise wait twice: for the pass, and then for the batch.
+	fullBatch = 48
 )
 
 // readIndex confirms with a majority that we led when some calls arrived (Raft thesis, section 6.4). All that
@@ -47,11 +48,9 @@ func (r *readIndex) begin() {
 	switch since := r.Env.Since(r.begunAt); {
 	case len(r.next) == 0 && since < timing.IdleReadIndex:
 		return
-	case len(r.unconfirmed) > 0 && since < batchOverlap:
+	case since < batchOverlap && (r.crowded || len(r.unconfirmed) > 0):
 		return
-	case r.crowded && since < batchOverlap:
-		return
-	case r.crowded && since < crowdedBatchEvery && len(r.next) < throng:
+	case since < crowdedBatchEvery && r.crowded && len(r.next) < fullBatch:
 		return
 	}
 	r.crowded = len(r.next) >= crowd

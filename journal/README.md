@@ -70,6 +70,7 @@ in the words of the time. The last column names a commit that has the losing des
 | entry | decision | now | the loser |
 |---|---|---|---|
 | [simulation](simulation.md) | the simulator | stands; its rollbacks are superseded by recovery |  |
+| [squeezes](squeezes.md) | simulating servers that are short of CPU | stands |  |
 | [spec](spec.md) | every simulated answer is held to a model | stands |  |
 | [power-cuts](power-cuts.md) | the real host on disks that forget | stands |  |
 | [blind-bugs](blind-bugs.md) | bugs chosen without a look at the tests | a record |  |

@@ -63,6 +63,7 @@ func (n *Notes) KeepsMetadata(shard int32) bool {
 // A Fold stands for successful requests of one kind that fell due between two times, and were dropped.
 type Fold struct {
 	Kind     Kind
+	Shed     bool // They count as served, and are not timed.
 	From, To Time
 	// Counts is a histogram of their waits, from bucket number First on.
 	First  int
@@ -89,18 +90,20 @@ func (t Thinning) apply(p *part, changes []NodeChange) {
 		t.markNeeded(p.ops[from:to], needed[from:to], changes)
 	}
 	var kept []Op
-	var dropped [Kinds][]Op
+	var timed, shed [Kinds][]Op
 	for i, op := range p.ops {
 		switch {
 		case op.Kind == Read && op.Flags&Final != 0 && !needed[i]:
 		case needed[i], op.Outcome != OK, op.Flags&Final != 0, op.Ended-op.Due > quick, op.Sent-op.Due > Late:
 			kept = append(kept, op)
 		case op.Flags&Shed == 0:
-			dropped[op.Kind] = append(dropped[op.Kind], op)
+			timed[op.Kind] = append(timed[op.Kind], op)
+		default:
+			shed[op.Kind] = append(shed[op.Kind], op)
 		}
 	}
 	p.ops, p.Thinnings = kept, append(p.Thinnings, t)
-	for _, ops := range dropped {
+	for _, ops := range slices.Concat(timed[:], shed[:]) {
 		p.Folds = append(p.Folds, fold(ops)...)
 	}
 }
@@ -182,7 +185,7 @@ func fold(ops []Op) (folds []Fold) {
 		for i := range buckets {
 			buckets[i] = bucketOf(&ops[i])
 		}
-		f := Fold{Kind: ops[0].Kind, From: ops[0].Due, To: ops[n-1].Due, First: slices.Min(buckets)}
+		f := Fold{Kind: ops[0].Kind, Shed: ops[0].Flags&Shed != 0, From: ops[0].Due, To: ops[n-1].Due, First: slices.Min(buckets)}
 		f.Counts = make([]int64, slices.Max(buckets)-f.First+1)
 		for _, b := range buckets {
 			f.Counts[b-f.First]++

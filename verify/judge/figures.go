@@ -52,10 +52,10 @@ type Load struct {
 	Waits                  Waits
 }
 
-// A Second is one second of the timed period: the waits of what fell due, and what was served.
+// A Second is one second of the timed period: what fell due and its waits, and what was served.
 type Second struct {
-	Renew, Write Waits
-	Served       [history.Kinds]int64
+	Renew, Write    Waits
+	Offered, Served [history.Kinds]int64
 }
 
 // A Process is what one server, or one of the tool's processes, used.
@@ -88,7 +88,9 @@ type Event struct {
 	// past its end, or until an event fires after that end.
 	WaitMax, RenewMax time.Duration
 	// UnledMax is the longest that a shard was unled, counted from a time in its aftermath.
-	UnledMax  time.Duration
+	UnledMax time.Duration
+	// CalmAfter is how long after its end the last request of its aftermath ended that was slow or refused.
+	CalmAfter time.Duration
 	aftermath span
 }
 

@@ -290,6 +290,7 @@ func TestThinningKeepsTheVerdict(t *testing.T) {
 	s.pause(1, 40.2, 40.4)
 	s.op(history.Renew, 45).Ended = in(45.7)
 	s.ask(50, history.Op{Kind: history.Write, Token: 5, Value: 2})
+	s.ask(48, history.Op{Kind: history.Write, Token: 5, Value: 3, Flags: history.Shed})
 	s.op(history.Read, 61).Value = 2
 	whole := Run(&s.Record)
 
@@ -321,9 +322,22 @@ func TestThinningKeepsTheVerdict(t *testing.T) {
 	s.Ops, s.Folds, s.Thinnings = loaded.Ops, loaded.Folds, loaded.Thinnings
 	thin := Run(&s.Record)
 	exact := func(r *Result) []any {
-		return []any{len(r.Violations), r.LostLeases, r.UnledMax, r.WaitMax, r.RejoinMax, r.Load[history.Renew].Served, r.Load[history.Write].Served}
+		return []any{len(r.Violations), r.LostLeases, r.UnledMax, r.WaitMax, r.RejoinMax, r.Load[history.Renew].Served, r.Load[history.Write].Served, r.Load[history.Write].Waits.Count}
 	}
 	if !slices.Equal(exact(thin), exact(whole)) || len(thin.Remarks) != 1 {
 		t.Errorf("thinned: %v %v %v\nwhole:   %v", exact(thin), thin.Violations, thin.Remarks, exact(whole))
+	}
+}
+
+func TestCalmComesWithTheEndOfTheLastRequestThatWasSlowOrRefused(t *testing.T) {
+	s := calm()
+	s.Add(history.Step{At: in(22), Stage: history.Lifted, Event: 1})
+	s.op(history.Renew, 21).Ended = in(23)
+	if got := Run(&s.Record).Events[1].CalmAfter; got != time.Second {
+		t.Errorf("after a slow renewal, calm came in %v", got)
+	}
+	s.Ops = append(s.Ops, history.Op{Kind: history.Read, Flags: history.Shed, Outcome: history.Refused, Due: in(25), Sent: in(25), Ended: in(25)})
+	if got := Run(&s.Record).Events[1].CalmAfter; got != 3*time.Second {
+		t.Errorf("after a refusal, calm came in %v", got)
 	}
 }

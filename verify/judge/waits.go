@@ -137,12 +137,14 @@ func (t *tally) addOp(op *history.Op) {
 // addAs counts a request as n of a kind.
 func (t *tally) addAs(op *history.Op, kind history.Kind, n int64) {
 	wait, end := t.wait(op)
-	load := &t.f.Load[kind]
-	load.Offered += n
+	t.offer(kind, op.Due, n)
 	if op.Outcome == history.OK {
 		t.serve(kind, op.Ended, n)
 	} else if op.Outcome == history.Stale {
-		load.Stale += n
+		t.f.Load[kind].Stale += n
+	}
+	if t.troubled(op, wait, end) {
+		t.disturb(op.Due, end)
 	}
 	if !t.timed(op, end) {
 		return
@@ -172,10 +174,10 @@ func (t *tally) addFold(fold history.Fold) {
 			if !t.period.has(due) {
 				continue
 			}
-			t.f.Load[fold.Kind].Offered++
+			t.offer(fold.Kind, due, 1)
 			t.f.Tool.Issued++
 			t.serve(fold.Kind, due, 1)
-			if !t.excused.has(due) {
+			if !fold.Shed && !t.excused.has(due) {
 				t.addWait(fold.Kind, due, fold.Wait(i), 1)
 			}
 		}
@@ -185,6 +187,29 @@ func (t *tally) addFold(fold history.Fold) {
 func (t *tally) second(at history.Time) (int, bool) {
 	i := int((at - t.period.from) / time.Second)
 	return i, i < len(t.seconds)
+}
+
+// troubled reports whether a healthy node's request was slow or was turned away, whether or not it is timed.
+func (t *tally) troubled(op *history.Op, wait time.Duration, end history.Time) bool {
+	if op.Kind == history.Acquire || !t.node(op.Node).healthy.covers(op.Due, end) {
+		return false
+	}
+	return wait > steadyLimit || op.Outcome == history.Refused
+}
+
+func (t *tally) disturb(due, end history.Time) {
+	for i := range t.f.Events {
+		if e := &t.f.Events[i]; e.Ended != history.Never && e.aftermath.has(due) {
+			e.CalmAfter = max(e.CalmAfter, end-e.Ended)
+		}
+	}
+}
+
+func (t *tally) offer(kind history.Kind, due history.Time, n int64) {
+	t.f.Load[kind].Offered += n
+	if i, ok := t.second(due); ok {
+		t.f.Seconds[i].Offered[kind] += n
+	}
 }
 
 func (t *tally) serve(kind history.Kind, at history.Time, n int64) {

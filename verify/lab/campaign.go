@@ -31,7 +31,7 @@ type campaignCommand struct {
 	For      time.Duration `default:"1h" help:"Start no run after this long."`
 	Parallel int           `default:"1" placeholder:"K" help:"Runs at a time, each on its own share of the cores."`
 	Cores    int           `default:"8" placeholder:"N" help:"The most cores that one run may use."`
-	Storms   bool          `help:"Draw storms, which leave many of a large fleet's shards vacant at once. They grow with --cores, up to 24."`
+	Storms   bool          `help:"Draw storms, which leave many of a large fleet's shards vacant at once, and squeezes, which leave servers short of CPU. They grow with --cores, up to 24."`
 	Without  []string      `placeholder:"FAULT" help:"Faults to leave out, such as those that need root: power,cut,stall_disk."`
 	Out      string        `type:"path" placeholder:"DIR" help:"For each run's workload and report, and the record and logs of any that does not pass."`
 	Flags    []string      `arg:"" optional:"" help:"After --, flags for each 'run', such as --tls."`
@@ -93,8 +93,8 @@ func (c *campaignCommand) runOne(ctx context.Context, seed uint64, faults []stri
 	text := campaign.Draw(seed, faults)
 	flags := c.Flags
 	if c.Storms {
-		text = campaign.DrawStorm(seed, faults, len(cores))
-		flags = slices.Concat(campaign.StormFlags, c.Flags)
+		storm := campaign.DrawStorm(seed, faults, len(cores))
+		text, flags = storm.Text, slices.Concat(storm.Flags, c.Flags)
 	}
 	path := filepath.Join(dir, "workload.yaml")
 	w, err := workload.Parse(text)

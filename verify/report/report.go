@@ -181,6 +181,7 @@ func document(r *judge.Result) object {
 		events = append(events, eventDocument(r, e))
 	}
 	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
+	doc["unled_by_100ms"] = r.Unled
 	return doc
 }
 
@@ -189,6 +190,7 @@ func secondsDocument(r *judge.Result) []object {
 	for _, s := range r.Seconds {
 		all = append(all, object{
 			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)),
+			"writes_offered": s.Offered[history.Write], "renewals": s.Served[history.Renew],
 			"renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
 		})
 	}
@@ -213,7 +215,7 @@ func eventDocument(r *judge.Result, e judge.Event) object {
 		doc["fired_s"], doc["catchup_s"] = finite(seconds(e.Fired-r.Began)), finite(seconds(e.Catchup))
 	}
 	if e.Ended != history.Never {
-		doc["ended_s"] = finite(seconds(e.Ended - r.Began))
+		doc["ended_s"], doc["calm_after_s"] = finite(seconds(e.Ended-r.Began)), finite(seconds(e.CalmAfter))
 	}
 	return doc
 }

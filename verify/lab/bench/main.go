@@ -4,7 +4,8 @@
 //
 // A row is a set of entrants, each a workload and the lab's flags (rows.go). They take turns, with a
 // fresh seed for each turn. Reports gather under --out, and the summary covers all that are there, so
-// --runs 0 only prints it again.
+// --runs 0 only prints it again. With --campaign it summarizes the reports that `tenure-lab campaign --storms`
+// has left.
 package main
 
 import (
@@ -35,6 +36,8 @@ var (
 	only = flag.String("only", "", "run only the entrants whose names begin with this")
 	lab  = flag.String("lab", "bin/tenure-lab", "the lab's program; another commit's measures that commit")
 
+	campaign = flag.String("campaign", "", "run nothing, but plot the recoveries of the storms and squeezes in this directory")
+
 	// The load is open-loop, so a fleet that cannot keep up fills memory with its record for as long as it is let.
 	timeout = flag.Duration("timeout", 12*time.Minute, "for one run, with its loading and judging")
 )
@@ -42,6 +45,12 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
+	if *campaign != "" {
+		if err := summarizeCampaign(*campaign); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	chosen, names := rows, flag.Args()
 	if len(names) > 0 {
 		chosen = slices.DeleteFunc(slices.Clone(rows), func(r row) bool { return !slices.Contains(names, r.name) })
@@ -104,6 +113,7 @@ func (e entrant) run(dir, seed string) error {
 
 func (r row) summarize() error {
 	medians := map[[2]string]float64{}
+	var curves []curve
 	for _, e := range r.entrants {
 		reports, err := readReports(filepath.Join(*out, r.name, e.name))
 		if err != nil {
@@ -117,6 +127,10 @@ func (r row) summarize() error {
 			fmt.Print(" ", report.Verdict)
 		}
 		fmt.Println()
+		if r.name == "overload" {
+			curves = append(curves, newCurve(e.name, reports))
+			curves[len(curves)-1].print()
+		}
 		for _, name := range r.figures {
 			var values []float64
 			for _, report := range reports {
@@ -128,8 +142,11 @@ func (r row) summarize() error {
 			}
 		}
 	}
-	if r.name == "scaling" {
-		return plotScaling(filepath.Join(*out, "scaling.svg"), r.figures, medians)
+	switch path := filepath.Join(*out, r.name+".svg"); r.name {
+	case "scaling":
+		return plotScaling(path, r.figures, medians)
+	case "overload":
+		return plotOverload(path, curves)
 	}
 	return nil
 }

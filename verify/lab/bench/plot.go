@@ -35,6 +35,30 @@ func plotScaling(path string, figures []string, medians map[[2]string]float64) e
 			p.Draw(tiles.At(draw.New(canvas), column, row))
 		}
 	}
+	return save(path, canvas)
+}
+
+// saveRow writes an SVG of a few plots side by side.
+func saveRow(path string, plots ...*plot.Plot) error {
+	const width, height = 330, 250
+	tiles := draw.Tiles{Rows: 1, Cols: len(plots), PadX: gap, PadRight: gap}
+	canvas := vgsvg.New(vg.Length(width*len(plots)), height)
+	for column, p := range plots {
+		p.Draw(tiles.At(draw.New(canvas), column, 0))
+	}
+	return save(path, canvas)
+}
+
+// titled returns a plot whose axes start at zero.
+func titled(title, x, y string) *plot.Plot {
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, x, y
+	p.X.Min, p.Y.Min = 0, 0
+	p.Legend.Top = true
+	return p
+}
+
+func save(path string, canvas *vgsvg.Canvas) error {
 	var svg bytes.Buffer
 	_, err := canvas.WriteTo(&svg)
 	return errors.Join(err, os.WriteFile(path, svg.Bytes(), 0o644))
@@ -43,9 +67,7 @@ func plotScaling(path string, figures []string, medians map[[2]string]float64) e
 // panel has axes that start at zero, so a cost in proportion to its load would follow the dotted line
 // from the origin through the first point.
 func panel(title string, costs plotter.XYs) (*plot.Plot, error) {
-	p := plot.New()
-	p.Title.Text = title
-	p.X.Min, p.Y.Min = 0, 0
+	p := titled(title, "", "")
 	if len(costs) == 0 {
 		return p, nil
 	}

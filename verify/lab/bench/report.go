@@ -13,24 +13,27 @@ const bearableMs = 1000
 
 // A report is what the rows need of a report.json.
 type report struct {
-	Verdict string
-	Events  []event
-	Seconds []second
-	numbers map[string]any
+	Verdict, Workload string
+	Unled             []int `json:"unled_by_100ms"`
+	Events            []event
+	Seconds           []second
+	numbers           map[string]any
 }
 
 type event struct {
-	ID       string
-	Fired    *float64 `json:"fired_s"`
-	Ended    float64  `json:"ended_s"`
-	RenewMax float64  `json:"renew_max_ms"`
+	ID, Do    string
+	CalmAfter float64  `json:"calm_after_s"`
+	Fired     *float64 `json:"fired_s"`
+	Ended     float64  `json:"ended_s"`
+	RenewMax  float64  `json:"renew_max_ms"`
 }
 
 type second struct {
-	Writes   float64
-	WriteP99 float64 `json:"write_p99_ms"`
-	RenewP99 float64 `json:"renew_p99_ms"`
-	RenewMax float64 `json:"renew_max_ms"`
+	Writes, Renewals float64
+	Offered          float64 `json:"writes_offered"`
+	WriteP99         float64 `json:"write_p99_ms"`
+	RenewP99         float64 `json:"renew_p99_ms"`
+	RenewMax         float64 `json:"renew_max_ms"`
 }
 
 func readReports(dir string) ([]report, error) {

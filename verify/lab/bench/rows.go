@@ -65,6 +65,11 @@ var rows = []row{
 	{"uneven", []string{"renew_p50_ms", "write_p99_ms", "server_cpu_cores", "@calm", "@surge", "@leader_disk", "@two_disks", "@power"}, []entrant{
 		{"tenure", "bench/uneven", "", ""},
 	}},
+	// One core carries few enough writes that the lab can offer ten times as many, but not renewals by name.
+	{"overload", []string{"lost_leases", "renew_p99_ms", "renew_max_ms", "memory_max_mb", "leader_changes"}, []entrant{
+		{"by-name", "bench/overload", "--sample 100", ""},
+		{"riding", "bench/overload", "--sample 100 " + riding, "server_cores=1"},
+	}},
 	{"scaling", []string{"server_cpu_cores", "memory_max_mb", "first_grant_s"}, scaling()},
 }
 

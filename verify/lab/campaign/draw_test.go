@@ -3,6 +3,7 @@ package campaign
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +73,7 @@ func TestStormsAreValidAndVaried(t *testing.T) {
 	kinds := map[string]bool{}
 	fewest, most, leaderless := math.MaxInt, 0, 0
 	for seed := range uint64(200) {
-		text := DrawStorm(seed, ServerFaults, 32)
+		text := DrawStorm(seed, ServerFaults, 32).Text
 		w, err := workload.Parse(text)
 		if err != nil {
 			t.Fatalf("%v in\n%s", err, text)
@@ -87,7 +88,30 @@ func TestStormsAreValidAndVaried(t *testing.T) {
 			leaderless++
 		}
 	}
-	if len(kinds) != len(storms) || most < 50*fewest || leaderless < 100 || leaderless > 180 {
+	if len(kinds) != len(storms)+len(squeezes) || most < 50*fewest || leaderless < 100 || leaderless > 180 {
 		t.Errorf("the storms were %v, of %d to %d shards, and %d lost the leader", kinds, fewest, most, leaderless)
+	}
+}
+
+func TestEverySqueezeIsFollowedByAWatchedCalm(t *testing.T) {
+	targets, styles := map[string]bool{}, map[bool]bool{}
+	for seed := range uint64(200) {
+		storm := DrawStorm(seed, ServerFaults, 32)
+		w, _ := workload.Parse(storm.Text)
+		for _, squeeze := range w.Timeline {
+			if squeeze.Do != workload.Throttle {
+				continue
+			}
+			targets[strings.Join(squeeze.Target, " ")], styles[slices.Contains(storm.Flags, "riding")] = true, true
+			if !w.Any(func(e *workload.Event) bool { return e.After == squeeze.ID && e.Steady > 0 }) {
+				t.Fatalf("nothing watches the calm after %s in\n%s", squeeze.ID, storm.Text)
+			}
+		}
+		if w, _ := workload.Parse(DrawStorm(seed, []string{"crash"}, 32).Text); w.Does(workload.Throttle) {
+			t.Fatalf("seed %d has a squeeze, though it may not throttle", seed)
+		}
+	}
+	if len(targets) < 5 || len(styles) < 2 {
+		t.Errorf("only %v were squeezed, and riding was only %v", targets, styles)
 	}
 }

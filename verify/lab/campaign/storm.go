@@ -22,10 +22,10 @@ const (
 	startTime = 2.0
 )
 
-const stormHeader = `# Drawn by tenure-lab campaign --storms. Replay it with tenure-lab run --style riding --sample 10.
-name: storm-%[1]d-%[2]s
-seed: %[1]d
-duration_s: %.1[3]f
+const stormHeader = `# Drawn by tenure-lab campaign --storms. Replay it with tenure-lab run %s.
+name: storm-%[2]d-%[3]s
+seed: %[2]d
+duration_s: %.1[4]f
 servers: 3
 server_cores: %d
 nodes: %d
@@ -36,8 +36,8 @@ placement_skew: 0.2
 lease_ttl_s: %g
 renew_interval_s: %g
 heartbeat_interval_s: %g
-renew_batch: 1024
-renew_align: node
+renew_batch: %d
+renew_align: %s
 state_mb: %d
 value_bytes: [[200, 90], [1000, 10]]
 writes_per_s: %.0f
@@ -45,46 +45,60 @@ reads_per_s: %.0f
 handovers_per_s: 20
 stale_per_s: 10
 key_skew: 0.99
-pass: {renew_p999_ms: 500, wait_max_ms: 2000, lost_leases: 0, unled_max_s: %.1f, rejoin_max_s: 5, catchup_max_s: 30, memory_max_mb: 3000}
+pass: {renew_p999_ms: %.0f, wait_max_ms: %.0f, lost_leases: 0, unled_max_s: %.1f, rejoin_max_s: 5, catchup_max_s: 30, memory_max_mb: 3000}
 timeline:
 `
 
-// StormFlags are those with which a storm is to be run.
-var StormFlags = []string{"--style", "riding", "--sample", "10"}
+// A Storm is a workload, and the flags with which it is to be run.
+type Storm struct {
+	Text  []byte
+	Flags []string
+}
 
 type stormDraft struct {
 	draft
-	ttl float64
-	// How long granting every shard may take.
-	refill float64
+	serverCores, nodes, shards int
+	ttl, renewEvery, writes    float64
+	// Each lease is renewed by a call of its own, and not by its node's heartbeats.
+	byName bool
+	// The limits on the 99.9th percentile of renewals, and on any wait.
+	renewal, wait float64
+	// How long granting every shard may take, and for how long the servers may be too short of CPU to begin.
+	refill, starved float64
 }
 
-// A gust is one episode of a storm. It returns the event, and the delay after it, at which shards begin to be
-// granted.
+// A gust is one episode of a storm. It returns the event, and the delay after it, at which the leader would be
+// missed most, which is when shards begin to be granted.
 type gust func(*stormDraft) (granting cue)
 
-var storms = []struct {
-	name string
-	gust gust
+type stormKind struct {
+	name  string
+	fleet func(*stormDraft)
+	gust  gust
 	// How many ttls a shard may wait. Where nodes go on failing, it may be granted to one that fails before it hears.
 	ttls float64
-}{
-	{"zone", (*stormDraft).loseZone, 1},
-	{"fleet", (*stormDraft).loseFleet, 1},
-	{"flapping", (*stormDraft).flap, 2},
-	{"crash-loop", (*stormDraft).crashLoop, 2},
-	{"rolling-reboot", (*stormDraft).rollingReboot, 2},
 }
 
-// DrawStorm returns the storm for a seed, sized for a run on so many cores. Successive seeds take the kinds in turn.
-func DrawStorm(seed uint64, faults []string, cores int) []byte {
+var storms = []stormKind{
+	{"zone", (*stormDraft).manyShards, (*stormDraft).loseZone, 1},
+	{"fleet", (*stormDraft).manyShards, (*stormDraft).loseFleet, 1},
+	{"flapping", (*stormDraft).manyShards, (*stormDraft).flap, 2},
+	{"crash-loop", (*stormDraft).manyShards, (*stormDraft).crashLoop, 2},
+	{"rolling-reboot", (*stormDraft).manyShards, (*stormDraft).rollingReboot, 2},
+}
+
+// DrawStorm returns the storm for a seed, sized for a run on so many cores. Successive seeds take the kinds in turn,
+// and those include squeezes if servers may be throttled.
+func DrawStorm(seed uint64, faults []string, cores int) Storm {
 	d := &stormDraft{draft: draft{Rand: rand.New(rand.NewPCG(seed, seed)), faults: faults}}
-	storm := storms[seed%uint64(len(storms))]
-	serverCores := min(pick(&d.draft, 1, 2, 4), max(1, cores/coresPerServerCore))
-	nodes := racks * int(d.spread(0.25, 1)*float64(nodesPerCore*serverCores)/racks)
-	shards := int(d.spread(10, 200) * float64(nodes))
-	d.ttl = pick(&d.draft, pb.MinTTL.Seconds(), 2, 2, 4, 10)
-	d.refill = float64(shards) / float64(grantsPerCore*serverCores)
+	kinds := storms
+	if slices.Contains(faults, "throttle") {
+		kinds = slices.Concat(storms, squeezes)
+	}
+	kind := kinds[seed%uint64(len(kinds))]
+	d.serverCores = min(pick(&d.draft, 1, 2, 4), max(1, cores/coresPerServerCore))
+	kind.fleet(d)
+	d.refill = float64(d.shards) / float64(grantsPerCore*d.serverCores)
 
 	var election float64
 	if d.IntN(3) > 0 {
@@ -93,7 +107,7 @@ func DrawStorm(seed uint64, faults []string, cores int) []byte {
 	d.spent = 1
 	d.last = d.event(cue{delay: d.spent}, "set_load, handovers_per_s: 20")
 	for d.spent < stormLength {
-		granting := storm.gust(d)
+		granting := kind.gust(d)
 		if election > 0 {
 			d.loseLeader(granting)
 		}
@@ -101,16 +115,30 @@ func DrawStorm(seed uint64, faults []string, cores int) []byte {
 		d.spent += calm
 		d.last = d.event(cue{d.last, calm}, "set_load, handovers_per_s: 20")
 	}
+	return d.storm(seed, kind.name, kind.ttls*d.ttl+election+startTime+d.refill+d.starved)
+}
 
+// manyShards draws a fleet that is light in calm, and has much to win back.
+func (d *stormDraft) manyShards() {
+	d.nodes = racks * int(d.spread(0.25, 1)*float64(nodesPerCore*d.serverCores)/racks)
+	d.shards = int(d.spread(10, 200) * float64(d.nodes))
+	d.ttl = pick(&d.draft, pb.MinTTL.Seconds(), 2, 2, 4, 10)
+	d.renewEvery, d.writes = d.ttl/4, writesPerNode*float64(d.nodes)
+	d.renewal, d.wait = 0.5, promised
+}
+
+func (d *stormDraft) storm(seed uint64, kind string, unled float64) Storm {
 	var groups []string
 	for i, name := range rackNames(racks) {
-		groups = append(groups, fmt.Sprintf("%s: [%d, %d]", name, i*nodes/racks, (i+1)*nodes/racks-1))
+		groups = append(groups, fmt.Sprintf("%s: [%d, %d]", name, i*d.nodes/racks, (i+1)*d.nodes/racks-1))
 	}
-	beat := min(0.5, d.ttl/4)
-	writes := writesPerNode * float64(nodes)
-	text := fmt.Sprintf(stormHeader, seed, storm.name, d.spent+healTime, serverCores, nodes, strings.Join(groups, ", "), shards,
-		d.ttl, d.ttl/4, beat, 1+shards*300/1_000_000, writes, writes/10, storm.ttls*d.ttl+election+startTime+d.refill)
-	return []byte(text + strings.Join(d.lines, ""))
+	flags, batch, align := []string{"--style", "riding", "--sample", "10"}, 1024, "node"
+	if d.byName {
+		flags, batch, align = []string{"--sample", "10"}, 1, "lease"
+	}
+	text := fmt.Sprintf(stormHeader, strings.Join(flags, " "), seed, kind, d.spent+healTime, d.serverCores, d.nodes, strings.Join(groups, ", "),
+		d.shards, d.ttl, d.renewEvery, min(0.5, d.ttl/4), batch, align, 1+d.shards*300/1_000_000, d.writes, d.writes/10, 1000*d.renewal, 1000*d.wait, unled)
+	return Storm{[]byte(text + strings.Join(d.lines, "")), flags}
 }
 
 func rackNames(count int) (names []string) {

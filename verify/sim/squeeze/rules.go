@@ -50,7 +50,7 @@ func (r *Result) judge() {
 			r.breaks(s, ruleNoMore, "nodes send %.2f times their calm rate", times)
 		}
 		if s.Lapsed > 0 && r.heartbeatsAfforded() >= fewHeartbeats {
-			r.breaks(s, ruleLeases, "%d of %d lapse in all", r.Lapsed(), r.Nodes*r.leasesEach())
+			r.breaks(s, ruleLeases, "the %d leases lapse %d times in all", r.Nodes*r.leasesEach(), r.Lapsed())
 		}
 		if s.SheddableWait > world.Promptly {
 			r.breaks(s, rulePrompt, "a call that may be shed has had neither an answer nor a refusal for %v", s.SheddableWait.Round(time.Millisecond))

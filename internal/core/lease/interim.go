@@ -91,6 +91,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.ending[Token(r.Release.Token)] = true
 	case *pb.Call_Accept:
 		i.revision += uint64(len(r.Accept.Shards))
+	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
 	case *pb.Call_Acquire, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true

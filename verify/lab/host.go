@@ -205,7 +205,7 @@ func (h *hostCommand) conduct(ctx context.Context, t *trial, role conductor.Role
 	cfg := cluster.Config{Addresses: all, Only: h.Name, Logs: t.Logs, Seats: [][]int{seat}}
 	if w.DropsServersPackets() {
 		if cfg.Firewall, err = network.NewMachineFirewall(h.Name, all); err != nil {
-			return fmt.Errorf("a cut or a loss of power needs root, and nftables in the kernel: %w", err)
+			return fmt.Errorf("a cut, or a loss of packets or of power, needs root, and nftables in the kernel: %w", err)
 		}
 		defer func() { err = errors.Join(err, cfg.Firewall.Close()) }()
 	}

@@ -84,9 +84,7 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	return (&checkCommand{Records: []string{record}, Out: t.out}).Run(ctx)
 }
 
-func dropsPackets(w *workload.Workload) bool {
-	return w.Any(func(e *workload.Event) bool { return e.Do == workload.Cut || e.How == workload.Power })
-}
+func dropsPackets(w *workload.Workload) bool { return w.Any((*workload.Event).DropsPackets) }
 
 func aimsAtPhase(w *workload.Workload) bool {
 	return w.Any(func(e *workload.Event) bool { return e.Stage == workload.Catchup || e.Stage == workload.Joint })
@@ -131,9 +129,14 @@ func raiseNetwork(w *workload.Workload) (*network.Firewall, error) {
 	if err := network.RaiseLoopback(); err != nil || !dropsPackets(w) {
 		return nil, err
 	}
+	if mtu := w.MTU(); mtu != 0 {
+		if err := network.LimitPackets(mtu); err != nil {
+			return nil, err
+		}
+	}
 	firewall, err := network.NewFirewall()
 	if err != nil {
-		return nil, fmt.Errorf("a cut or a loss of power needs nftables in the kernel: %w", err)
+		return nil, fmt.Errorf("a cut, or a loss of packets or of power, needs nftables in the kernel: %w", err)
 	}
 	return firewall, nil
 }

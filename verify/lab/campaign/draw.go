@@ -55,7 +55,7 @@ timeline:
 `
 
 // ServerFaults are what can befall one server. An empty or restored disk follows a crash.
-var ServerFaults = []string{"crash", "power", "term", "empty", "copy", "pause", "cut", "slow_net", "stall_disk", "slow_sync", "throttle"}
+var ServerFaults = []string{"crash", "power", "term", "empty", "copy", "pause", "cut", "lose_packets", "slow_net", "stall_disk", "slow_sync", "throttle"}
 
 type draft struct {
 	*rand.Rand
@@ -159,6 +159,12 @@ func (d *draft) fault(at cue, kind, target string) harm {
 		h.began = d.event(at, "slow_net, target: [%s], mbit_s: %d, delay_ms: %d, for_s: %.2f", target, pick(d, 10, 100), pick(d, 0, 20, 100), h.lasts)
 	case "cut":
 		h.began = d.event(at, "cut, target: [%s], from: [%s], one_way: %t, for_s: %.2f", target, pick(d, "rest", "servers", "nodes", "follower"), pick(d, false, false, true), h.lasts)
+	case "lose_packets": // A bad cable, or a switch that takes only small packets.
+		percent, over := pick(d, 1, 5, 30), 0
+		if d.IntN(3) == 0 {
+			percent, over = 100, pick(d, 600, 1500)
+		}
+		h.began = d.event(at, "lose_packets, target: [%s], from: [servers], percent: %d, over_bytes: %d, for_s: %.2f", target, percent, over, h.lasts)
 	case "empty", "copy":
 		d.spent += repairTime
 		h.began = d.event(at, "kill, target: [%s]", target)

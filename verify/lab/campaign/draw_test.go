@@ -26,7 +26,7 @@ func TestEveryDrawIsValidAndEveryActionIsDrawn(t *testing.T) {
 			drawn[e.Do] = true
 		}
 	}
-	if len(drawn) != 12 {
+	if len(drawn) != 13 {
 		t.Errorf("only %v were drawn", drawn)
 	}
 }
@@ -34,7 +34,7 @@ func TestEveryDrawIsValidAndEveryActionIsDrawn(t *testing.T) {
 func TestFaultsCanBeLeftOut(t *testing.T) {
 	for seed := range uint64(100) {
 		w, err := workload.Parse(Draw(seed, []string{"crash", "pause"}))
-		if err != nil || w.Does(workload.Cut) || w.Does(workload.StallDisk) || w.Any(func(e *workload.Event) bool { return e.How == workload.Power }) {
+		if err != nil || w.Does(workload.StallDisk) || w.Any((*workload.Event).DropsPackets) {
 			t.Fatalf("seed %d needs root: %v", seed, err)
 		}
 	}

@@ -163,7 +163,7 @@ func (c *Conductor) undo(ctx context.Context, e *event, due history.Time) (func(
 	return func() bool { return undone.stages[workload.Done].await(ctx) }, nil
 }
 
-// fault imposes a pause, cut, slow_net, slow_sync, throttle or stall_disk.
+// fault imposes a pause, cut, lose_packets, slow_net, slow_sync, throttle or stall_disk.
 func (c *Conductor) fault(ctx context.Context, e *event) (func() bool, error) {
 	var lift sequel
 	var err error
@@ -172,7 +172,7 @@ func (c *Conductor) fault(ctx context.Context, e *event) (func() bool, error) {
 		err = e.target.each(
 			func(s *cluster.Server) error { lift.then(s.Pause()); return nil },
 			func(nodes []workload.Range) error { lift.then(c.Fleet.Pause(nodes)); return nil })
-	case workload.Cut:
+	case workload.Cut, workload.LosePackets:
 		err = c.cut(e, &lift)
 	case workload.SlowNet:
 		err = e.target.each(func(s *cluster.Server) error { lift.then(s.Slow(e.MbitS, e.NetDelay)); return nil }, nil)
@@ -204,11 +204,18 @@ func (c *Conductor) cut(e *event, lift *sequel) error {
 	if c.Firewall == nil {
 		return nil
 	}
-	mend, err := c.Firewall.Drop(e.target.spans(), e.from.spans(), e.OneWay)
+	mend, err := c.dropPackets(e)
 	if err == nil {
 		lift.add(mend)
 	}
 	return err
+}
+
+func (c *Conductor) dropPackets(e *event) (mend func() error, err error) {
+	if e.Do == workload.LosePackets {
+		return c.Firewall.DropSome(e.target.spans(), e.from.spans(), e.Percent, e.OverBytes)
+	}
+	return c.Firewall.Drop(e.target.spans(), e.from.spans(), e.OneWay)
 }
 
 // catchUp starts the clock of catchup_max_s, if the event's target has members. What it returns waits

@@ -65,7 +65,7 @@ func (c *Conductor) resolveWord(e *event, word string, k *cast) error {
 		return c.addFollower(e, k)
 	case workload.AllServers:
 		for _, s := range c.Cluster.Servers {
-			if s.Started() || e.Do == workload.Cut || e.Do == workload.SlowNet {
+			if s.Started() || len(e.From) > 0 || e.Do == workload.SlowNet {
 				k.addServer(s)
 			}
 		}

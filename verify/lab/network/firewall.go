@@ -1,6 +1,7 @@
 package network
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 )
 
 // A Firewall drops packets silently. Each fault is a table of its own, so faults may overlap and end
@@ -42,8 +44,31 @@ func NewFirewall() (*Firewall, error) {
 	return f, lift()
 }
 
+// A loss is what becomes of the packets between two sets of addresses.
+type loss struct {
+	target, from []Span
+	oneWay       bool       // Only what from sends to target.
+	only         []expr.Any // Which of those packets are dropped; nil for all.
+}
+
 // Drop loses what from sends to target, and what target sends to from unless oneWay is set.
 func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, err error) {
+	return f.impose(loss{target: target, from: from, oneWay: oneWay})
+}
+
+// DropSome loses, at random and each way, a share of the packets that are longer than overBytes with their headers.
+func (f *Firewall) DropSome(target, from []Span, percent float64, overBytes int) (lift func() error, err error) {
+	const length, draws = 2, 1_000_000 // The first is an offset in the IPv4 header.
+	return f.impose(loss{target: target, from: from, only: []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: length, Len: 2},
+		&expr.Cmp{Op: expr.CmpOpGt, Register: 1, Data: binary.BigEndian.AppendUint16(nil, uint16(overBytes))},
+		&expr.Numgen{Register: 1, Type: unix.NFT_NG_RANDOM, Modulus: draws},
+		&expr.Byteorder{SourceRegister: 1, DestRegister: 1, Op: expr.ByteorderHton, Len: 4, Size: 4}, // Cmp goes byte by byte.
+		&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: binary.BigEndian.AppendUint32(nil, uint32(percent/100*draws))},
+	}})
+}
+
+func (f *Firewall) impose(l loss) (lift func() error, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.tables++
@@ -52,7 +77,7 @@ func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, er
 	if f.machines != nil {
 		addRules = f.addMachineRules
 	}
-	if err := errors.Join(addRules(table, target, from, oneWay), f.conn.Flush()); err != nil {
+	if err := errors.Join(addRules(table, l), f.conn.Flush()); err != nil {
 		return nil, fmt.Errorf("add nftables rules: %w", err)
 	}
 	return func() error {
@@ -64,13 +89,13 @@ func (f *Firewall) Drop(target, from []Span, oneWay bool) (lift func() error, er
 }
 
 // addLoopbackRules drops packets as they arrive. A drop on the way out would be reported to the sender.
-func (f *Firewall) addLoopbackRules(table *nftables.Table, target, from []Span, oneWay bool) error {
+func (f *Firewall) addLoopbackRules(table *nftables.Table, l loss) error {
 	chain := f.addChain(table, "arriving", nftables.ChainHookInput)
-	targets, err1 := f.addSet(table, "target", target)
-	others, err2 := f.addSet(table, "from", from)
-	f.addRule(chain, expr.VerdictDrop, between(others, targets))
-	if !oneWay {
-		f.addRule(chain, expr.VerdictDrop, between(targets, others))
+	targets, err1 := f.addSet(table, "target", l.target)
+	others, err2 := f.addSet(table, "from", l.from)
+	f.addRule(chain, expr.VerdictDrop, between(others, targets), l.only)
+	if !l.oneWay {
+		f.addRule(chain, expr.VerdictDrop, between(targets, others), l.only)
 	}
 	return errors.Join(err1, err2)
 }

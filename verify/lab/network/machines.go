@@ -67,22 +67,29 @@ func (f *Firewall) locateNodes(spans []Span) []Span {
 
 // addMachineRules drops packets both as they arrive and as they leave, since the nodes' machines have no
 // rules of their own, and a killed server's resets would outrun those of the others.
-func (f *Firewall) addMachineRules(table *nftables.Table, target, from []Span, oneWay bool) error {
+//
+// A share of them must be drawn only once, and unseen by the sender. So that is done only on arrival, and what a server
+// sends to nodes is spared.
+func (f *Firewall) addMachineRules(table *nftables.Table, l loss) error {
 	const sourcePort, destinationPort = 0, 2 // Offsets in the TCP header.
-	targets, err1 := f.addSet(table, "target", f.locateNodes(target))
-	others, err2 := f.addSet(table, "from", f.locateNodes(from))
+	targets, err1 := f.addSet(table, "target", f.locateNodes(l.target))
+	others, err2 := f.addSet(table, "from", f.locateNodes(l.from))
 	machines, err3 := f.addSet(table, "machines", f.machineSpans())
 	first := f.machines[0].Port()
 	last := first + PortsPerServer - 2 // What passes from a relay to its own server is not between servers.
-	for name, hook := range map[string]*nftables.ChainHook{"arriving": nftables.ChainHookInput, "leaving": nftables.ChainHookOutput} {
+	hooks := map[string]*nftables.ChainHook{"arriving": nftables.ChainHookInput}
+	if l.only == nil {
+		hooks["leaving"] = nftables.ChainHookOutput
+	}
+	for name, hook := range hooks {
 		chain := f.addChain(table, name, hook)
 		for _, end := range []uint32{sourcePort, destinationPort} {
 			f.addRule(chain, expr.VerdictAccept, onPorts(end, first, first), between(machines, machines))
 		}
 		for _, end := range []uint32{sourcePort, destinationPort} {
-			f.addRule(chain, expr.VerdictDrop, onPorts(end, first, last), between(others, targets))
-			if !oneWay {
-				f.addRule(chain, expr.VerdictDrop, onPorts(end, first, last), between(targets, others))
+			f.addRule(chain, expr.VerdictDrop, onPorts(end, first, last), between(others, targets), l.only)
+			if !l.oneWay {
+				f.addRule(chain, expr.VerdictDrop, onPorts(end, first, last), between(targets, others), l.only)
 			}
 		}
 	}

@@ -32,17 +32,30 @@ filter add dev %[1]s parent 1: protocol ip u32 match ip %[5]s %[6]v flowid 1:%[2
 	for _, s := range servers {
 		queues += fmt.Sprintf("filter add dev lo ingress protocol ip u32 match ip dst %v action mirred egress redirect dev inbound\n", s.Addr())
 	}
-	if err := batch("ip", links); err != nil {
-		return err
+	err := batch("ip", links)
+	if err == nil {
+		err = batch("tc", queues)
 	}
-	return batch("tc", queues)
+	if err != nil {
+		return fmt.Errorf("narrow the servers' links: %w", err)
+	}
+	return nil
+}
+
+// LimitPackets makes loopback carry packets of at most mtu bytes, one by one. Its own are of 64 KB, so that to lose a
+// share of them would be unlike anything on a cable. It lasts as long as the private namespace, and needs ip.
+func LimitPackets(mtu int) error {
+	if err := batch("ip", fmt.Sprintf("link set lo mtu %d gso_max_segs 1\n", mtu)); err != nil {
+		return fmt.Errorf("limit the size of packets: %w", err)
+	}
+	return nil
 }
 
 func batch(program, commands string) error {
 	cmd := exec.Command(program, "-batch", "-")
 	cmd.Stdin = strings.NewReader(commands)
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("narrow the servers' links with %s: %w: %s", program, err, out)
+		return fmt.Errorf("%s: %w: %s", program, err, out)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A server receives both on connections that it accepts and on those that it makes.
@@ -93,6 +95,38 @@ func TestFirewall(t *testing.T) {
 	}
 }
 
+func TestSomePacketsAreLost(t *testing.T) {
+	if !Isolated() {
+		runIsolated(t)
+		return
+	}
+	if err := RaiseLoopback(); err != nil {
+		t.Fatal(err)
+	}
+	f, err := NewFirewall()
+	if err != nil {
+		t.Skip("no nftables:", err)
+	}
+	const headers, sent = 28, 2000
+	lift, err := f.DropSome([]Span{Nodes(1, 1)}, []Span{Nodes(5, 5)}, 30, 100+headers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ from, to, bytes, least, most int }{
+		{5, 1, 101, 1250, 1550}, // Seven standard deviations.
+		{1, 5, 101, 1250, 1550},
+		{5, 1, 100, sent, sent},
+		{6, 1, 101, sent, sent},
+	} {
+		if got := passing(t, c.from, c.to, sent, c.bytes); got < c.least || got > c.most {
+			t.Errorf("%+v: %d arrived", c, got)
+		}
+	}
+	if err := lift(); err != nil || passing(t, 5, 1, sent, 101) != sent {
+		t.Errorf("the loss was not lifted: %v", err)
+	}
+}
+
 func runIsolated(t *testing.T) {
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	Isolate(cmd)
@@ -104,8 +138,10 @@ func runIsolated(t *testing.T) {
 	}
 }
 
-// passes sends a datagram, which loopback delivers or drops before the write returns.
-func passes(t *testing.T, from, to int) bool {
+func passes(t *testing.T, from, to int) bool { return passing(t, from, to, 1, 1) == 1 }
+
+// passing sends datagrams and counts those that arrive. Loopback delivers or drops each before its write returns.
+func passing(t *testing.T, from, to, datagrams, bytes int) (arrived int) {
 	open := func(node int) *net.UDPConn {
 		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(Node(node), 0)))
 		if err != nil {
@@ -114,11 +150,29 @@ func passes(t *testing.T, from, to int) bool {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	receiver := open(to)
-	if _, err := open(from).WriteTo([]byte{1}, receiver.LocalAddr()); err != nil {
-		t.Errorf("the drop was not silent: %v", err)
+	sender, receiver := open(from), open(to)
+	const burst = 100 // As many as the receiver's buffer is sure to hold.
+	for ; datagrams > 0; datagrams -= burst {
+		for range min(burst, datagrams) {
+			if _, err := sender.WriteTo(make([]byte, bytes), receiver.LocalAddr()); err != nil {
+				t.Errorf("the drop was not silent: %v", err)
+			}
+		}
+		arrived += drain(receiver)
 	}
-	receiver.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
-	_, err := receiver.Read(make([]byte, 1))
-	return err == nil
+	return arrived
+}
+
+// drain counts the datagrams that are waiting.
+func drain(conn *net.UDPConn) (count int) {
+	raw, _ := conn.SyscallConn()
+	raw.Control(func(fd uintptr) {
+		for {
+			if _, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_DONTWAIT); err != nil {
+				return
+			}
+			count++
+		}
+	})
+	return count
 }

@@ -76,7 +76,7 @@ func (w *Workload) nodeWords(target []string) (groups []string) {
 func (w *Workload) CheckApart() error {
 	for _, e := range w.Timeline {
 		someNodes := slices.ContainsFunc(w.nodeWords(e.From), func(word string) bool { return word != AllNodes })
-		if e.Do == Cut && (len(w.nodeWords(e.Target)) > 0 || someNodes) {
+		if len(e.From) > 0 && (len(w.nodeWords(e.Target)) > 0 || someNodes) {
 			return &Error{e.Line, "nodes share their machine's address, so on many machines only servers can be cut, from servers or from all nodes"}
 		}
 	}
@@ -84,13 +84,13 @@ func (w *Workload) CheckApart() error {
 	return err
 }
 
-// DropsServersPackets reports whether a cut or a loss of power may befall a server.
+// DropsServersPackets reports whether a cut, or a loss of packets or of power, may befall a server.
 func (w *Workload) DropsServersPackets() bool {
 	isNoGroup := func(word string) bool {
 		_, group := w.NodesNamed(word)
 		return !group
 	}
 	return w.Any(func(e *Event) bool {
-		return (e.Do == Cut || e.How == Power) && slices.ContainsFunc(e.Target, isNoGroup)
+		return e.DropsPackets() && slices.ContainsFunc(e.Target, isNoGroup)
 	})
 }

@@ -217,11 +217,11 @@ func parseEvent(index int, v value) *Event {
 
 func parseAction(e *Event, f *fields) {
 	switch e.Do {
-	case Kill, Start, CopyDisk, Pause, Cut, SlowNet, StallDisk, SlowSync, Throttle, Drain:
+	case Kill, Start, CopyDisk, Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Drain:
 		e.Target = parseTarget(f.required("target"))
 	}
 	switch e.Do {
-	case Pause, Cut, SlowNet, StallDisk, SlowSync, Throttle, SetLoad:
+	case Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, SetLoad:
 		e.For = f.optional("for_s").duration(time.Microsecond, forever)
 	}
 	switch e.Do {
@@ -234,6 +234,10 @@ func parseAction(e *Event, f *fields) {
 		e.Disk = f.optional("disk").oneOf(DiskKept, DiskEmpty, DiskCopy)
 	case Cut:
 		e.From, e.OneWay = parseTarget(f.required("from")), f.optional("one_way").flag()
+	case LosePackets:
+		e.From = parseTarget(f.required("from"))
+		e.Percent = f.required("percent").number(0.001, 100)
+		e.OverBytes = f.optional("over_bytes").integer(0, jumboMTU-1)
 	case SlowNet:
 		e.MbitS, e.NetDelay = f.optional("mbit_s").number(0.001, 1e9), f.optional("delay_ms").duration(0, forever)
 	case SlowSync:

@@ -85,7 +85,7 @@ func (w *Workload) follows(e, cause *Event) bool {
 // keyword, a group, a server or an id, in that order.
 func (p *parser) checkWord(w *Workload, e *Event, word string) {
 	_, nodes := w.NodesNamed(word)
-	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, SlowNet, StallDisk, SlowSync, Throttle}, e.Do)
+	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, LosePackets, SlowNet, StallDisk, SlowSync, Throttle}, e.Do)
 	other := w.Event(word)
 	switch {
 	case word == Rest:

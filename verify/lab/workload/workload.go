@@ -91,6 +91,7 @@ const (
 	CopyDisk    Action = "copy_disk"
 	Pause       Action = "pause"
 	Cut         Action = "cut"
+	LosePackets Action = "lose_packets"
 	SlowNet     Action = "slow_net"
 	StallDisk   Action = "stall_disk"
 	SlowSync    Action = "slow_sync"
@@ -159,6 +160,8 @@ type Event struct {
 	How          string
 	Disk         string
 	OneWay       bool
+	Percent      float64 // Of the packets that are longer than OverBytes.
+	OverBytes    int
 	MbitS        float64 // Zero is no cap.
 	NetDelay     time.Duration
 	SyncDelay    time.Duration
@@ -179,6 +182,23 @@ func (e *Event) Label() string {
 		return e.ID
 	}
 	return string(e.Do) + "@" + strconv.Itoa(e.Line)
+}
+
+// DropsPackets reports whether the event needs a firewall.
+func (e *Event) DropsPackets() bool { return e.Do == Cut || e.Do == LosePackets || e.How == Power }
+
+// The sizes of Ethernet's packets, and of its jumbo frames.
+const usualMTU, jumboMTU = 1500, 9000
+
+// MTU is the size of packet on which the timeline's lose_packets are to act, or zero if it has none.
+func (w *Workload) MTU() int {
+	switch {
+	case w.Any(func(e *Event) bool { return e.OverBytes >= usualMTU }):
+		return jumboMTU
+	case w.Does(LosePackets):
+		return usualMTU
+	}
+	return 0
 }
 
 // Event returns the event with that id, or nil.

@@ -220,3 +220,13 @@ The story is `minority`, in which the call reaches the majority after 0.5 s.
 
 Found by reading, in the code that let nodes spread, and before any release. If the last known leader had left the configuration just as a third session opened, the node
 read the id of a server that was not there. The story is the last in `holder/testdata/spread`.
+
+## A slow copy of an accept won shards that nobody heard of
+
+**How it showed.** In the [simulated squeezes](squeezes.md), a few nodes' shards stayed unled for a ttl after all else was calm, though the log had granted them.
+
+**Cause.** One copy of an accept reached a new leader before that had invited the node, and won nothing. The other copy was still in a relay's queue, and won the shards once they were
+invited again. Its answer came while the node's next accept was open, so the node left the grants for that one to find, as it would for an acquire. But an accept is told only of what its own copies won.
+
+**Fix.** The node releases such a grant. The story is `late_accept`. If the late answer is lost too, a node that renews by heartbeats finds the grant by the sum of its tokens, and one that
+renews by name leaves it to run out.

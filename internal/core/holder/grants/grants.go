@@ -247,15 +247,20 @@ func (b *Broker) GiveToWaiters(now mono.Instant, l leases.Lease) {
 	b.finishWaiters(now, a, nil)
 }
 
-// AnsweredLate gives back what was granted to a call that had ended. If a shard is being sought again,
-// the new call will find its grant.
+// AnsweredLate gives back what was granted to a call that had ended. If the shard is being acquired again,
+// the new call will find its grant. A new accept would not, since it is told only of what its own copies have won.
 func (b *Broker) AnsweredLate(now mono.Instant, call *pb.Call, answer *pb.Answer) {
 	for shard, token := range Won(call, answer) {
 		l := leases.Lease{Shard: shard, Token: leases.Token(token)}
-		if _, renewing := b.book.Find(l.Token); l.Token != 0 && !renewing && b.acquiring[shard] == nil {
+		if _, renewing := b.book.Find(l.Token); l.Token != 0 && !renewing && !b.asking(shard) {
 			b.Release(now, l)
 		}
 	}
+}
+
+func (b *Broker) asking(shard string) bool {
+	a := b.acquiring[shard]
+	return a != nil && calls.PurposeOf(a.call) == calls.ToAcquire
 }
 
 // Release gives a token back, however long that takes. If it is refused, heartbeats find the lease as an orphan.

@@ -11,6 +11,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 )
 
@@ -19,8 +21,9 @@ const (
 	dataDir       = "data"
 	spareDir      = "spare"
 	walDir        = "data/pg_wal"
-	historyFile   = "data/reigns"
 	standbyFile   = "data/standby.signal"
+	controlFile   = "data/global/pg_control"
+	charterFile   = "charter"
 	promiseFile   = "promise"
 	roleFile      = "role.conf"
 	rewindingFile = "rewinding"
@@ -62,6 +65,16 @@ func following(p primary) role {
 	return role(fmt.Sprintf(followingForm, host, port, p.token))
 }
 
+var quorumOfARole = regexp.MustCompile(`^(nobody|ANY 1 \(reign_\d+\))$`)
+
+// checkQuorum refuses a synchronous_standby_names that no role has. A primary with it could commit alone.
+func checkQuorum(setting string) error {
+	if !quorumOfARole.MatchString(setting) {
+		return fmt.Errorf("synchronous_standby_names is %q: nothing may override %s, not even alter system", setting, roleFile)
+	}
+	return nil
+}
+
 func (r role) save() error { return replace(roleFile, []byte(r)) }
 
 func (r role) isSaved() bool {
@@ -82,36 +95,16 @@ func (n *node) initialize(ctx context.Context) error {
 		replace("data/postgresql.conf", append(conf, settings...)),
 		replace("data/pg_hba.conf", []byte("host all,replication all 127.0.0.0/8 trust\n")),
 		sealed.save(),
-		save(historyFile, history{{}}),
 	)
-}
-
-func loadHistory() (h history, err error) {
-	text, err := os.ReadFile(historyFile)
-	if err != nil {
-		return nil, err
-	}
-	return parseHistory(text)
-}
-
-func parseHistory(text []byte) (h history, err error) {
-	if json.Unmarshal(text, &h) != nil || len(h) == 0 {
-		return nil, fmt.Errorf("%q is not a history", text)
-	}
-	return h, nil
 }
 
 // promised is the token of this node's latest promise, or zero.
 func promised() (uint64, error) {
-	text, err := os.ReadFile(promiseFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
 	var p promise
-	err = json.Unmarshal(text, &p)
-	return p.Token, err
+	if err := load(promiseFile, &p); !errors.Is(err, fs.ErrNotExist) {
+		return p.Token, err
+	}
+	return 0, nil
 }
 
 // timelineFile is what PostgreSQL writes, or fetches, before it has any WAL of a timeline.
@@ -119,6 +112,24 @@ func timelineFile(timeline int) string { return fmt.Sprintf("%s/%08X.history", w
 
 // errUnknownData means that no position describes the data. Such a node promises nothing until it has been cloned.
 var errUnknownData = errors.New("the data must be cloned")
+
+// latestTimeline is the text of the newest such file. The first timeline has none until a node is promoted from it.
+func latestTimeline() (string, error) {
+	files, _ := filepath.Glob(walDir + "/*.history") // The pattern is well formed.
+	if len(files) == 0 {
+		return "", nil
+	}
+	text, err := os.ReadFile(slices.Max(files))
+	return string(text), err
+}
+
+func loadHistory() (history, error) {
+	text, err := latestTimeline()
+	if err != nil {
+		return nil, err
+	}
+	return parseHistory(text)
+}
 
 // knownHistory is the history, provided that the data is what it says.
 func knownHistory() (history, error) {
@@ -128,17 +139,23 @@ func knownHistory() (history, error) {
 		return nil, fmt.Errorf("%w: a rewind did not finish", errUnknownData)
 	case !exists(dataDir):
 		return nil, fmt.Errorf("%w: there is none", errUnknownData)
-	case err != nil:
-		return nil, err
-	case exists(timelineFile(h.timeline() + 1)):
-		return nil, fmt.Errorf("%w: timeline %d is of a promotion that has no token", errUnknownData, h.timeline()+1)
+	case errors.Is(err, errNoToken):
+		return nil, fmt.Errorf("%w: %w", errUnknownData, err)
 	}
-	return h, nil
+	return h, err
 }
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func load(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
 }
 
 func save(path string, v any) error {
@@ -162,6 +179,19 @@ func replace(path string, text []byte) error {
 		return err
 	}
 	return syncPath(filepath.Dir(path))
+}
+
+// remove returns once the files, which are of one directory, are gone whenever the machine fails.
+func remove(paths ...string) error {
+	for _, path := range paths {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return syncPath(filepath.Dir(paths[0]))
 }
 
 func syncPath(path string) error {

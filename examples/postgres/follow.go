@@ -11,8 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
+
+	pb "tenure/api/tenure/v1"
 )
 
 // patience is how long a node waits for another to take its part, before it logs why not or does without.
@@ -40,10 +41,12 @@ func (p primary) history(ctx context.Context) (h history, why error) {
 // reigning is the history of a primary that leads under its token now.
 func (p primary) reigning(ctx context.Context, s *session) (history, error) {
 	var text string
-	if err := s.ask(ctx, "select pg_read_file('reigns') where not pg_is_in_recovery()", &text); err != nil {
+	const query = `select pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history')
+		where not pg_is_in_recovery()`
+	if err := s.ask(ctx, query, &text); err != nil {
 		return nil, fmt.Errorf("ask %s for its history: %w", p.name, err)
 	}
-	h, err := parseHistory([]byte(text))
+	h, err := parseHistory(text)
 	if err == nil && h.last().Token != p.token {
 		return nil, fmt.Errorf("%s leads under token %d, not %d", p.name, h.last().Token, p.token)
 	}
@@ -51,7 +54,7 @@ func (p primary) reigning(ctx context.Context, s *session) (history, error) {
 }
 
 // follow makes this node a standby of p, by the cheapest route that is safe. Its acknowledgements count once it
-// connects under p's token, so by then its WAL must be a prefix of p's, and its history p's own.
+// connects under p's token, so by then its WAL must be a prefix of p's.
 func (n *node) follow(ctx context.Context, p primary) error {
 	if last, err := promised(); err != nil || p.token < last {
 		return err // Our news of the lease is old.
@@ -62,7 +65,7 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if following(p).isSaved() {
 		return n.keepFollowing(ctx, p)
 	}
-	ours, at, err := n.seal(ctx, p.token)
+	ours, at, err := n.seal(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -74,10 +77,7 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	case byCloning:
 		return n.clone(ctx, p, fmt.Errorf("the reign of token %d came to nothing, and its timeline has been used again", at.Reign))
 	case byRewinding:
-		return n.rewind(ctx, p, ours)
-	}
-	if err := save(historyFile, theirs); err != nil {
-		return err
+		return n.rewind(ctx, p, ours, theirs)
 	}
 	if err := n.assume(following(p)); err != nil {
 		return err
@@ -91,25 +91,39 @@ func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	if err := n.start(ctx); err != nil {
 		return err
 	}
-	var replayed string
-	const starved = `select pg_last_wal_replay_lsn()::text from pg_stat_activity
+	var replayed lsn
+	const starved = `select pg_last_wal_replay_lsn() - '0/0' from pg_stat_activity
 		where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval'`
 	if ask(ctx, n.Address, starved, &replayed) != nil {
 		return nil // It is streaming, replaying or starting.
 	}
-	// A segment's name is its timeline, in eight digits, and then its number.
-	err := ask(ctx, p.address, fmt.Sprintf(`select from pg_ls_waldir() where name ~ '^[0-9A-F]{24}$'
-		having min(substr(name, 9)) > substr(pg_walfile_name('%s'::pg_lsn + 1), 9)`, replayed))
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil
-	} else if err != nil {
-		return err
+	err := p.hasWAL(ctx, replayed)
+	if errors.Is(err, errWALGone) {
+		return n.clone(ctx, p, err)
 	}
-	return n.clone(ctx, p, fmt.Errorf("the primary no longer has the WAL from %s", replayed))
+	return err
+}
+
+var errWALGone = errors.New("the primary no longer has the WAL")
+
+// hasWAL fails with errWALGone if a standby could not stream from there.
+func (p primary) hasWAL(ctx context.Context, from lsn) error {
+	var kept bool
+	// A segment's name is its timeline, in eight digits, and then its number.
+	err := ask(ctx, p.address, fmt.Sprintf(`select min(substr(name, 9)) <= substr(pg_walfile_name('0/1'::pg_lsn + %d), 9)
+		from pg_ls_waldir() where name ~ '^[0-9A-F]{24}$'`, from), &kept)
+	if err == nil && !kept {
+		return fmt.Errorf("%w from %X/%X", errWALGone, from>>32, uint32(from))
+	}
+	return err
 }
 
 // rewind takes back the WAL that this node has and p lacks, none of which was committed.
-func (n *node) rewind(ctx context.Context, p primary, ours history) error {
+func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) error {
+	fork := theirs[len(ours)].Start
+	if err := p.hasWAL(ctx, fork); errors.Is(err, errWALGone) {
+		return n.clone(ctx, p, err)
+	}
 	if !n.thirdFollows(ctx, p) {
 		return n.clone(ctx, p, errors.New("a rewind could leave only one node whole"))
 	}
@@ -138,7 +152,10 @@ func (n *node) rewind(ctx context.Context, p primary, ours history) error {
 		return err
 	}
 	// The history is copied with everything else, unless pg_rewind has seen nothing to do.
-	if err := p.isSourceOf(ctx, historyFile); err != nil {
+	if h, err := loadHistory(); err != nil || !slices.Equal(h, theirs) {
+		return errors.Join(err, fmt.Errorf("pg_rewind has left the history %v, and the primary's is %v", h, theirs))
+	}
+	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
 	if err := n.startFollowing(ctx, p); err != nil {
@@ -149,12 +166,18 @@ func (n *node) rewind(ctx context.Context, p primary, ours history) error {
 		if !n.running() {
 			return false, errNotRunning
 		}
-		return local.ask(ctx, "select") == nil, nil
+		if local.ask(ctx, "select") == nil {
+			return true, nil
+		}
+		if err := p.hasWAL(ctx, fork); errors.Is(err, errWALGone) {
+			return false, err
+		}
+		return false, nil
 	})
 	if err != nil {
 		return err
 	}
-	return endRewinding()
+	return remove(rewindingFile)
 }
 
 // thirdFollows reports whether the node that is neither we nor p is a standby of p, or soon becomes one. Only then
@@ -171,34 +194,33 @@ func (n *node) thirdFollows(ctx context.Context, p primary) bool {
 	}) == nil
 }
 
-func endRewinding() error {
-	if err := os.RemoveAll(rewindingFile); err != nil {
-		return err
-	}
-	return syncPath(".")
-}
-
-// clone copies p afresh. The old data serves until the new is whole and known to be of p's reign, and is then
+// clone copies p afresh. The old data is kept until the new is whole and known to be of p's reign, and is then
 // set aside until the next clone, in case somebody wants rows that were never committed.
+//
+// The node will vouch for the copy, so that must have every commit that the node has ever acknowledged.
 func (n *node) clone(ctx context.Context, p primary, why error) error {
+	// So p must not have been deposed. A watch may be late, and a new disk has no promise to say so.
+	if _, err := n.leases.Check(ctx, &pb.CheckRequest{Shard: n.shard, Token: p.token}); err != nil {
+		return fmt.Errorf("confirm token %d: %w", p.token, err)
+	}
 	if _, err := p.history(ctx); err != nil {
 		return err
 	}
 	slog.Warn("cloning", "primary", p.name, "token", p.token, "because", why)
+	// And the node must have sent its last acknowledgement before the copying begins.
+	if err := sealed.save(); err != nil {
+		return err
+	}
+	if err := n.halt(ctx, killed); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(spareDir); err != nil {
 		return err
 	}
 	if err := n.tool(ctx, "pg_basebackup", "--dbname", conninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {
 		return err
 	}
-	if err := p.isSourceOf(ctx, spareDir+"/reigns"); err != nil {
-		return err
-	}
-	if err := n.halt(ctx, killed); err != nil {
-		return err
-	}
-	// The copy must never be started as a standby of an earlier primary.
-	if err := sealed.save(); err != nil {
+	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
 	var swap uint
@@ -211,25 +233,18 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := syncPath("."); err != nil {
 		return err
 	}
-	if err := endRewinding(); err != nil {
+	if err := remove(rewindingFile); err != nil {
 		return err
 	}
 	return n.follow(ctx, p)
 }
 
-// isSourceOf checks a copy that has just been made of p. A node leads only once under a token, so if the copy
-// has p's history, and p leads still, all of it is of p's reign.
-func (p primary) isSourceOf(ctx context.Context, copiedHistory string) error {
-	text, err := os.ReadFile(copiedHistory)
-	if err != nil {
-		return err
-	}
-	if h, err := parseHistory(text); err != nil || h.last().Token != p.token {
-		return fmt.Errorf("the copy's history is %s, which does not end with token %d", text, p.token)
-	}
+// stillReigns checks a copy that has just been made of p. A node leads only once under a token, so if p led before
+// the copying and leads still, all of the copy is of p's reign.
+func (p primary) stillReigns(ctx context.Context) error {
 	s := session{address: p.address}
 	defer s.close()
-	_, err = p.reigning(ctx, &s)
+	_, err := p.reigning(ctx, &s)
 	return err
 }
 

@@ -4,7 +4,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 // An lsn is a place in the WAL, counted in bytes.
@@ -12,8 +15,8 @@ type lsn uint64
 
 // A reign is one promotion: the token that it was made under, and where its WAL begins.
 type reign struct {
-	Token uint64 `json:"token"`
-	Start lsn    `json:"start"`
+	Token uint64
+	Start lsn
 }
 
 // A history is the reigns that a WAL has passed through, and perhaps some that it has yet to reach. The first
@@ -25,6 +28,36 @@ type history []reign
 
 func (h history) last() reign   { return h[len(h)-1] }
 func (h history) timeline() int { return len(h) }
+
+// A history is kept in PostgreSQL's own file for the latest timeline, as a comment before each of its lines:
+//
+//	# reign of token 12 from 50331808
+//	1	0/30000A0	no recovery target specified
+//
+// A node adds the comment before it is promoted. PostgreSQL copies it into the next timeline's file, and a standby
+// fetches that before any WAL of the timeline. So WAL never gets anywhere ahead of its token, whatever way it takes.
+const reignForm = "# reign of token %d from %d\n"
+
+func (r reign) comment() string { return fmt.Sprintf(reignForm, r.Token, r.Start) }
+
+var errNoToken = errors.New("is of a promotion that has no token")
+
+// parseHistory reads a timeline's file. A comment that no line follows is a reign that may have begun.
+func parseHistory(text string) (history, error) {
+	h, timeline := history{{}}, 1
+	for line := range strings.Lines(text) {
+		var r reign
+		if _, err := fmt.Sscanf(line, reignForm, &r.Token, &r.Start); err == nil {
+			h = append(h, r)
+		} else if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
+			timeline++
+		}
+		if timeline > h.timeline() {
+			return nil, fmt.Errorf("timeline %d %w", timeline, errNoToken)
+		}
+	}
+	return h, nil
+}
 
 // reached is the reigns of which a WAL that ends there has a record.
 func (h history) reached(end lsn) history {
@@ -50,6 +83,7 @@ func (p position) covers(q position) bool {
 // one, and how much WAL it had by then.
 type promise struct {
 	Token uint64 `json:"token"`
+	To    string `json:"to"` // The holder's address. Were the nodes given different Tenures, two might have one token.
 	position
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"testing"
 )
@@ -12,6 +13,24 @@ func TestAReignIsReachedWithItsFirstRecord(t *testing.T) {
 	for end, reigns := range map[lsn]int{50: 1, 100: 1, 101: 2, 200: 2, 201: 3} {
 		if got := h.reached(end); !slices.Equal(got, h[:reigns]) {
 			t.Errorf("a WAL that ends at %d has reached %v", end, got)
+		}
+	}
+}
+
+func TestAHistoryIsReadFromATimelinesFile(t *testing.T) {
+	const promoted = "\n1\t0/64\tno recovery target specified\n"
+	h := history{{}, {Token: 5, Start: 100}, {Token: 9, Start: 200}}
+	for text, want := range map[string]history{
+		"":                        h[:1],
+		h[1].comment():            h[:2],
+		h[1].comment() + promoted: h[:2],
+		h[1].comment() + promoted + h[2].comment(): h,
+		promoted:                             nil,
+		promoted + h[1].comment():            nil,
+		h[1].comment() + promoted + promoted: nil,
+	} {
+		if got, err := parseHistory(text); !slices.Equal(got, want) || errors.Is(err, errNoToken) != (want == nil) {
+			t.Errorf("%q is %v, %v", text, got, err)
 		}
 	}
 }

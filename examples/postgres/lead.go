@@ -21,8 +21,13 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	var end lsn
-	const query = "select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' where pg_is_in_recovery()"
-	if err := ask(ctx, n.Address, query, &end); err != nil {
+	var quorum string
+	const query = `select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
+		current_setting('synchronous_standby_names') where pg_is_in_recovery()`
+	if err := ask(ctx, n.Address, query, &end, &quorum); err != nil {
+		return 0, err
+	}
+	if err := checkQuorum(quorum); err != nil {
 		return 0, err
 	}
 	const lsnBits = 50 // A pebibyte of WAL.
@@ -59,7 +64,7 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		} else if token <= last {
 			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last)
 		}
-		h, ours, err := n.seal(ctx, token)
+		h, ours, err := n.seal(ctx, primary{address: n.Address, token: token})
 		if err != nil {
 			return err
 		}
@@ -69,7 +74,7 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		if !slices.ContainsFunc(theirs, ours.covers) {
 			return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours, theirs)
 		}
-		return n.beginReign(ctx, append(h, reign{Token: token, Start: ours.End}))
+		return n.beginReign(ctx, h, reign{Token: token, Start: ours.End})
 	})
 }
 
@@ -84,7 +89,10 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position
 			err := until(ctx, func() (bool, error) {
 				var text string
 				err := peer.ask(ctx, "select pg_read_file('../"+promiseFile+"', 0, 1024, true)", &text)
-				return err == nil && json.Unmarshal([]byte(text), &p) == nil && p.Token == token, nil
+				if err != nil || json.Unmarshal([]byte(text), &p) != nil {
+					return false, nil
+				}
+				return p.Token == token && p.To == n.Address, nil
 			})
 			if err == nil {
 				promises <- p.position
@@ -94,16 +102,20 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position
 	return promises
 }
 
-func (n *node) beginReign(ctx context.Context, h history) error {
-	if err := save(historyFile, h); err != nil {
+func (n *node) beginReign(ctx context.Context, h history, r reign) error {
+	past, err := latestTimeline()
+	if err != nil {
 		return err
 	}
-	if err := n.assume(leading(h.last().Token)); err != nil {
+	if err := replace(timelineFile(h.timeline()), []byte(past+r.comment())); err != nil {
+		return err
+	}
+	if err := n.assume(leading(r.Token)); err != nil {
 		return err
 	}
 	local := session{address: n.Address}
 	defer local.close()
-	err := local.ask(ctx, "select from pg_promote(wait => false)")
+	err = local.ask(ctx, "select from pg_promote(wait => false)")
 	if err == nil {
 		err = until(ctx, func() (promoted bool, err error) {
 			err = local.ask(ctx, "select not pg_is_in_recovery()", &promoted)
@@ -117,9 +129,13 @@ func (n *node) beginReign(ctx context.Context, h history) error {
 	return nil
 }
 
-// check fails if the primary does not answer. That it has died is for monitor to say.
+// check fails if the primary does not answer, or commits alone. That it has died is for monitor to say.
 func (n *node) check(ctx context.Context) error {
-	return ask(ctx, n.Address, "select where not pg_is_in_recovery()")
+	var quorum string
+	if err := ask(ctx, n.Address, "select current_setting('synchronous_standby_names') where not pg_is_in_recovery()", &quorum); err != nil {
+		return err
+	}
+	return checkQuorum(quorum)
 }
 
 // mayLead is false only if no process of the server can write. PostgreSQL removes the file before any does.

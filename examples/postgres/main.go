@@ -3,12 +3,12 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks.
 //
-// README.md says why no committed row can be lost. The rules are in history.go, and the steps that keep them in
-// seal.go, lead.go and follow.go. A node's directory has:
+// README.md says why no committed row can be lost. The rules are in charter.go and history.go, and the steps that keep
+// them in seal.go, lead.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
-//	data/reigns    the history of its WAL
 //	spare/         a clone that is being made, or the data that one has replaced
+//	charter        the shard, the database and the members that this node belongs to
 //	promise        the latest that this node has made
 //	role.conf      whom it follows, or whose acknowledgements it needs
 //	rewinding      if present, pg_rewind may have left the data in pieces
@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	pb "tenure/api/tenure/v1"
 )
 
 // A node is the settings of one. Hooks are given them in their environment.
@@ -33,6 +35,10 @@ type node struct {
 	Address string   `env:"ADDRESS" help:"Where its PostgreSQL listens, as HOST:PORT."`
 	Peers   []string `env:"PEERS" help:"The addresses of the other two."`
 	Bin     string   `env:"PGBIN" default:"/usr/lib/postgresql/15/bin" help:"Where PostgreSQL's programs are."`
+
+	// Hooks do without these.
+	shard  string
+	leases pb.LeaseServiceClient
 }
 
 type commands struct {

@@ -22,7 +22,7 @@ import (
 const tendEvery = 500 * time.Millisecond
 
 type runCommand struct {
-	Shard       string        `env:"SHARD" default:"postgres" help:"The name of the lease."`
+	Shard       string        `env:"SHARD" default:"postgres" help:"The name of the lease. Each database needs its own."`
 	TTL         time.Duration `env:"TENURE_TTL" default:"2s" help:"How long commits stop if the primary's machine dies."`
 	PromoteTime time.Duration `env:"PROMOTE_TIME" default:"1m" help:"The longest that a standby takes to replay what it has received."`
 	Servers     []string      `env:"TENURE_SERVERS" required:"" help:"Tenure's servers."`
@@ -31,31 +31,32 @@ type runCommand struct {
 
 // run ends when hold has, which gives up the lease first.
 func (c *runCommand) run(ctx context.Context, n *node) error {
-	// Two nodes are taken for a majority, so there must be three.
-	if n.Name == "" || n.Address == "" || len(n.Peers) != 2 {
-		return errors.New("give --node, --address, and the two other addresses as --peers")
-	}
-	if !exists(roleFile) {
-		if err := sealed.save(); err != nil {
-			return err
-		}
+	ours, err := n.ownCharter(c.Shard)
+	if err != nil {
+		return err
 	}
 	conn, err := c.dial()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	hold, err := c.hold(ctx, n)
-	if err != nil {
+	n.shard, n.leases = c.Shard, pb.NewLeaseServiceClient(conn)
+	// Until it has been admitted, the node hears of no holder and has no hold. So nothing else would end a primary that was left.
+	if err := errors.Join(n.silence(ctx, killed, mayLead), ours.sign()); err != nil {
 		return err
 	}
-	holding, held := context.WithCancel(context.Background())
+
+	running, stop := context.WithCancel(context.Background())
+	holders := make(chan primary)
 	var tending sync.WaitGroup
-	tending.Go(func() { n.tend(holding, c.watch(holding, conn)) })
-	err = hold.Run()
-	held()
+	tending.Go(func() { n.tend(running, holders) })
+	if err = n.seekAdmission(ctx, conn, ours); err == nil {
+		go c.watch(running, conn, holders)
+		err = c.hold(ctx, n)
+	}
+	stop()
 	tending.Wait()
-	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil
 	}
 	return errors.Join(err, n.halt(context.Background(), fast))
@@ -71,10 +72,10 @@ func (c *runCommand) dial() (_ *client.Conn, err error) {
 	return client.Dial(cluster)
 }
 
-func (c *runCommand) hold(ctx context.Context, n *node) (*exec.Cmd, error) {
+func (c *runCommand) hold(ctx context.Context, n *node) error {
 	self, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// A fifth of the ttl for a clean shutdown and a fifth for a kill leave the rest for renewing.
 	hookTime := (c.TTL / 5).String()
@@ -90,12 +91,11 @@ func (c *runCommand) hold(ctx context.Context, n *node) (*exec.Cmd, error) {
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // A node that cannot seal should not stand.
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	return cmd, nil
+	return cmd.Run()
 }
 
 // watch yields the holder whenever that changes, and nobody when the shard falls vacant.
-func (c *runCommand) watch(ctx context.Context, conn *client.Conn) <-chan primary {
-	holders := make(chan primary)
+func (c *runCommand) watch(ctx context.Context, conn *client.Conn, holders chan<- primary) {
 	tell := func(l *pb.Lease) {
 		if l.GetShard() != c.Shard {
 			return
@@ -105,7 +105,7 @@ func (c *runCommand) watch(ctx context.Context, conn *client.Conn) <-chan primar
 		case <-ctx.Done():
 		}
 	}
-	go until(ctx, func() (bool, error) {
+	_ = until(ctx, func() (bool, error) { // Only ctx ends it.
 		err := conn.Watch(ctx, c.Shard, 0, func(news *pb.WatchResponse) error {
 			for _, l := range news.Holders {
 				tell(l)
@@ -120,7 +120,6 @@ func (c *runCommand) watch(ctx context.Context, conn *client.Conn) <-chan primar
 		}
 		return false, nil
 	})
-	return holders
 }
 
 // tend keeps the node in step with the lease. Whatever it is doing for one holder is dropped for the next.
@@ -156,7 +155,7 @@ func (n *node) tendUnder(ctx context.Context, holder primary) {
 }
 
 func (n *node) step(ctx context.Context, holder primary) error {
-	if holder.name != "" && holder.name != n.Name {
+	if holder.name != "" && holder.address != n.Address {
 		return exclusively(ctx, func() error { return n.follow(ctx, holder) })
 	}
 	if n.running() {

@@ -10,9 +10,9 @@ import (
 	"strings"
 )
 
-// seal ends this node's part in every reign before token, and only then promises, with the WAL that it is left with.
+// seal ends this node's part in every reign before p's, and only then promises, with the WAL that it is left with.
 // It returns the history of that WAL, all of it reached.
-func (n *node) seal(ctx context.Context, token uint64) (history, position, error) {
+func (n *node) seal(ctx context.Context, p primary) (history, position, error) {
 	if mayLead() {
 		if err := n.halt(ctx, killed); err != nil {
 			return nil, position{}, err
@@ -31,10 +31,10 @@ func (n *node) seal(ctx context.Context, token uint64) (history, position, error
 		if err := n.forgetLast(ctx, h); err != nil {
 			return nil, position{}, err
 		}
-		return n.seal(ctx, token)
+		return n.seal(ctx, p)
 	}
 	at := position{Reign: h.last().Token, End: end}
-	return h, at, save(promiseFile, promise{Token: token, position: at})
+	return h, at, save(promiseFile, promise{Token: p.token, To: p.address, position: at})
 }
 
 // drain stops the standby following, and returns the end of its WAL once it has replayed it all.
@@ -75,16 +75,20 @@ func (n *node) forgetLast(ctx context.Context, h history) error {
 	if err := n.halt(ctx, fast); err != nil {
 		return err
 	}
-	files, _ := filepath.Glob(fmt.Sprintf("%s/%08X*", walDir, h.timeline())) // The pattern is well formed.
-	for _, file := range files {
-		if err := os.Remove(file); err != nil {
-			return err
-		}
-	}
-	if err := syncPath(walDir); err != nil {
+	// The WAL goes first, so that none is ever left without its token.
+	segments, _ := filepath.Glob(fmt.Sprintf("%s/%08X[0-9A-F]*", walDir, h.timeline())) // The pattern is well formed.
+	if err := remove(segments...); err != nil {
 		return err
 	}
-	return save(historyFile, h[:len(h)-1])
+	if err := remove(timelineFile(h.timeline())); err != nil {
+		return err
+	}
+	past, err := latestTimeline()
+	if err != nil {
+		return err
+	}
+	// The comment is here too if the reign was to be this node's own.
+	return replace(timelineFile(h.timeline()-1), []byte(strings.TrimSuffix(past, h.last().comment())))
 }
 
 // removeShadows is for a server that is not running. A standby streams a new timeline from the start of the segment

@@ -71,6 +71,12 @@ func (n *node) start(ctx context.Context) error {
 	if err := removeShadows(h); err != nil {
 		return err
 	}
+	// Its reign is over. Were it promoted by hand in that role, standbys that have not heard so would acknowledge.
+	if leading(h.last().Token).isSaved() {
+		if err := sealed.save(); err != nil {
+			return err
+		}
+	}
 	if err := replace(standbyFile, nil); err != nil {
 		return err
 	}

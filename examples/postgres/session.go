@@ -3,10 +3,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,16 +26,34 @@ func conninfo(address string) string {
 }
 
 // A session is a connection to one server, which is made when it is needed and again when it has broken.
+// It is made only with a server that has our charter, so no promise, history or copy is ever taken from a stranger.
 type session struct {
 	address string
 	conn    *pgx.Conn
 }
 
-func (s *session) connect(ctx context.Context) (err error) {
-	if s.conn == nil || s.conn.IsClosed() {
-		s.conn, err = pgx.Connect(ctx, conninfo(s.address))
+func (s *session) connect(ctx context.Context) error {
+	if s.conn != nil && !s.conn.IsClosed() {
+		return nil
 	}
-	return err
+	ours, err := os.ReadFile(charterFile)
+	if err != nil {
+		return err
+	}
+	conn, err := pgx.Connect(ctx, conninfo(s.address))
+	if err != nil {
+		return err
+	}
+	var theirs string
+	err = conn.QueryRow(ctx, "select pg_read_file('../"+charterFile+"')", pgx.QueryExecModeExec).Scan(&theirs)
+	if err == nil && theirs != string(ours) {
+		err = fmt.Errorf("%s is a stranger: its charter is %s, and ours %s", s.address, strings.TrimSpace(theirs), bytes.TrimSpace(ours))
+	}
+	if err != nil {
+		return errors.Join(err, conn.Close(ctx))
+	}
+	s.conn = conn
+	return nil
 }
 
 // ask scans the one row of a query.

@@ -59,20 +59,42 @@ type write struct {
 	acked      time.Time
 }
 
+// tenurePostgres builds the example once, beside the test's own program.
+var tenurePostgres = sync.OnceValue(func() string {
+	path := filepath.Join(filepath.Dir(must(os.Executable())), "tenure-postgres")
+	if output, err := exec.Command("go", "build", "-C", root, "-o", path, "./examples/postgres").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build examples/postgres: %v: %s", err, output))
+	}
+	return path
+})
+
 func (c *cluster) database(env ...string) *database {
+	d := c.newDatabase("pg", 101, env...)
+	d.startAll()
+	return d
+}
+
+// newDatabase names its nodes with a prefix, gives them three hosts of the subnet, and starts none.
+func (c *cluster) newDatabase(prefix string, host int, env ...string) *database {
 	d := &database{cluster: c, env: env, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
 	c.t.Cleanup(func() { os.RemoveAll(d.dir) })
-	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && go build -o "$0/tenure-postgres" ./examples/postgres && mkdir "$0/pg1" && chown -R postgres "$0"`, d.dir, must(os.Executable()))
 	for i := range 3 {
-		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint("pg", i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, 101+i), group: 30_000 + rand.N[uint32](30_000)})
+		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint(prefix, i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, host+i), group: 30_000 + rand.N[uint32](30_000)})
 	}
+	first := d.path(d.nodes[0], "")
+	succeeding(c.t, "sh", "-c", `cp "$1" "$0/tenure" && cp "$2" "$0" && mkdir "$3" && chown -R postgres "$0"`, d.dir, must(os.Executable()), tenurePostgres(), first)
 	start(c.t, d.script(d.nodes[0], "init")).succeeds()
 	d.requirePassword(d.nodes[0])
-	succeeding(c.t, "sh", "-c", `cp -a "$0/pg1" "$0/pg2" && cp -a "$0/pg1" "$0/pg3"`, d.dir)
+	for _, n := range d.nodes[1:] {
+		succeeding(c.t, "cp", "-a", first, d.path(n, ""))
+	}
+	return d
+}
+
+func (d *database) startAll() {
 	for _, n := range d.nodes {
 		d.start(n)
 	}
-	return d
 }
 
 // sessions lets the application in freely, and the nodes by their password.
@@ -107,8 +129,8 @@ func (d *database) others(n *postgres) []*postgres {
 	return slices.DeleteFunc(slices.Clone(d.nodes), func(other *postgres) bool { return other == n })
 }
 
-func (d *database) start(n *postgres) {
-	n.process = start(d.t, d.script(n, "run"))
+func (d *database) start(n *postgres, flags ...string) {
+	n.process = start(d.t, d.script(n, append([]string{"run"}, flags...)...))
 	d.t.Cleanup(func() {
 		d.crash(n)
 		if log, _ := os.ReadFile(d.path(n, "postgres.log")); d.t.Failed() {
@@ -468,16 +490,7 @@ func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
 	}{
 		{"there is none", func() { succeeding(t, "find", d.path(standby, ""), "-mindepth", "1", "-delete") }},
 		{"a rewind did not finish", func() { succeeding(t, "touch", d.path(standby, "rewinding")) }},
-		{"no longer has the WAL", func() {
-			d.run(primary, "alter system set wal_keep_size = 0", "select pg_reload_conf()")
-			oldest := "select ('x' || right(min(name), 8))::bit(32)::int from pg_ls_waldir() where length(name) = 24"
-			needed := primary.column("select ((pg_current_wal_lsn() - '0/0') / 2^24)::int")[0]
-			eventually(t, "the WAL to be removed", func() bool {
-				d.run(primary, "select pg_switch_wal()", "checkpoint")
-				return primary.column(oldest)[0] > needed
-			})
-			d.run(primary, "alter system reset wal_keep_size", "select pg_reload_conf()")
-		}},
+		{"no longer has the WAL", func() { d.dropWAL(primary) }},
 	} {
 		d.crash(standby)
 		mishap.befall()
@@ -485,6 +498,136 @@ func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
 		standby.prints("(?s)msg=cloning.*" + mishap.reason + ".*msg=following")
 		d.allAgree()
 	}
+}
+
+// slowCopies has pg_basebackup wait, once it has made its copy, for as long as the node has a file called slow.
+func slowCopies(t *testing.T) (env string) {
+	bin := must(os.MkdirTemp("", "tenure-postgres-bin-"))
+	t.Cleanup(func() { os.RemoveAll(bin) })
+	succeeding(t, "sh", "-ec", `cd "$0"; chmod 755 .; ln -s "$1"/* .; rm pg_basebackup; echo "$2" >pg_basebackup; chmod 755 pg_basebackup`,
+		bin, postgresBin, "#!/bin/sh -e\n"+postgresBin+`/pg_basebackup "$@"; touch copied; while test -e slow; do sleep 0.05; done`)
+	return "PGBIN=" + bin
+}
+
+const postgresBin = "/usr/lib/postgresql/15/bin"
+
+func (d *database) has(n *postgres, name string) bool {
+	_, err := os.Stat(d.path(n, name))
+	return err == nil
+}
+
+// What a node acknowledged after its copy was made would be on the primary alone, once the copy was in place.
+func TestAcceptancePostgresAcknowledgesNothingWhileItIsCloned(t *testing.T) {
+	d := newCluster(t).founded().database(slowCopies(t), "TENURE_TTL=4s")
+	stop := d.application()
+	first := d.primaryAfter(0)
+	cloned, third := d.others(first.node)[0], d.others(first.node)[1]
+	d.crash(third)
+	// As when tenure-postgres dies at the end of a rewind.
+	succeeding(t, "touch", d.path(cloned, "slow"), d.path(cloned, "rewinding"))
+	eventually(t, "the copy to be made", func() bool { return d.has(cloned, "copied") })
+	time.Sleep(time.Second)
+	d.refuseStandbys(first.node)
+	check(t, os.Remove(d.path(cloned, "slow")))
+	eventually(t, "the copy to be put in place", func() bool { return !d.has(cloned, "rewinding") })
+	d.crash(first.node)
+	d.start(third)
+	second := d.primaryAfter(first.token)
+	stop()
+	d.noRowIsLost(second.node.rows())
+}
+
+// A standby that has not heard of a reign goes on streaming from the old primary's address, and is given the new timeline.
+func TestAcceptancePostgresFailsOverToAStandbyThatHeardLate(t *testing.T) {
+	d := newCluster(t).founded().database("TENURE_TTL=4s")
+	stop := d.application()
+	first := d.primaryAfter(0)
+	other, late := d.others(first.node)[0], d.others(first.node)[1]
+	late.signal(syscall.SIGSTOP) // Its hold and its server run on.
+	last := first
+	for _, n := range []*postgres{other, first.node} { // The old primary relays one reign, and then has one of its own.
+		d.tenure("lease", "move", "postgres", n.name).succeeds()
+		last = d.primaryAfter(last.token)
+		eventually(t, "the late standby to have a row of that reign", func() bool { return slices.Contains(late.rows(), last.id) })
+	}
+	directories := d.directories()
+	d.crash(last.node)
+	late.signal(syscall.SIGCONT)
+	next := d.primaryAfter(last.token)
+	stop()
+	d.noRowIsLost(next.node.rows())
+	equal(t, d.directories(), directories)
+}
+
+// pg_rewind would succeed, and the node would wait for ever for WAL to make it whole.
+func TestAcceptancePostgresClonesAnOldPrimaryThatIsTooLateToRewind(t *testing.T) {
+	d := newCluster(t).founded().database("TENURE_TTL=4s")
+	stop := d.application()
+	first := d.primaryAfter(0)
+	d.diverge(first.node)
+	d.crash(first.node)
+	second := d.primaryAfter(first.token)
+	stop()
+	d.dropWAL(second.node)
+	d.start(first.node)
+	d.allAgree()
+}
+
+// dropWAL has a primary remove all the WAL that it has now.
+func (d *database) dropWAL(primary *postgres) {
+	d.run(primary, "alter system set wal_keep_size = 0", "select pg_reload_conf()")
+	oldest := "select ('x' || min(right(name, 8)))::bit(32)::int from pg_ls_waldir() where length(name) = 24"
+	needed := primary.column("select ((pg_current_wal_lsn() - '0/0') / 2^24)::int")[0]
+	eventually(d.t, "the WAL to be removed", func() bool {
+		d.run(primary, "select pg_switch_wal()", "checkpoint")
+		return primary.column(oldest)[0] > needed
+	})
+	d.run(primary, "alter system reset wal_keep_size", "select pg_reload_conf()")
+}
+
+func TestAcceptancePostgresDeposesAPrimaryThatWouldCommitAlone(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	stop()
+	d.run(first.node, "alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
+	first.node.prints(`(?s)nothing may override.*stepping down.*msg=following`)
+	d.tenure("lease", "move", "postgres", first.node.name, "--no-wait").succeeds()
+	first.node.prints(`(?s)msg=following.*nothing may override.*stepping down.*the promote hook`)
+}
+
+// Nobody has told the standbys that the reign is over, so they would acknowledge, and take a timeline that has no token.
+func TestAcceptancePostgresCommitsNothingWhenAnOldPrimaryIsPromotedByHand(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	primary := d.primaryAfter(0).node
+	stop()
+	for _, m := range d.servers[:3] {
+		m.kill()
+	}
+	d.crash(primary)
+	d.start(primary)
+	eventually(t, "it to start as a standby", func() bool { return primary.startedAt() != nil })
+	equal(t, primary.column("select (current_setting('synchronous_standby_names') = 'nobody')::int"), []int64{1})
+}
+
+// A node that has been given another Tenure may hold the same token as we do.
+func TestAcceptancePostgresCountsNoPromiseThatWasMadeToAnother(t *testing.T) {
+	d := newCluster(t).founded().database()
+	stop := d.application()
+	first := d.primaryAfter(0)
+	stop()
+	holder, peer := d.others(first.node)[0], d.others(first.node)[1]
+	first.node.signal(syscall.SIGSTOP) // So neither seals.
+	peer.signal(syscall.SIGSTOP)
+	d.tenure("lease", "move", "postgres", holder.name).succeeds()
+	token := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{}).Token
+	check(t, os.WriteFile(d.path(peer, "promise"), fmt.Appendf(nil, `{"token": %d, "to": %q}`, token, peer.address), 0o600))
+	time.Sleep(2 * time.Second) // Long enough for it to be promoted, if it were going to be.
+	equal(t, holder.column("select pg_is_in_recovery()::int"), []int64{1})
+	first.node.signal(syscall.SIGCONT)
+	peer.signal(syscall.SIGCONT)
+	d.allAgree()
 }
 
 // Faults come faster than failovers, rewinds and clones can finish.

@@ -29,7 +29,7 @@ type holdCommand struct {
 
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
 	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
-	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads. Three failures in a row give the shard up."`
+	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
 	Monitor  string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
 	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
 	Stop     string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
@@ -106,7 +106,9 @@ func extraFile() *os.File {
 }
 
 // watchdog is what `tenure hold` runs beside each lease.
-type watchdog struct{}
+type watchdog struct {
+	Mark string `arg:"" help:"Only for others to find it by."`
+}
 
 func (watchdog) Run(p *program) error {
 	withstand(stopSignals...)

@@ -3,6 +3,7 @@ package sidecar
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,11 +28,22 @@ type database struct {
 	Node, Shard string
 	Token       uint64
 	host        Host
+	demotions   *demotions
 }
 
 func (db database) under(token uint64) database {
 	db.Token = token
 	return db
+}
+
+// demoter is the role of the shell that waits for a demote or stop hook.
+const demoter Role = "demoter"
+
+// mark is the name by which any process on the machine can find those that have a role for this database.
+func (db database) mark(role Role) string {
+	directory, _ := os.Getwd() // If there is none, there is none for our successor.
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
+	return fmt.Sprintf("tenure/%s/%x", role, sum[:16])
 }
 
 func (db database) log() *slog.Logger {
@@ -109,11 +121,16 @@ func (db database) stop() {
 	}
 }
 
-// attempt runs a hook that nothing but its own lateness may interrupt.
+// attempt runs the demote or stop hook, which nothing but its own lateness may interrupt.
 func (db database) attempt(name, hook string, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return db.run(ctx, name, db.shell(hook))
+	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
+	cmd.Args = append(cmd.Args, db.mark(demoter), hook)
+	abandoned, err := db.runOrAbandon(ctx, name, cmd)
+	db.demotions.addStrays(abandoned...)
+	db.demotions.record(err)
+	return err
 }
 
 // shell gives the hook a session of its own, where no terminal can signal it, stop it or be asked for a password.
@@ -127,31 +144,37 @@ func (db database) shell(hook string) *exec.Cmd {
 	return cmd
 }
 
-// run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
-// or has become another user's, may never do.
+// run is for a hook that changes nothing, and so does no harm by outliving its time.
 func (db database) run(ctx context.Context, name string, cmd *exec.Cmd) error {
+	_, err := db.runOrAbandon(ctx, name, cmd)
+	return err
+}
+
+// runOrAbandon returns as soon as ctx ends, with the sessions that the hook was in. It does not wait for the hook to
+// die, which one that is stuck on a disk, or has become another user's, may never do.
+func (db database) runOrAbandon(ctx context.Context, name string, cmd *exec.Cmd) (sessions []int, err error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return nil, err
 	}
 	exited, err := db.host.start(cmd, db.Shard+" "+name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	select {
 	case err := <-exited:
-		return err
+		return nil, err
 	case <-ctx.Done():
-		killHook(cmd.Process.Pid)
-		return ctx.Err()
+		return killHook(cmd.Process.Pid), ctx.Err()
 	}
 }
 
-// killHook kills a hook's process group, and those of its descendants that have left it. The group is only
-// stopped at first, because orphans could not be told from other processes.
-func killHook(pid int) {
+// killHook kills a hook's process group, and those of its descendants that have left it, and returns the sessions
+// that any survivors are in. The group is only stopped at first, because orphans could not be told from other processes.
+func killHook(pid int) (sessions []int) {
 	_ = syscall.Kill(-pid, syscall.SIGSTOP) // It may have ended.
-	killDescendants(pid)
+	sessions = killDescendants(pid)
 	_ = syscall.Kill(-pid, syscall.SIGKILL)
+	return append(sessions, pid)
 }
 
 func pause(ctx context.Context, d time.Duration) error {

@@ -6,7 +6,7 @@
 //	    renewal sent              Demote starts        Stop starts          deadline
 //	... ─────┼─────────────────────────┼─── DemoteTime ───┼──── StopTime ────┼──▶ others may be granted it
 //
-// Four rules make that enough.
+// Five rules make that enough.
 //
 //   - The schedule is kept twice, because a process can be killed or frozen. For as long as the database
 //     may be leading, a second process has the time at which Stop must start (watchdog.go).
@@ -14,6 +14,8 @@
 //     a demotion that began later than that (promotion.go, and keeper.doubtUntil).
 //   - Without the lease the database is demoted again and again, in case something that we cannot see
 //     has promoted it (keeper.keepWatch).
+//   - A promotion proves nothing while a demotion may still take effect. Until then, and while its hooks fail, the
+//     node declines the shard, and gives back a lease that comes all the same (demotions.go, and keeper.obstacle).
 //   - No hook's fate depends on the log (output.go).
 //
 // If we are killed, the watchdog releases the lease as soon as the second rule allows. If we and the watchdog
@@ -41,7 +43,7 @@ type Hooks struct {
 	// Promote makes the database lead. It may be run again with the same token, after a Demote. What it
 	// leaves running is killed unless it succeeds.
 	Promote string
-	// Check succeeds while the database is fit to go on leading. Optional.
+	// Check succeeds while the database leads, and is fit to go on. Optional.
 	Check string
 	// Monitor runs for as long as the database does. Its end gives the shard up at once. Optional.
 	Monitor string
@@ -97,7 +99,7 @@ func Run(ctx context.Context, o Options) error {
 	defer leave()
 	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
-		keepers[c.Shard] = &keeper{db: database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, host: o.Host}}
+		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, host: o.Host, demotions: newDemotions()})
 	}
 	var starting, watching sync.WaitGroup
 	for _, k := range keepers {

@@ -23,37 +23,60 @@ type keeper struct {
 	// unfitUntil is a client.Instant before which a canvass is declined.
 	unfitUntil atomic.Int64
 
-	// turn is held by whoever is steering the database, so that no demotion hits a later promotion.
-	turn sync.Mutex
-	// doubtUntil is when the promotions that we have lost sight of can no longer take effect. It is zero once the
-	// database has been demoted after that, and only then may a lease be released. It goes with turn.
-	doubtUntil client.Instant
+	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
+	alone atomic.Bool
+
+	// turn is full while somebody is steering the database, so that no demotion hits a later promotion.
+	turn chan struct{}
+	// doubtUntil is the client.Instant when the promotions that we have lost sight of can no longer take effect. It is
+	// zero once the database has been demoted after that, and only then may a lease be released. It is set with the turn.
+	doubtUntil atomic.Int64
 }
+
+func newKeeper(db database) *keeper { return &keeper{db: db, turn: make(chan struct{}, 1)} }
+
+func (k *keeper) takeTurn()     { k.turn <- struct{}{} }
+func (k *keeper) endTurn()      { <-k.turn }
+func (k *keeper) inDoubt() bool { return k.doubtUntil.Load() != 0 }
 
 // keepWatch demotes the database whenever it has no lease. It calls started after the first time, and
 // returns once ctx has ended, the database does not lead, and nothing that we began can make it.
 func (k *keeper) keepWatch(ctx context.Context, started func()) {
-	defer k.db.takePost()()
+	leavePost := k.takePost()
+	defer func() { leavePost() }()
 	// It may have been left leading, with no watchdog to say otherwise.
 	k.db.demote(k.db.DemoteTime)
 	started()
 	for pause(ctx, checkEvery) == nil {
-		k.turn.Lock()
+		k.takeTurn()
+		if !k.alone.Load() {
+			leavePost = k.takePost()
+		}
 		if ctx.Err() == nil { // Otherwise the database may by now be our successor's.
 			k.keepDown()
 		}
-		k.turn.Unlock()
+		k.db.demotions.liveStrays() // Forgets those that have ended, before their numbers are used again.
+		k.endTurn()
 	}
-	k.turn.Lock()
-	defer k.turn.Unlock()
+	k.takeTurn()
+	defer k.endTurn()
 	k.resolveDoubt(func() bool { return true })
+}
+
+func (k *keeper) takePost() (leave func()) {
+	leave, taken := k.db.takePost()
+	if taken {
+		k.db.findStrays()
+		k.alone.Store(true)
+	}
+	return leave
 }
 
 // resolveDoubt waits out the promotions that we have lost sight of, for as long as it can wait.
 func (k *keeper) resolveDoubt(canWait func() bool) {
-	for k.doubtUntil != 0 && canWait() {
+	for k.inDoubt() && canWait() {
 		k.keepDown()
-		if k.doubtUntil != 0 {
+		if k.inDoubt() {
 			time.Sleep(checkEvery)
 		}
 	}
@@ -62,14 +85,26 @@ func (k *keeper) resolveDoubt(canWait func() bool) {
 func (k *keeper) keepDown() {
 	began := client.Now()
 	k.db.keepDown()
-	if began >= k.doubtUntil {
-		k.doubtUntil = 0
+	if began >= client.Instant(k.doubtUntil.Load()) {
+		k.doubtUntil.Store(0)
 	}
+}
+
+// obstacle says why a promotion could not be trusted to last, if there is a reason.
+func (k *keeper) obstacle() error {
+	if !k.alone.Load() {
+		return errors.New("an earlier tenure hold is still running for this database, and may demote it")
+	}
+	return k.db.demotions.obstacle()
 }
 
 func (k *keeper) position(ctx context.Context) (uint64, error) {
 	if client.Now() < client.Instant(k.unfitUntil.Load()) {
 		return 0, errors.New("unfit for now")
+	}
+	if err := k.obstacle(); err != nil {
+		k.db.log().Warn("declining", "because", err)
+		return 0, err
 	}
 	position, err := k.db.position(ctx)
 	if err != nil {
@@ -84,29 +119,47 @@ func (k *keeper) declineUntil(t client.Instant) { k.unfitUntil.Store(int64(t)) }
 var (
 	errYield    = errors.New("an operator is moving the shard or draining the node")
 	errLeaving  = errors.New("tenure hold is ending")
-	errWatchdog = errors.New("the watchdog has ended")
+	errWatchdog = errors.New("the watchdog has ended, or is stopping the database")
+	errBusy     = errors.New("the demote or stop hook is late")
 )
 
-// lead sees one lease through. It does not return, or release, while the database may be leading.
+// lead sees one lease through. It does not return, or release, while a promotion of ours may be in effect.
 func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	db := k.db.under(lease.Token())
 	k.declineUntil(mono.Never)
-	k.turn.Lock()
-	why := cmp.Or(lease.Err(), askedToGo(ctx, lease))
-	if why == nil {
-		why = k.reign(ctx, db, lease)
+	why := errBusy
+	if k.awaitTurn() {
+		why = cmp.Or(lease.Err(), askedToGo(ctx, lease), k.obstacle())
+		if why == nil {
+			why = k.reign(ctx, db, lease)
+		}
+		k.resolveDoubt(lease.Held) // Of an earlier reign, if this one never began.
+		k.endTurn()
 	}
-	k.resolveDoubt(lease.Held) // Of an earlier reign, if this one never began.
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
-	release := !lapsed && k.doubtUntil == 0 // A lease that has only lapsed may resume, and be promoted again.
-	k.turn.Unlock()
+	release := !lapsed && !k.inDoubt() // A lease that has only lapsed may resume, and be promoted again.
 	db.log().Info("not leading", "because", why)
 	if !release {
 		k.declineUntil(0)
 		return
 	}
 	k.declineUntil(client.Now().Add(restTime))
-	_ = lease.Release(context.Background()) // If this fails, the lease runs out.
+	_ = lease.Release(context.Background()) // It goes on by itself.
+}
+
+// awaitTurn waits for as long as a demotion may take. One that takes longer may never end, and nobody would lead
+// meanwhile. But a lease that guards against an earlier promotion has to be kept anyway.
+func (k *keeper) awaitTurn() bool {
+	for {
+		select {
+		case k.turn <- struct{}{}:
+			return true
+		case <-time.After(k.db.DemoteTime):
+			if !k.inDoubt() {
+				return false
+			}
+		}
+	}
 }
 
 func askedToGo(ctx context.Context, lease *client.Lease) error {
@@ -127,7 +180,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		return fmt.Errorf("start the promoter: %w", err)
 	}
 	defer promoter.close()
-	dog, err := db.startWatchdog(k.node, lease, promoter, k.doubtUntil)
+	dog, err := db.startWatchdog(k.node, lease, promoter, client.Instant(k.doubtUntil.Load()))
 	if err != nil {
 		return err
 	}
@@ -166,7 +219,7 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 		k.db.keepDown()
 	}
 	if !over || p.outOfSight() {
-		k.doubtUntil = p.deadline
+		k.doubtUntil.Store(int64(p.deadline))
 		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))
 	}
 	k.resolveDoubt(lease.Held)
@@ -186,6 +239,8 @@ func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog)
 		case <-ctx.Done():
 			cancel(errLeaving)
 		case <-dog.exited:
+			cancel(errWatchdog)
+		case <-dog.stopping:
 			cancel(errWatchdog)
 		case <-leading.Done():
 		}

@@ -1,10 +1,9 @@
 package sidecar
 
 import (
-	"crypto/sha256"
-	"fmt"
+	"errors"
 	"net"
-	"os"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -14,36 +13,69 @@ import (
 // adoptOrphans makes this process the parent of any descendant that loses its own. It needs no privilege.
 func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) }
 
-// killDescendants kills those that it finds and may kill. It can miss one that is being born.
-func killDescendants(ancestor int) {
-	processes, _ := procfs.AllProcs() // Without /proc we could not have started the watchdog.
-	children := map[int][]int{}
-	for _, p := range processes {
-		if stat, err := p.Stat(); err == nil {
-			children[stat.PPID] = append(children[stat.PPID], p.PID)
-		}
+// killDescendants kills those that it finds and may kill, and returns the sessions of all that it finds. It can miss
+// one that is being born.
+func killDescendants(ancestor int) (sessions []int) {
+	children := map[int][]procfs.ProcStat{}
+	for _, p := range allProcesses() {
+		children[p.PPID] = append(children[p.PPID], p)
 	}
 	for doomed := children[ancestor]; len(doomed) > 0; doomed = doomed[1:] {
-		pid := doomed[0]
-		_ = syscall.Kill(pid, syscall.SIGKILL) // It may have ended, or be another user's.
-		doomed = append(doomed, children[pid]...)
-		delete(children, pid)
+		p := doomed[0]
+		_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended, or be another user's.
+		sessions = append(sessions, p.Session)
+		doomed = append(doomed, children[p.PID]...)
+		delete(children, p.PID)
 	}
+	return sessions
+}
+
+func allProcesses() (all []procfs.ProcStat) {
+	processes, _ := procfs.AllProcs() // Without /proc we could not have started the watchdog.
+	for _, p := range processes {
+		if stat, err := p.Stat(); err == nil {
+			all = append(all, stat)
+		}
+	}
+	return all
+}
+
+func liveSessions() map[int]bool {
+	live := map[int]bool{}
+	for _, p := range allProcesses() {
+		dead := p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
+		if !dead {
+			live[p.Session] = true
+		}
+	}
+	return live
+}
+
+// processesMarked returns those that have the mark as an argument.
+func processesMarked(mark string) (marked []process) {
+	processes, _ := procfs.AllProcs()
+	for _, p := range processes {
+		if args, _ := p.CmdLine(); !slices.Contains(args, mark) {
+			continue
+		}
+		if stat, err := p.Stat(); err == nil {
+			marked = append(marked, process{p.PID, stat.Session})
+		}
+	}
+	return marked
 }
 
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
-func (db database) post() string {
-	directory, _ := os.Getwd() // If there is none, there is none for our successor.
-	return fmt.Sprintf("@tenure/%x", sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory})))
-}
+func (db database) post() string { return "@" + db.mark("keeper") }
 
-// takePost tells a watchdog that has outlived an earlier `tenure hold` that we are watching the database now.
-func (db database) takePost() (leave func()) {
+// takePost tells a watchdog that has outlived an earlier `tenure hold` that we are watching the database now. It
+// fails if that `tenure hold` is still there.
+func (db database) takePost() (leave func(), taken bool) {
 	listener, err := net.Listen("unix", db.post())
 	if err != nil {
-		return func() {} // The earlier one is still there, and will dismiss its watchdog itself.
+		return func() {}, !errors.Is(err, syscall.EADDRINUSE) // Where nobody can have a post, nobody waits for one.
 	}
-	return func() { listener.Close() }
+	return func() { listener.Close() }, true
 }
 
 func (db database) postIsTaken() bool {

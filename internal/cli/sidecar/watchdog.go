@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"tenure/client"
@@ -43,8 +44,8 @@ type order struct {
 
 // Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
 // comes or its input ends, and then keeps it down for as long as a promotion may still take effect. After that
-// it releases the lease, if `tenure hold` is dead.
-func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) error {
+// it releases the lease, if `tenure hold` is dead. It writes a line when it is ready, and another if it begins to stop.
+func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) error {
 	var c charge
 	lines := json.NewDecoder(input)
 	if err := lines.Decode(&c); err != nil {
@@ -52,14 +53,21 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, ready io.Writer) er
 	}
 	db := c.Database
 	db.host = host
+	db.demotions = newDemotions()
 	promotion := followPromotion(c.Promoter, report)
 	orders := readOrders(lines, input)
-	fmt.Fprintln(ready)
+	fmt.Fprintln(keeper)
 
 	latest, keeperDead := orders.follow(c.order)
 	if latest.Dismissed {
 		return nil
 	}
+	fmt.Fprintln(keeper) // It may live, and have a renewal that we did not hear of in time.
+	defer func() {       // A keeper knows of our strays only through us.
+		for len(db.demotions.liveStrays()) > 0 {
+			time.Sleep(checkEvery)
+		}
+	}()
 	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
 	promotion.abort(abortTime)
 	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
@@ -144,10 +152,12 @@ func (s orders) relieved(db database) bool {
 
 // A watchdog is the other end of Watch.
 type watchdog struct {
-	input    *os.File
-	process  *os.Process
-	patience time.Duration
-	exited   chan struct{}
+	db      database
+	input   *os.File
+	process *os.Process
+
+	ready, stopping, dismissed, exited event
+	err                                error // Set before it has exited.
 }
 
 // startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
@@ -157,18 +167,19 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		return nil, err
 	}
 	defer theirs.Close()
-	ready := make(readiness, 1)
+	dog := &watchdog{db: db, input: ours, ready: make(event), stopping: make(event), dismissed: make(event), exited: make(event)}
 	cmd := db.host.command(Watchdog)
+	cmd.Args = append(cmd.Args, db.mark(Watchdog))
 	cmd.Stdin = theirs
-	cmd.Stdout = ready
+	cmd.Stdout = &announcements{dog.ready, dog.stopping}
 	cmd.ExtraFiles = []*os.File{p.secondReport}
 	if err := cmd.Start(); err != nil {
 		ours.Close()
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
-	dog := &watchdog{input: ours, process: cmd.Process, patience: db.StopTime, exited: make(chan struct{})}
+	dog.process = cmd.Process
 	go func() {
-		_ = cmd.Wait() // It says for itself what went wrong.
+		dog.err = cmd.Wait()
 		ours.Close()
 		close(dog.exited)
 	}()
@@ -179,15 +190,18 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	err = dog.tell(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {
 		for err := err; err == nil; err = dog.tell(next()) {
-			time.Sleep(feedEvery)
+			if dog.dismissed.await(feedEvery) {
+				return
+			}
 		}
 		// One that does not read is frozen, and would stop the database at some later time of its own.
 		_ = dog.process.Kill()
 	}()
 	select {
-	case <-ready:
+	case <-dog.ready:
 		return dog, nil
 	case <-dog.exited:
+		dog.dismiss()
 		return nil, errWatchdog
 	case <-lease.Context().Done():
 		dog.dismiss()
@@ -195,13 +209,13 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 }
 
-// readiness hears that something was written.
-type readiness chan struct{}
+// announcements are events that happen in order, one for each byte that is written.
+type announcements []event
 
-func (r readiness) Write(p []byte) (int, error) {
-	select {
-	case r <- struct{}{}:
-	default:
+func (a *announcements) Write(p []byte) (int, error) {
+	for range min(len(p), len(*a)) {
+		close((*a)[0])
+		*a = (*a)[1:]
 	}
 	return len(p), nil
 }
@@ -212,13 +226,18 @@ func (w *watchdog) tell(message any) error {
 	return json.NewEncoder(w.input).Encode(message)
 }
 
-// dismiss waits for a stop hook that the watchdog may be running, lest it hit the next promotion.
+// dismiss returns once the watchdog has gone, or is known as a stray, and likewise any hook that it has started.
 func (w *watchdog) dismiss() {
-	_ = w.tell(order{Dismissed: true}) // If this fails, it has ended or is killed below.
-	select {
-	case <-w.exited:
-	case <-time.After(w.patience):
+	close(w.dismissed)
+	_ = w.tell(order{Dismissed: true}) // If this fails, it has ended or is dealt with below.
+	if w.exited.await(w.db.StopTime) && w.err == nil {
+		return
+	}
+	if w.stopping.happened() {
+		_ = w.process.Signal(syscall.SIGCONT) // It may have strays of its own, so it is left to finish.
+	} else {
 		_ = w.process.Kill()
 		<-w.exited
 	}
+	w.db.findStrays()
 }

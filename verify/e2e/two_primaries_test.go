@@ -183,14 +183,20 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 // asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.
 const asNobody = "exec setpriv --reuid=65534 "
 
-// powerless starts a without the capability to signal other users.
-func (p pair) powerless(flags ...string) {
-	const powerless = "setpriv --bounding-set=-kill "
-	if exec.Command("sh", "-c", powerless+"sh -c '"+asNobody+"true'").Run() != nil {
+// withoutKill is a command's prefix that takes away its capability to signal other users.
+const withoutKill = "setpriv --bounding-set=-kill "
+
+func (p pair) allowPowerless() {
+	if exec.Command("sh", "-c", withoutKill+"sh -c '"+asNobody+"true'").Run() != nil {
 		p.t.Skip("this needs root, and setpriv")
 	}
 	check(p.t, os.Chmod(p.dir, 0o777))
-	p.nodeUnder("exec "+powerless+`"$@"`, "a", append(flags, "--ttl=60s")...)
+}
+
+// powerless starts a without that capability.
+func (p pair) powerless(flags ...string) {
+	p.allowPowerless()
+	p.nodeUnder("exec "+withoutKill+`"$@"`, "a", append(flags, "--ttl=60s")...)
 }
 
 func TestHoldWaitsForAPromotionThatItMayNotKill(t *testing.T) {

@@ -61,7 +61,7 @@ func (db database) position(ctx context.Context) (uint64, error) {
 	cmd := db.shell(db.Position)
 	cmd.Stdout = &printed
 	cmd.WaitDelay = 100 * time.Millisecond
-	if err := db.run(ctx, "position", cmd); err != nil {
+	if err := db.run(ctx, "position", cmd, killHook); err != nil {
 		return 0, err
 	}
 	return strconv.ParseUint(strings.TrimSpace(printed.String()), 10, 64)
@@ -73,7 +73,7 @@ func (db database) check(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
-	return db.run(ctx, "check", db.shell(db.Check))
+	return db.run(ctx, "check", db.shell(db.Check), killHook)
 }
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
@@ -83,7 +83,7 @@ func (db database) monitor(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if err := db.run(ctx, "monitor", db.shell(db.Monitor)); err != nil {
+	if err := db.run(ctx, "monitor", db.shell(db.Monitor), killHook); err != nil {
 		return fmt.Errorf("the monitor hook: %w", err)
 	}
 	return errors.New("the monitor hook has ended")
@@ -127,8 +127,7 @@ func (db database) attempt(name, hook string, patience time.Duration) error {
 	defer cancel()
 	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
 	cmd.Args = append(cmd.Args, db.mark(demoter), hook)
-	abandoned, err := db.runOrAbandon(ctx, name, cmd)
-	db.demotions.addStrays(abandoned...)
+	err := db.run(ctx, name, cmd, db.demotions.abandon)
 	db.demotions.record(err)
 	return err
 }
@@ -144,37 +143,31 @@ func (db database) shell(hook string) *exec.Cmd {
 	return cmd
 }
 
-// run is for a hook that changes nothing, and so does no harm by outliving its time.
-func (db database) run(ctx context.Context, name string, cmd *exec.Cmd) error {
-	_, err := db.runOrAbandon(ctx, name, cmd)
-	return err
-}
-
-// runOrAbandon returns as soon as ctx ends, with the sessions that the hook was in. It does not wait for the hook to
-// die, which one that is stuck on a disk, or has become another user's, may never do.
-func (db database) runOrAbandon(ctx context.Context, name string, cmd *exec.Cmd) (sessions []int, err error) {
+// run returns as soon as ctx ends. It does not wait for the hook to die, which one that is stuck on a disk,
+// or has become another user's, may never do.
+func (db database) run(ctx context.Context, name string, cmd *exec.Cmd, kill func(pid int)) error {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return err
 	}
 	exited, err := db.host.start(cmd, db.Shard+" "+name)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	select {
 	case err := <-exited:
-		return nil, err
+		return err
 	case <-ctx.Done():
-		return killHook(cmd.Process.Pid), ctx.Err()
+		kill(cmd.Process.Pid)
+		return ctx.Err()
 	}
 }
 
-// killHook kills a hook's process group, and those of its descendants that have left it, and returns the sessions
-// that any survivors are in. The group is only stopped at first, because orphans could not be told from other processes.
-func killHook(pid int) (sessions []int) {
+// killHook kills a hook's process group, and those of its descendants that have left it. The group is only
+// stopped at first, because orphans could not be told from other processes.
+func killHook(pid int) {
 	_ = syscall.Kill(-pid, syscall.SIGSTOP) // It may have ended.
-	sessions = killDescendants(pid)
+	killDescendants(pid)
 	_ = syscall.Kill(-pid, syscall.SIGKILL)
-	return append(sessions, pid)
 }
 
 func pause(ctx context.Context, d time.Duration) error {

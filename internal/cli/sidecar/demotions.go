@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"tenure/client"
 )
 
 // A process is what we can see of any on this machine, whoever owns it.
@@ -18,10 +21,16 @@ type process struct{ pid, session int }
 // whose parent was killed. Such a stray may strike at any time, and a database that it strikes after the next
 // promotion holds a lease and does not lead. Strays are known by their sessions, since each hook begins its own,
 // and what it starts stays there, whatever user it becomes.
+//
+// To wait for a stray could be to wait for ever. But it cannot strike without running, and the kernel counts that.
+// So a promotion is trusted for as long as no stray has stirred since it began.
 type demotions struct {
 	mu      sync.Mutex
 	failing bool         // The latest hook did not succeed.
 	strays  map[int]bool // By session.
+
+	runs    map[process]uint64 // How much each of their processes had run when we last looked.
+	stirred client.Instant     // When that was last seen to change.
 }
 
 func newDemotions() *demotions { return &demotions{strays: map[int]bool{}} }
@@ -40,21 +49,29 @@ func (d *demotions) addStrays(sessions ...int) {
 	}
 }
 
-// liveStrays forgets those that have ended, and returns the rest.
-func (d *demotions) liveStrays() []int {
+// look returns the sessions of the strays that live, and when any last stirred. To end is to stir.
+func (d *demotions) look() (sessions []int, stirred client.Instant) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.strays) > 0 {
-		live := liveSessions()
-		maps.DeleteFunc(d.strays, func(session int, _ bool) bool { return !live[session] })
+	if len(d.strays) == 0 {
+		return nil, d.stirred
 	}
-	return slices.Sorted(maps.Keys(d.strays))
+	runs := survey(d.strays)
+	if len(runs) == 0 || !maps.Equal(runs, d.runs) {
+		d.stirred = client.Now()
+	}
+	d.runs = runs
+	clear(d.strays) // Or the number of one that has ended could come to name a stranger.
+	for p := range runs {
+		d.strays[p.session] = true
+	}
+	return slices.Sorted(maps.Keys(d.strays)), d.stirred
 }
 
-// obstacle says why the database must not be promoted now, if there is a reason.
+// obstacle says why a promotion would not last, if there is a reason.
 func (d *demotions) obstacle() error {
-	if strays := d.liveStrays(); len(strays) > 0 {
-		return fmt.Errorf("an earlier demotion may yet take effect: processes of the sessions %v are still running", strays)
+	if strays, stirred := d.look(); len(strays) > 0 && client.Now().Sub(stirred) < checkEvery {
+		return fmt.Errorf("an abandoned demotion is at work, in the sessions %v", strays)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -64,17 +81,24 @@ func (d *demotions) obstacle() error {
 	return nil
 }
 
-// findStrays looks for what other processes have left to demote the database: watchdogs, and hooks. A watchdog ends
-// by itself, once its own strays have. A hook may have nobody left to kill it when it is late.
+// abandon kills a demote or stop hook, but for the shell that waits for it, which is left stopped. That has the
+// mark, so the next process to look after the database can find the survivors, if we have gone by then.
+func (d *demotions) abandon(shell int) {
+	_ = syscall.Kill(-shell, syscall.SIGSTOP) // It may have ended.
+	d.addStrays(append(killAllBut(shell), shell)...)
+}
+
+// findStrays looks for what other processes have left to demote the database. A watchdog ends by itself, but a hook
+// may have nobody left to kill it when it is late.
 func (db database) findStrays() {
 	for _, watchdog := range processesMarked(db.mark(Watchdog)) {
 		db.demotions.addStrays(watchdog.session)
 	}
-	for _, hook := range processesMarked(db.mark(demoter)) {
-		db.demotions.addStrays(hook.session)
+	for _, shell := range processesMarked(db.mark(demoter)) {
+		db.demotions.addStrays(shell.session)
 		time.AfterFunc(max(db.DemoteTime, db.StopTime), func() {
-			if slices.Contains(processesMarked(db.mark(demoter)), hook) {
-				db.demotions.addStrays(killHook(hook.pid)...)
+			if slices.Contains(processesMarked(db.mark(demoter)), shell) {
+				db.demotions.abandon(shell.pid)
 			}
 		})
 	}

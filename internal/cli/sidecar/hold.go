@@ -14,8 +14,8 @@
 //     a demotion that began later than that (promotion.go, and keeper.doubtUntil).
 //   - Without the lease the database is demoted again and again, in case something that we cannot see
 //     has promoted it (keeper.keepWatch).
-//   - A promotion proves nothing while a demotion may still take effect. Until then, and while its hooks fail, the
-//     node declines the shard, and gives back a lease that comes all the same (demotions.go, and keeper.obstacle).
+//   - A promotion proves nothing once an abandoned demotion has run, so that ends the reign. While one is at work, or
+//     the hooks fail, the node declines the shard and gives back a lease that comes all the same (demotions.go).
 //   - No hook's fate depends on the log (output.go).
 //
 // If we are killed, the watchdog releases the lease as soon as the second rule allows. If we and the watchdog

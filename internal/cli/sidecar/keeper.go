@@ -44,6 +44,7 @@ func (k *keeper) inDoubt() bool { return k.doubtUntil.Load() != 0 }
 func (k *keeper) keepWatch(ctx context.Context, started func()) {
 	leavePost := k.takePost()
 	defer func() { leavePost() }()
+	defer k.db.demotions.look() // Which clears away what is left of strays that have ended.
 	// It may have been left leading, with no watchdog to say otherwise.
 	k.db.demote(k.db.DemoteTime)
 	started()
@@ -55,7 +56,7 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 		if ctx.Err() == nil { // Otherwise the database may by now be our successor's.
 			k.keepDown()
 		}
-		k.db.demotions.liveStrays() // Forgets those that have ended, before their numbers are used again.
+		k.db.demotions.look()
 		k.endTurn()
 	}
 	k.takeTurn()
@@ -120,6 +121,7 @@ var (
 	errYield    = errors.New("an operator is moving the shard or draining the node")
 	errLeaving  = errors.New("tenure hold is ending")
 	errWatchdog = errors.New("the watchdog has ended, or is stopping the database")
+	errStray    = errors.New("an abandoned demotion has stirred, and may have taken effect")
 	errBusy     = errors.New("the demote or stop hook is late")
 )
 
@@ -190,10 +192,11 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	if err := lease.Err(); err != nil {
 		return err
 	}
+	_, stirred := db.demotions.look()
 	why := promoter.promote(lease.Context())
 	if why == nil {
 		db.log().Info("leading")
-		why = serve(ctx, db, lease, dog)
+		why = serve(ctx, db, lease, dog, stirred)
 	}
 	db.log().Info("stepping down", "because", why)
 	k.stepDown(db, lease, promoter)
@@ -225,8 +228,8 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 	k.resolveDoubt(lease.Held)
 }
 
-// serve returns when the database has to be demoted, with the reason.
-func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog) error {
+// serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
+func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog, stirred client.Instant) error {
 	leading, cancel := context.WithCancelCause(lease.Context())
 	var monitoring sync.WaitGroup
 	defer monitoring.Wait() // Until the hook has been killed, which it would not be if we exited first.
@@ -246,6 +249,9 @@ func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog)
 		}
 	}()
 	for failures := 0; pause(leading, checkEvery) == nil; {
+		if _, latest := db.demotions.look(); latest != stirred {
+			return errStray
+		}
 		err := db.check(leading)
 		if err == nil {
 			failures = 0

@@ -40,15 +40,47 @@ func allProcesses() (all []procfs.ProcStat) {
 	return all
 }
 
-func liveSessions() map[int]bool {
-	live := map[int]bool{}
+// killAllBut kills the descendants and the group of a group's leader, and returns the sessions of the former.
+func killAllBut(leader int) (sessions []int) {
+	sessions = killDescendants(leader)
 	for _, p := range allProcesses() {
-		dead := p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
-		if !dead {
-			live[p.Session] = true
+		if p.PGRP == leader && p.PID != leader {
+			_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended, or be another user's.
 		}
 	}
-	return live
+	return sessions
+}
+
+// survey returns, for each live process of the sessions, a number that rises whenever it runs. It ends a session in
+// which nothing is left but a stopped leader.
+func survey(sessions map[int]bool) map[process]uint64 {
+	members := map[int][]procfs.ProcStat{}
+	for _, p := range allProcesses() {
+		dead := p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
+		if sessions[p.Session] && !dead {
+			members[p.Session] = append(members[p.Session], p)
+		}
+	}
+	runs := map[process]uint64{}
+	for session, all := range members {
+		onlyLeader := len(all) == 1 && all[0].PID == session
+		if onlyLeader && all[0].State == "T" && syscall.Kill(session, syscall.SIGKILL) == nil {
+			continue
+		}
+		for _, p := range all {
+			runs[process{p.PID, session}] = uint64(p.UTime+p.STime) + contextSwitches(p.PID)
+		}
+	}
+	return runs
+}
+
+func contextSwitches(pid int) (sum uint64) {
+	threads, _ := procfs.AllThreads(pid) // It may have ended.
+	for _, thread := range threads {
+		status, _ := thread.NewStatus()
+		sum += status.TotalCtxtSwitches()
+	}
+	return sum
 }
 
 // processesMarked returns those that have the mark as an argument.

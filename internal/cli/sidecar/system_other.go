@@ -2,6 +2,8 @@
 
 package sidecar
 
+import "syscall"
+
 // Elsewhere only a hook's process group is killed, strays are not seen, and a watchdog cannot tell that it has
 // been relieved.
 
@@ -9,7 +11,12 @@ func adoptOrphans() error { return nil }
 
 func killDescendants(int) []int { return nil }
 
-func liveSessions() map[int]bool { return nil }
+func killAllBut(leader int) []int {
+	_ = syscall.Kill(-leader, syscall.SIGKILL) // It may have ended.
+	return nil
+}
+
+func survey(map[int]bool) map[process]uint64 { return nil }
 
 func processesMarked(string) []process { return nil }
 

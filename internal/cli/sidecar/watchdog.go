@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 	"time"
 
 	"tenure/client"
@@ -62,12 +61,8 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	if latest.Dismissed {
 		return nil
 	}
-	fmt.Fprintln(keeper) // It may live, and have a renewal that we did not hear of in time.
-	defer func() {       // A keeper knows of our strays only through us.
-		for len(db.demotions.liveStrays()) > 0 {
-			time.Sleep(checkEvery)
-		}
-	}()
+	fmt.Fprintln(keeper)                                                                            // It may live, and have a renewal that we did not hear of in time.
+	defer db.demotions.look()                                                                       // Which clears away what is left of strays that have ended.
 	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
 	promotion.abort(abortTime)
 	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
@@ -156,8 +151,7 @@ type watchdog struct {
 	input   *os.File
 	process *os.Process
 
-	ready, stopping, dismissed, exited event
-	err                                error // Set before it has exited.
+	ready, stopping, exited event
 }
 
 // startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
@@ -167,7 +161,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		return nil, err
 	}
 	defer theirs.Close()
-	dog := &watchdog{db: db, input: ours, ready: make(event), stopping: make(event), dismissed: make(event), exited: make(event)}
+	dog := &watchdog{db: db, input: ours, ready: make(event), stopping: make(event), exited: make(event)}
 	cmd := db.host.command(Watchdog)
 	cmd.Args = append(cmd.Args, db.mark(Watchdog))
 	cmd.Stdin = theirs
@@ -179,7 +173,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 	dog.process = cmd.Process
 	go func() {
-		dog.err = cmd.Wait()
+		_ = cmd.Wait() // It says for itself what went wrong.
 		ours.Close()
 		close(dog.exited)
 	}()
@@ -190,9 +184,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	err = dog.tell(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {
 		for err := err; err == nil; err = dog.tell(next()) {
-			if dog.dismissed.await(feedEvery) {
-				return
-			}
+			time.Sleep(feedEvery)
 		}
 		// One that does not read is frozen, and would stop the database at some later time of its own.
 		_ = dog.process.Kill()
@@ -226,18 +218,14 @@ func (w *watchdog) tell(message any) error {
 	return json.NewEncoder(w.input).Encode(message)
 }
 
-// dismiss returns once the watchdog has gone, or is known as a stray, and likewise any hook that it has started.
+// dismiss returns once the watchdog has gone, and any hook that it has left running is known as a stray.
 func (w *watchdog) dismiss() {
-	close(w.dismissed)
-	_ = w.tell(order{Dismissed: true}) // If this fails, it has ended or is dealt with below.
-	if w.exited.await(w.db.StopTime) && w.err == nil {
-		return
-	}
-	if w.stopping.happened() {
-		_ = w.process.Signal(syscall.SIGCONT) // It may have strays of its own, so it is left to finish.
-	} else {
+	_ = w.tell(order{Dismissed: true}) // If this fails, it has ended or is killed below.
+	if !w.exited.await(w.db.StopTime) {
 		_ = w.process.Kill()
 		<-w.exited
 	}
-	w.db.findStrays()
+	if w.stopping.happened() {
+		w.db.findStrays()
+	}
 }

@@ -24,6 +24,7 @@ func (n *Node) wakeWaiter(op *Op) {
 	}
 	delete(n.waiting, op)
 	if g := n.grants[holder.Token(op.Token)]; g != nil && !n.closing {
+		g.unclaimed = false
 		w.lease = g.current
 		w.retired = g.retired
 	}

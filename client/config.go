@@ -31,7 +31,8 @@ type Config struct {
 	// OnLease is given each lease that no call of Acquire is waiting for: those that the node is
 	// chosen for as a candidate, and those that resume after a lapse. It runs on a goroutine of its
 	// own and may stay for as long as the lease lasts; the next call for the same shard waits for it
-	// to return, and so does Close. Returning does not release the lease.
+	// to return, and so does Close. Returning does not release the lease. A new token that has waited
+	// for a ttl is released unseen.
 	OnLease func(*Lease)
 	// OnOverrun is called when a Lease has no time [Lease.Remaining], and the call of OnLease that was given it has
 	// neither returned nor released it. The Margin was too short, or the process was frozen, and another node may be

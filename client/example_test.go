@@ -133,6 +133,7 @@ func ExampleGuard() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	defer guard.Close()
 	write := func(token uint64, row string) {
 		err := guard.Do(token, func() error {
 			fmt.Println("wrote", row)

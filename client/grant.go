@@ -19,6 +19,8 @@ type grant struct {
 	current  *Lease   // Nil if it has ended.
 	stopping []*Lease // Those that have ended, and whose holders may still be acting.
 	shared   bool     // The core renews current by Kept.
+	// unclaimed means that the application has not been given the token, or will not hear that it has resumed.
+	unclaimed bool
 	// retired is nil until the token is to be released, after which no more Leases are made of it.
 	// It is closed when the core lets the token go.
 	retired chan struct{}
@@ -74,7 +76,7 @@ func (n *Node) changeLease(e LeaseEvent) {
 	}
 	token := holder.Token(e.Token)
 	if e.Change == Granted {
-		n.grants[token] = &grant{}
+		n.grants[token] = &grant{unclaimed: true}
 	}
 	g := n.grants[token]
 	switch e.Change {
@@ -105,9 +107,32 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 	g.shared = e.Shared
 	g.current = &Lease{node: n, shard: e.Shard, token: holder.Token(e.Token)}
 	g.current.until.Store(untilAfter(e))
-	if !e.Awaited && n.cfg.OnLease != nil {
-		n.handle(g.current)
+	switch {
+	case e.Awaited:
+	case n.cfg.OnLease == nil:
+		g.unclaimed = true
+		n.releaseUnlessClaimed(g)
+	default:
+		n.handle(g)
 	}
+}
+
+// releaseUnlessClaimed lets a Lease that nobody has been given last only as long as it would without heartbeats,
+// which would otherwise keep its shard unled for ever.
+func (n *Node) releaseUnlessClaimed(g *grant) {
+	l := g.current
+	time.AfterFunc(l.Remaining(), func() {
+		n.mu.Lock()
+		forgotten := g.unclaimed && g.current == l
+		if forgotten {
+			g.retire(ErrReleased)
+		}
+		n.mu.Unlock()
+		if forgotten && n.Err() == nil {
+			go n.cfg.Cluster.log().Warn("releasing a lease that neither Acquire nor OnLease has taken", "node", n.cfg.Name, "shard", l.shard)
+			_ = l.Release(context.Background()) // It goes on by itself.
+		}
+	})
 }
 
 func (n *Node) extendLease(g *grant, e LeaseEvent) {
@@ -160,15 +185,19 @@ func (n *Node) forgetGrant(token holder.Token) {
 
 // handle runs OnLease once the shard's previous call has returned, so that a demotion and the next
 // promotion never overlap.
-func (n *Node) handle(l *Lease) {
+func (n *Node) handle(g *grant) {
+	l := g.current
 	previous := n.handlers[l.shard]
+	if previous != nil {
+		n.releaseUnlessClaimed(g)
+	}
 	returned := make(chan struct{})
 	n.handlers[l.shard] = returned
 	go func() {
 		if previous != nil {
 			<-previous
 		}
-		if l.Held() {
+		if n.claim(g, l) {
 			n.lead(l)
 		}
 		n.mu.Lock()
@@ -178,6 +207,17 @@ func (n *Node) handle(l *Lease) {
 			delete(n.handlers, l.shard)
 		}
 	}()
+}
+
+// claim reports whether a Lease is still there to be given to OnLease.
+func (n *Node) claim(g *grant, l *Lease) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !l.Held() {
+		return false
+	}
+	g.unclaimed = false
+	return true
 }
 
 func (n *Node) lead(l *Lease) {

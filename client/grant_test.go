@@ -214,3 +214,53 @@ func TestASecondProcessWaitsOutTheFirstOnesLease(t *testing.T) {
 		t.Errorf("the second process has the shard, and the first one's Lease says that it has %v", left)
 	}
 }
+
+func TestALeaseThatResumesWithNobodyToTakeItIsReleased(t *testing.T) {
+	c := newCluster(t)
+	node := c.join(t, client.Config{Name: "a", TTL: 4 * time.Second, Margin: 3 * time.Second})
+	forgotten, wanted := acquire(t, node, "forgotten"), acquire(t, node, "wanted")
+	c.silence(c.founders...)
+	receive(t, forgotten.Context().Done())
+	receive(t, wanted.Context().Done())
+	c.silence()
+	wanted = acquire(t, node, "wanted")
+	awaitStale(t, node, forgotten.Shard(), forgotten.Token())
+	time.Sleep(time.Second)
+	if errors.Is(wanted.Err(), client.ErrReleased) {
+		t.Error("the one that was acquired again has been released too")
+	}
+}
+
+func TestANewLeaseIsNotKeptBehindAnOnLeaseThatIsStuck(t *testing.T) {
+	c := newCluster(t)
+	leases, tokens := make(chan *client.Lease), make(grants, 100)
+	node := c.join(t, client.Config{Name: "a", TTL: 2 * time.Second, Tuning: client.Tuning{Observer: tokens}, OnLease: func(l *client.Lease) {
+		leases <- l
+		<-t.Context().Done()
+	}})
+	check(t, node.Stand(patient(t), client.Candidacy{Shard: "s"}))
+	check(t, receive(t, leases).Release(patient(t)))
+	receive(t, tokens)
+	awaitStale(t, node, "s", receive(t, tokens))
+}
+
+// grants is an Observer that passes on each new token.
+type grants chan uint64
+
+func (grants) Started(*client.Op)  {}
+func (grants) Finished(*client.Op) {}
+
+func (g grants) Lease(e client.LeaseEvent) {
+	if e.Change == client.Granted {
+		g <- e.Token
+	}
+}
+
+func awaitStale(t *testing.T, node *client.Node, shard string, token uint64) {
+	t.Helper()
+	for ctx := patient(t); !errors.Is(node.Check(ctx, shard, token), client.ErrStaleToken); time.Sleep(50 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("the lease on %s is still kept", shard)
+		}
+	}
+}

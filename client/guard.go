@@ -3,11 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 )
 
@@ -18,14 +13,14 @@ import (
 // older holder back in. Make one for each shard with [OpenGuard] or [NewGuard]. The zero Guard has
 // nowhere to save a token, and refuses them all.
 type Guard struct {
-	store TokenStore
-
 	mu      sync.RWMutex // Each write holds it for reading.
+	store   TokenStore   // Nil once it is closed.
 	highest uint64       // Every lower token is refused.
 	saved   bool         // This Guard has seen highest saved.
 }
 
-// A TokenStore keeps a Guard's highest token, and must last as long as the data that is guarded.
+// A TokenStore keeps a Guard's highest token, and must last as long as the data that is guarded. It must
+// serve one Guard at a time, so keep it under the lock that keeps two processes from opening that data.
 type TokenStore interface {
 	// Load returns the token last saved, or zero if none ever was.
 	Load() (uint64, error)
@@ -43,10 +38,6 @@ func NewGuard(store TokenStore) (*Guard, error) {
 	// It does not count as saved: the last process may have died between writing and syncing it.
 	return &Guard{store: store, highest: highest}, nil
 }
-
-// OpenGuard returns a Guard that keeps its token in a file, which is created when first needed. Put
-// it with the shard's data, so that whatever moves or restores the one takes the other too.
-func OpenGuard(path string) (*Guard, error) { return NewGuard(tokenFile(path)) }
 
 // Do runs write unless a higher token has been seen, in which case it returns [ErrStaleToken].
 // Writes under one token run side by side. The first under a new token calls Raise, so the check
@@ -103,41 +94,9 @@ func (g *Guard) Raise(token uint64) error {
 func (g *Guard) check(token uint64) error {
 	switch {
 	case g.store == nil:
-		return errors.New("this Guard would forget its token at a restart: make it with OpenGuard or NewGuard")
+		return errors.New("this Guard has nowhere to keep its token: it is closed, or was not made by OpenGuard or NewGuard")
 	case token < g.highest || token == 0:
 		return fmt.Errorf("token %d, when %d has been seen: %w", token, g.highest, ErrStaleToken)
 	}
 	return nil
-}
-
-// A tokenFile is the path of a file that has one line, with the token in decimal.
-type tokenFile string
-
-func (f tokenFile) Load() (uint64, error) {
-	text, err := os.ReadFile(string(f))
-	if errors.Is(err, fs.ErrNotExist) {
-		// With the directory gone too, the disk is more likely not mounted than new.
-		_, err = os.Stat(filepath.Dir(string(f)))
-		return 0, err
-	}
-	if err != nil {
-		return 0, err
-	}
-	line, whole := strings.CutSuffix(string(text), "\n")
-	token, err := strconv.ParseUint(line, 10, 64)
-	if err != nil || !whole {
-		return 0, fmt.Errorf("%s is damaged: %.40q is not a token", f, text)
-	}
-	return token, nil
-}
-
-func (f tokenFile) Save(token uint64) error {
-	if err := replaceFile(string(f), fmt.Appendln(nil, token)); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(string(f)))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close()) // Or a power cut could bring the old file back.
 }

@@ -3,7 +3,9 @@ package client_test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -74,6 +76,7 @@ func TestARaiseWithNoWriteOutlivesTheStorage(t *testing.T) {
 	check(t, err)
 	check(t, guard.Do(7, func() error { return nil }))
 	check(t, guard.Raise(9))
+	check(t, guard.Close())
 
 	guard, err = client.OpenGuard(path)
 	check(t, err)
@@ -112,4 +115,54 @@ func TestAGuardThatCannotRememberRefuses(t *testing.T) {
 			t.Errorf("%q was taken for a token", damaged)
 		}
 	}
+}
+
+func TestAFileHasOneGuardInAProcess(t *testing.T) {
+	dir := t.TempDir()
+	first, err := client.OpenGuard(filepath.Join(dir, "token"))
+	check(t, err)
+	defer first.Close()
+	check(t, first.Raise(5))
+	check(t, os.Symlink("token", filepath.Join(dir, "link")))
+	for token, name := range map[uint64]string{9: "token", 12: "link"} {
+		second, err := client.OpenGuard(filepath.Join(dir, name))
+		check(t, err)
+		_ = second.Raise(token) // The other may have come first.
+		wantError(t, first.Do(token-1, forbidden(t)), client.ErrStaleToken)
+	}
+}
+
+// As when the storage is restarted, and the old process is still draining its connections.
+func TestAFileHasOneGuardOnAMachine(t *testing.T) {
+	const variable = "GUARD_TO_OPEN"
+	if path := os.Getenv(variable); path != "" {
+		guard, err := client.OpenGuard(path)
+		check(t, err)
+		check(t, guard.Raise(9))
+		return
+	}
+	path := filepath.Join(t.TempDir(), "token")
+	another := func() (string, error) {
+		cmd := exec.Command(os.Args[0], "-test.run", t.Name())
+		cmd.Env = append(os.Environ(), variable+"="+path)
+		said, err := cmd.CombinedOutput()
+		return string(said), err
+	}
+	old, err := client.OpenGuard(path)
+	check(t, err)
+	check(t, old.Raise(5))
+	if said, _ := another(); !strings.Contains(said, client.ErrGuardInUse.Error()) {
+		t.Fatalf("another process said %q", said)
+	}
+
+	check(t, old.Close())
+	_, err = another()
+	check(t, err)
+	if old.Do(5, forbidden(t)) == nil {
+		t.Error("a closed Guard accepted a token")
+	}
+	next, err := client.OpenGuard(path) // The other process did not close it.
+	check(t, err)
+	defer next.Close()
+	wantError(t, next.Do(7, forbidden(t)), client.ErrStaleToken)
 }

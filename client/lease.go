@@ -19,7 +19,7 @@ import (
 //
 // A lease that lapses goes on being renewed until it is released. If the cluster was merely out of
 // reach and nobody else got the shard, it resumes as a new Lease with the same token, which goes to
-// [Config.OnLease] and is returned by [Node.Acquire].
+// [Config.OnLease] and is returned by [Node.Acquire]. With no OnLease, it is released unless it is acquired within a ttl.
 type Lease struct {
 	node  *Node
 	shard string

@@ -165,6 +165,7 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	if b := c.vacancies.at(shard).bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
 		c.window.answered(now, b.notice)
+		b.accepted = true
 		return true
 	}
 	return !c.hasOther(now, c.office.Shard(shard))

@@ -26,6 +26,9 @@ type node struct {
 	queued   bool
 	queuedAt mono.Instant
 
+	// The last notice before its latest change of session, and the last that is taken to have gone astray.
+	reroutedAfter, strayed noticeID
+
 	recheck, retell, drain walk
 	drainAt                mono.Instant // When it may next be asked to drain.
 }
@@ -33,6 +36,7 @@ type node struct {
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
 type question struct {
 	due          bool
+	accepted     bool // The node has asked for the shard, and the log has yet to grant it.
 	lost, retold uint8
 	notice       noticeID // The last one that asked it.
 }
@@ -167,19 +171,46 @@ func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
 	}
 }
 
-// Rerouted has a node told again what awaits its answer, since notices have had no way to it, or one that it
-// has left.
+// A reroute is a node's change of session. The notices up to some one may have gone where it no longer listens.
+type reroute struct {
+	node *node
+	upTo noticeID
+}
+
+// Rerouted has a node told again what it has not answered, since notices may have had no way to it, or one that it
+// has left. But nodes also change sessions because we are slow, and then their answers are in our own queues. So
+// nothing is taken for lost until those have been worked through.
 func (c *Chooser) Rerouted(id lease.NodeID) {
-	if n := c.node(id); n.awaited > 0 {
-		c.startWalk(&n.retell, len(c.office.Node(id).Stands))
+	if n := c.node(id); n.awaited > 0 && n.reroutedAfter != c.window.last {
+		n.reroutedAfter = c.window.last
+		c.reroutes.push(reroute{n, c.window.last})
+	}
+}
+
+func (c *Chooser) followReroutes() {
+	for c.reroutes.len() > 0 && !c.window.holdsUp(c.reroutes.first().upTo) {
+		r := c.reroutes.pop()
+		r.node.strayed = r.upTo
+		if r.node.awaited > 0 {
+			c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
+		}
 	}
 }
 
 // retell starts the wait for an answer again, so a node that keeps changing sessions gets it only so often.
 func (c *Chooser) retell(now mono.Instant, n *node, id lease.ShardID) {
 	v := c.vacancies.at(id)
-	if b := v.bid(n.id); b != nil && b.awaited() && !b.due && b.retold < timesTold {
+	b := v.bid(n.id)
+	if b == nil || b.due {
+		return
+	}
+	if b.unansweredSince(n.strayed) && b.retold < timesTold {
 		b.retold++
 		c.tell(now, v, b)
 	}
+}
+
+// unansweredSince reports whether the bid's question was last put in that notice or an earlier one, to no effect.
+func (b *bid) unansweredSince(id noticeID) bool {
+	return b.awaited() && !b.accepted && b.notice <= id
 }

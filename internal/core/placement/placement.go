@@ -51,6 +51,7 @@ type Chooser struct {
 	lastSeen int     // The node at which the last tick stopped.
 	turns    queue[*node]
 	window   window
+	reroutes queue[reroute]
 	walks    queue[*walk]
 	meter    meter
 
@@ -120,6 +121,7 @@ func (c *Chooser) Tick(now mono.Instant) {
 func (c *Chooser) TakeNotices(now mono.Instant, send func(lease.NodeID, *pb.Notice)) {
 	c.survey(now)
 	c.endGatherings(now)
+	c.followReroutes()
 	c.continueWalks(now)
 	c.giveTurns(now, send)
 	if c.turns.len() == 0 {

@@ -284,6 +284,10 @@ func TestManyChangesOfSessionCostOneWalk(t *testing.T) {
 	for range 1000 {
 		f.chooser.Rerouted(f.office.NodeNamed("n1").ID)
 	}
+	if reroutes := f.chooser.reroutes.len(); reroutes != 1 {
+		t.Errorf("%d changes are queued", reroutes)
+	}
+	f.chooser.followReroutes()
 	if walks := f.chooser.walks.len(); walks != 1 {
 		t.Errorf("%d walks are queued", walks)
 	}

@@ -159,6 +159,41 @@ func TestMoreVacanciesDoNotLowerTheRateOrLengthenTheQueue(t *testing.T) {
 	}
 }
 
+// While the leader is crowded, nodes send every other heartbeat by a follower.
+func TestNodesThatAlternateSessionsAreNotAskedTwice(t *testing.T) {
+	const nodes, shards, beatMillis = 1000, 40_000, 200
+	s := newStorm(nodes, shards)
+	s.slowDown(10)
+	for ms := 0; s.office.Leases() < shards && s.invitations <= shards*6/5; ms++ {
+		for i := ms % beatMillis; i < nodes; i += beatMillis {
+			s.chooser.Rerouted(s.office.Nodes()[i].ID)
+		}
+		s.turn()
+	}
+	if s.office.Leases() < shards {
+		t.Errorf("%d invitations have led to only %d grants", s.invitations, s.office.Leases())
+	}
+}
+
+func TestNoticesLostInAStormAreRepeatedSoonAfterTheirNodeMoves(t *testing.T) {
+	const shards = 30_000
+	s := newStorm(1000, shards)
+	s.perCall = 10 * time.Microsecond
+	moved := map[lease.NodeID]bool{}
+	s.answers = func(n lease.NodeID) bool { return n%10 != 0 || moved[n] }
+	s.turn()
+	for s.chooser.window.weight < busyBacklog {
+		s.turn()
+	}
+	for _, n := range s.office.Nodes() {
+		moved[n.ID] = true
+		s.chooser.Rerouted(n.ID)
+	}
+	if took := s.runUntil(shards); took >= repeatEvery {
+		t.Errorf("the shards were led after %v, so the lost notices had to time out", took)
+	}
+}
+
 func TestALeaderThatIsTooSmallSaysSo(t *testing.T) {
 	const shards = 40_000
 	s := newStorm(1000, shards)

@@ -53,6 +53,11 @@ func (w *window) hasRoom(log lease.Backlog) bool {
 	return w.weight+log.Weight < windowSize || w.weight == 0 && !log.Grants
 }
 
+// holdsUp reports whether the answers to the notices up to this one may well be waiting in our queues.
+func (w *window) holdsUp(id noticeID) bool {
+	return w.weight >= busyBacklog && id >= w.flight.first().id
+}
+
 func (w *window) add(n notice) {
 	w.last = n.id
 	w.weight += n.weight

@@ -15,6 +15,7 @@ const (
 type knobs struct {
 	turmoil time.Duration
 
+	sizes         []int
 	nodes, shards int
 	workEvery     time.Duration
 	shortestTTL   time.Duration
@@ -31,6 +32,7 @@ type knobs struct {
 func (r *run) drawKnobs() {
 	r.knobs = knobs{
 		turmoil: r.between(3*time.Second, 10*time.Second),
+		sizes:   []int{3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7}, // Small clusters cost less, and have less to spare.
 		nodes:   2 + r.Rand.IntN(3), shards: 1 + r.Rand.IntN(4), workEvery: pick(r, 20*ms, 50*ms, 200*ms, time.Second),
 		shortestTTL:  2 * time.Second,
 		faultEvery:   pick(r, 150*ms, 500*ms, time.Second, 2*time.Second, 5*time.Second),
@@ -69,8 +71,8 @@ func (r *run) drawKnobs() {
 	r.Replica.Linger = pick(r, 0, 0, 0, 20*ms, 150*ms)
 }
 
-// size draws a number of voters. Small clusters cost less, and have less to spare.
-func (r *run) size() int { return pick(r, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7) }
+// size draws a number of voters.
+func (r *run) size() int { return pick(r, r.sizes...) }
 
 // drift draws a clock's rate, usually at the edge of the allowance.
 func (r *run) drift() int64 {

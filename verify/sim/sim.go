@@ -39,6 +39,12 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%5 == 2 {
 		_, err = play(seed, brief, trace, verbose)
 	}
+	if err == nil && seed%10 == 3 {
+		var again Tally
+		again, err = play(seed, forgetful, trace, verbose)
+		tally.Rollbacks += again.Rollbacks
+		tally.Excused += again.Excused
+	}
 	return tally, err
 }
 
@@ -46,9 +52,10 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 type variant int
 
 const (
-	usual variant = iota
-	slow          // See slow.go.
-	brief         // Leases are as short as they can be, and so are faults.
+	usual     variant = iota
+	slow              // See slow.go.
+	brief             // Leases are as short as they can be, and so are faults.
+	forgetful         // See forgetful.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -60,6 +67,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == slow {
 		r.drawSlowness()
+	}
+	if v == forgetful {
+		r.drawForgetfulness()
 	}
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
@@ -84,7 +94,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 		r.tally.Answers = r.Judge(r.shortestTTL)
 	}
 	r.count()
-	if r.Err() != nil && r.Excused() {
+	if r.Excused() {
 		r.tally.Excused++
 		return r.tally, nil
 	}

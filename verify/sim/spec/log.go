@@ -96,7 +96,7 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	case *pb.Call_Drain:
 		o = s.drain(r.Drain)
 	default:
-		s.violate(rightAnswer, "{%v} is in the log, and the spec does not know what it does", call)
+		s.violate(RightAnswer, "{%v} is in the log, and the spec does not know what it does", call)
 	}
 	last := &s.steps[len(s.steps)-1]
 	last.request = identify(call)

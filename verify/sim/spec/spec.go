@@ -32,9 +32,9 @@ import (
 
 // The promises, as a violation names them.
 const (
-	rightAnswer = "an answer that the log explains"
+	RightAnswer = "an answer that the log explains"
 	rightGrant  = "a grant that was asked for and allowed"
-	wholeTTL    = "a lease lasts its ttl"
+	WholeTTL    = "a lease lasts its ttl"
 	noEffect    = "one effect a call, and none if refused"
 	wholeWatch  = "a watcher misses nothing"
 )
@@ -140,11 +140,11 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	switch {
 	case reason.Transient():
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
-		s.violate(rightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
+		s.violate(RightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
 	case !s.explains(w, a):
-		s.violate(rightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
+		s.violate(RightAnswer, "{%v} was answered {%v}, between the states\n%#v and\n%#v", w.call, a, s.steps[w.from].state, *s.latest())
 	case reason == 0 && !s.tallies(w.call, a):
-		s.violate(rightAnswer, "{%v} was answered {%v}, in the state\n%#v", w.call, a, s.steps[s.stepAt(a.Revision)].state)
+		s.violate(RightAnswer, "{%v} was answered {%v}, in the state\n%#v", w.call, a, s.steps[s.stepAt(a.Revision)].state)
 	case reason == 0:
 		s.notePromises(now, w, a)
 	}
@@ -245,7 +245,7 @@ func (s *Spec) promiseAll(now time.Duration, p process, from time.Duration) {
 // checkExpiry needs no holder that happens to be acting at the wrong moment, nor one that has been silenced.
 func (s *Spec) checkExpiry(token uint64) {
 	if t := s.tenures[token]; t.expiredAt != 0 && t.expiredAt < t.promisedUntil {
-		s.violate(wholeTTL, "token %d of %s, with a ttl of %v, was expired at %v and promised until %v", token, t.shard, t.ttl, t.expiredAt, t.promisedUntil)
+		s.violate(WholeTTL, "token %d of %s, with a ttl of %v, was expired at %v and promised until %v", token, t.shard, t.ttl, t.expiredAt, t.promisedUntil)
 	}
 }
 

@@ -73,7 +73,7 @@ func (l *Ledger) Configuration(number uint64) *pb.Configuration {
 
 // LeaderOf returns the name of the server that won a term, if any did.
 func (l *Ledger) LeaderOf(term uint64) string {
-	if h := l.leaders[term]; h != nil {
+	if h := l.leaders[term].winner; h != nil {
 		return h.Name
 	}
 	return ""
@@ -82,7 +82,7 @@ func (l *Ledger) LeaderOf(term uint64) string {
 // LastTermOf returns the last term that a server of that name has won, or zero.
 func (l *Ledger) LastTermOf(name string) (last uint64) {
 	for term, h := range l.leaders {
-		if h.Name == name {
+		if h.winner.Name == name {
 			last = max(last, term)
 		}
 	}

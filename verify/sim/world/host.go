@@ -45,10 +45,9 @@ type host struct {
 	calls    []*openCall
 	view     *pb.View
 
-	dialAt      map[uint64]Time    // When the transport next dials each id.
-	termsAtBoot map[*Server]uint64 // The others', when this host started.
-
-	awayAt, uncontradictedAt map[*Server]Time // See rollback.go.
+	dialAt     map[uint64]Time // When the transport next dials each id.
+	latestTerm uint64          // That the replica has asked to store.
+	reminders
 
 	stirred, ticking    bool
 	bootedAt            Time
@@ -62,7 +61,7 @@ type host struct {
 func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
-	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, awayAt: map[*Server]Time{}, bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
+	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, reminders: newReminders(s.w), bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
 	if disk.State != nil && !disk.Identity.Retired {
 		disk.SyncTime = s.syncTime().Min
@@ -70,11 +69,7 @@ func (s *Server) boot(disk replica.Disk) {
 	if s.w.Hardware != nil {
 		h.loop, h.poller = &loop{h: h}, newPoller(h)
 	}
-	h.uncontradictedAt = map[*Server]Time{}
-	h.termsAtBoot = map[*Server]uint64{}
-	for _, other := range s.w.Servers {
-		h.termsAtBoot[other] = other.disk.Hard.GetTerm()
-	}
+	h.latestTerm = s.disk.Hard.GetTerm()
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
@@ -169,6 +164,9 @@ func (h *host) carryOut(fx replica.Effects) {
 		for _, n := range fx.Notes {
 			h.logf("%s %v", n.Message, n.Args)
 		}
+	}
+	for _, a := range fx.Appends {
+		h.latestTerm = max(h.latestTerm, a.Hard.GetTerm())
 	}
 	h.w.observe(h, &fx)
 	for _, send := range fx.Sends {

@@ -17,14 +17,15 @@ import (
 
 // The promises, as a Violation names them.
 const (
-	oneLeader   = "one leader a term"
-	oneValue    = "one value an index"
-	oneState    = "one state an index"
-	durable     = "on disk on every majority"
-	oneSequence = "one sequence of configurations"
-	caughtUp    = "no vote before catching up"
-	honestDisk  = "an honest server keeps its place"
-	answered    = "one answer within 2 s"
+	oneLeader      = "one leader a term"
+	completeLeader = "a leader holds all that is committed"
+	oneValue       = "one value an index"
+	oneState       = "one state an index"
+	durable        = "on disk on every majority"
+	oneSequence    = "one sequence of configurations"
+	caughtUp       = "no vote before catching up"
+	honestDisk     = "an honest server keeps its place"
+	answered       = "one answer within 2 s"
 )
 
 // A newcomer gets its vote only when it has stored all that was committed this long before. The leader
@@ -58,12 +59,13 @@ type Ledger struct {
 	world *World
 	disks map[uint64][]*Disk // Every disk that has been under each id.
 
-	leaders   map[uint64]*host // By term.
-	written   map[position]*raftpb.Entry
-	committed []commitment      // By index.
-	digests   map[uint64]uint64 // Of the state, by index.
-	stores    map[uint64]uint64 // The highest index that each id has stored.
-	revision  uint64
+	leaders     map[uint64]election // By term.
+	lastLedTerm uint64
+	written     map[position]*raftpb.Entry
+	committed   []commitment      // By index.
+	digests     map[uint64]uint64 // Of the state, by index.
+	stores      map[uint64]uint64 // The highest index that each id has stored.
+	revision    uint64
 
 	configurations []*pb.Configuration // By number.
 	changes        []*pb.Change
@@ -75,11 +77,17 @@ type position struct{ index, term uint64 }
 type commitment struct {
 	term uint64
 	at   Time
+	by   uint64 // The term in which it was committed, or a later one.
+}
+
+type election struct {
+	winner *host
+	end    position // Of its log at the time.
 }
 
 func newLedger(w *World) Ledger {
 	return Ledger{
-		world: w, disks: map[uint64][]*Disk{}, leaders: map[uint64]*host{}, written: map[position]*raftpb.Entry{},
+		world: w, disks: map[uint64][]*Disk{}, leaders: map[uint64]election{}, written: map[position]*raftpb.Entry{},
 		digests: map[uint64]uint64{}, stores: map[uint64]uint64{},
 	}
 }
@@ -144,11 +152,31 @@ func (l *Ledger) observe(h *host, fx *replica.Effects) {
 
 // leads holds a term to one replica: a server that won it again after a restart would be a second leader.
 func (l *Ledger) leads(h *host, term uint64) {
-	if first := l.leaders[term]; first == nil {
-		l.leaders[term] = h
-		l.announce(h.Server)
+	if first := l.leaders[term].winner; first == nil {
+		l.elected(h, term)
 	} else if first != h {
-		l.world.Violate(oneLeader, "%s leads term %d, as %s did", h, term, first.Name)
+		l.world.violateUnless([]act{{voted, term}}, oneLeader, "%s leads term %d, as %s did", h, term, first.Name)
+	}
+}
+
+func (l *Ledger) elected(h *host, term uint64) {
+	l.leaders[term] = election{h, h.disk.promises().end}
+	l.lastLedTerm = max(l.lastLedTerm, term)
+	index := l.Committed()
+	for index > 0 && l.committed[index].by >= term {
+		index--
+	}
+	l.checkComplete(term, index)
+	l.announce(h.Server)
+}
+
+// checkComplete requires that a term's leader was elected with an entry that an earlier term commits, be that before
+// or afterwards. This is Raft's leader completeness, and so the first thing that a forgetful disk breaks.
+func (l *Ledger) checkComplete(term, index uint64) {
+	leader, entry := l.leaders[term], l.committed[index]
+	if leader.winner != nil && leader.end.before(position{index, entry.term}) {
+		l.world.violateUnless([]act{{voted, term}, {followed, entry.by}}, completeLeader,
+			"%s was elected in term %d without entry %d, which term %d commits", leader.winner, term, index, entry.by)
 	}
 }
 
@@ -204,7 +232,7 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 	case h.disk.term(last.Index) != last.Term:
 		l.world.Violate(durable, "%s applies entry %d before it is in its own log", h, last.Index)
 	case l.committed[min(last.Index, l.Committed())].term != h.disk.term(min(last.Index, l.Committed())):
-		l.world.Violate(oneValue, "%s applies a log that differs at entry %d from the one committed", h, min(last.Index, l.Committed()))
+		l.diverges(h, min(last.Index, l.Committed()))
 	case last.Index > l.Committed():
 		for index := l.Committed() + 1; index <= last.Index; index++ {
 			l.commit(h, h.disk.Entry(index), u.Membership)
@@ -216,9 +244,21 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 	}
 }
 
+// diverges takes a server that has committed an entry where a later term has committed another.
+func (l *Ledger) diverges(h *host, index uint64) {
+	causes := []act{{followed, h.latestTerm}}
+	for term := h.latestTerm + 1; term <= l.committed[index].term; term++ {
+		causes = append(causes, act{voted, term})
+	}
+	l.world.violateUnless(causes, oneValue, "%s applies a log that differs at entry %d from the one committed", h, index)
+}
+
 // commit takes an entry that is applied for the first time, and the membership at the end of its update.
 func (l *Ledger) commit(h *host, e *raftpb.Entry, after *wire.Membership) {
-	l.committed = append(l.committed, commitment{e.GetTerm(), l.world.now})
+	l.committed = append(l.committed, commitment{e.GetTerm(), l.world.now, h.latestTerm})
+	for term := h.latestTerm + 1; term <= l.lastLedTerm; term++ {
+		l.checkComplete(term, e.GetIndex())
+	}
 	// A new leader's empty entry is acknowledged to nobody. It may follow a configuration entry, and
 	// commit with it under the configuration before.
 	if len(e.Data) > 0 {

@@ -7,12 +7,19 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/wire"
+	"tenure/verify/sim/spec"
 )
 
 // A disk may be rolled back at any moment, and docs/guarantees.md excuses one consequence: the server acts
 // against something that it has forgotten, while every server that could remind it is away. This file says
 // when that has happened. It goes by the true state of the world, and knows nothing of how servers find out.
+//
+// Such an act excuses only what it explains, and the run goes on being checked:
+//
+//	a vote in a term          that the term has two leaders, or one that lacks a committed entry
+//	following a term's leader that it commits an entry which a later leader lacks, or gives stale answers once there is one
 
 const (
 	// A voter counts as present once it has been so for a few rounds of gossip, some of which may be lost...
@@ -24,6 +31,40 @@ const (
 
 	givesUp = "a disk that is known to have forgotten gives up its id"
 )
+
+// An act is a forgetful server's support for the leader of a term.
+type act struct {
+	verb string
+	term uint64
+}
+
+const voted, followed = "voted", "followed a leader"
+
+var brokenByStaleAnswers = []string{oneHolder, linearizable, spec.RightAnswer, spec.WholeTTL}
+
+// reminders is what a forgetful server could have learnt since it started, and from whom.
+type reminders struct {
+	// How far the others had got when it started. What it does afterwards must not change who counts as there.
+	termsAtBoot map[*Server]uint64
+	endsAtBoot  map[*Server]position
+	// When each was last out of hearing, unable to defend its log, or without a record against this one.
+	unheardAt, awayAt, uncontradictedAt map[*Server]Time
+
+	toldTerm uint64 // The latest of termsAtBoot among the members that have been heard for presenceTime.
+	judged   map[act]bool
+}
+
+func newReminders(w *World) reminders {
+	r := reminders{
+		termsAtBoot: map[*Server]uint64{}, endsAtBoot: map[*Server]position{}, judged: map[act]bool{},
+		unheardAt: map[*Server]Time{}, awayAt: map[*Server]Time{}, uncontradictedAt: map[*Server]Time{},
+	}
+	for _, s := range w.Servers {
+		r.termsAtBoot[s] = s.disk.Hard.GetTerm()
+		r.endsAtBoot[s] = s.disk.promises().end
+	}
+	return r
+}
 
 // promises is the most that a server has told others about its disk.
 type promises struct {
@@ -68,9 +109,6 @@ func (s *Server) Forgetful() bool {
 	return has.term < lost.term || has.end.before(lost.end) || voteMatters
 }
 
-// Excused reports whether a rollback that is not covered by the guarantees has had an effect.
-func (w *World) Excused() bool { return w.excused }
-
 // watchPresence notes who is away from a forgetful server, and who has nothing to say against it. It is called at
 // every tick.
 func (h *host) watchPresence() {
@@ -79,7 +117,12 @@ func (h *host) watchPresence() {
 	}
 	for _, other := range h.w.Servers {
 		heard := h.w.now-h.tickedAt <= startSkew*2 && other.Up() && !other.Paused() && h.soundlyLinked(other)
-		if !heard || !other.electable() && !other.couldExtend(h.Server) {
+		if !heard || !other.counts(h.Server) || !h.counts(other) {
+			h.unheardAt[other] = h.w.now
+		} else if h.w.now-max(h.unheardAt[other], h.bootedAt) > presenceTime {
+			h.toldTerm = max(h.toldTerm, h.termsAtBoot[other])
+		}
+		if !heard || !other.electable(h.endsAtBoot) && !other.couldExtend(h.Server) {
 			h.awayAt[other] = h.w.now
 		}
 		if !heard || !other.contradicts(h.Server) {
@@ -101,8 +144,8 @@ func (s *Server) couldExtend(other *Server) bool {
 		s.disk.term(theirs.index) == theirs.term
 }
 
-// electable reports whether the server is a voter that a majority could elect as things are.
-func (s *Server) electable() bool {
+// electable reports whether the server is a voter that a majority could elect, if the others' logs ended there.
+func (s *Server) electable(ends map[*Server]position) bool {
 	able := func(voter *Server) bool {
 		return voter.Up() && !voter.Paused() && voter.stalled == 0 && !voter.Stopping()
 	}
@@ -116,7 +159,7 @@ func (s *Server) electable() bool {
 	opposes := func(listed *pb.Server) bool {
 		voter := s.w.serverAt(listed.Address)
 		return voter.ID() != listed.Id || !able(voter) || voter.disk.state == nil || voter.disk.Identity.Retired ||
-			!s.soundlyLinked(voter) || s.disk.promises().end.before(voter.disk.promises().end)
+			!s.soundlyLinked(voter) || s.disk.promises().end.before(ends[voter])
 	}
 	old, new := Voters(history[len(history)-1])
 	return !slices.ContainsFunc([][]*pb.Server{old, new}, func(set []*pb.Server) bool {
@@ -127,7 +170,6 @@ func (s *Server) electable() bool {
 // reminded reports whether a server that passes the test, or that has a record against this one, has been present
 // for long enough to be heard.
 func (h *host) reminded(knows func(*Server) bool) bool {
-	h.watchPresence()
 	return slices.ContainsFunc(h.w.Servers, func(other *Server) bool {
 		return other != h.Server && (h.longAgo(h.awayAt[other]) && knows(other) || h.longAgo(h.uncontradictedAt[other]))
 	})
@@ -160,29 +202,29 @@ func (s *Server) counts(other *Server) bool {
 // judgeForgetful takes a message that a forgetful server is sending.
 func (h *host) judgeForgetful(m *Message) {
 	lost := h.disk.lost
+	h.watchPresence()
 	for _, sent := range m.Raft() {
-		backed, breaksTerm := m.To, sent.GetTerm() < lost.term
-		switch sent.GetType() {
-		case raftpb.MsgVote:
-			backed = h.Server
-			fallthrough
-		case raftpb.MsgVoteResp:
-			breaksTerm = breaksTerm || sent.GetTerm() == lost.term && lost.voted
-		case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-			backed = nil
-		default:
-			continue
+		term := sent.GetTerm()
+		vote := func(backed *Server) {
+			spent := term < lost.term || term == lost.term && lost.voted
+			h.judge(act{voted, term}, spent && !h.remindedOfTerm() || h.loses(backed.disk.promises().end))
 		}
-		if sent.GetReject() {
-			continue
-		}
-		if breaksTerm && !h.reminded(func(s *Server) bool { return h.termsAtBoot[s] >= lost.term }) {
-			h.excuse("its term or its vote")
-		}
-		if backed != nil && h.loses(backed.disk.promises().end) {
-			h.excuse("the end of its log")
+		switch kind := sent.GetType(); {
+		case sent.GetReject():
+		case kind == raftpb.MsgVote:
+			vote(h.Server)
+		case kind == raftpb.MsgVoteResp && consensus.Binding(sent):
+			vote(m.To)
+		case kind == raftpb.MsgAppResp, kind == raftpb.MsgHeartbeatResp:
+			h.judge(act{followed, term}, term < lost.term && !h.remindedOfTerm())
 		}
 	}
+}
+
+// remindedOfTerm needs only that another has been heard at some time since the restart. A term once told is not
+// forgotten, whatever then becomes of the teller.
+func (h *host) remindedOfTerm() bool {
+	return h.toldTerm >= h.disk.lost.term || h.reminded(func(s *Server) bool { return h.termsAtBoot[s] >= h.disk.lost.term })
 }
 
 // loses reports whether a vote for a log that ends so gives up forgotten entries that nobody is there to defend.
@@ -201,12 +243,40 @@ func (h *host) othersHaveHeldMore(end position) bool {
 	return false
 }
 
-// excuse never applies to strict servers while only one disk has forgotten.
-func (h *host) excuse(forgotten string) {
-	alone := !slices.ContainsFunc(h.w.Servers, func(other *Server) bool { return other != h.Server && other.disk.rolledBack })
-	if h.w.excused || h.w.Replica.Strict && alone {
+// judge goes by the first time that the server does a thing: what that leads to cannot excuse it. Nothing excuses
+// strict servers while only one disk has forgotten.
+func (h *host) judge(a act, unreminded bool) {
+	if h.judged[a] {
 		return
 	}
-	h.logf("has forgotten %s, and all who could remind it are away; no promise holds from here on", forgotten)
-	h.w.excused = true
+	h.judged[a] = true
+	alone := !slices.ContainsFunc(h.w.Servers, func(other *Server) bool { return other != h.Server && other.disk.rolledBack })
+	if !unreminded || h.w.Replica.Strict && alone {
+		return
+	}
+	h.logf("has %s in term %d against what it has forgotten, while all who could remind it are away", a.verb, a.term)
+	h.w.excuses[a] = true
+}
+
+// violateUnless reports a broken promise, which is excused if one of those acts was.
+func (w *World) violateUnless(causes []act, promise, format string, args ...any) {
+	if w.err == nil {
+		w.excused = slices.ContainsFunc(causes, func(a act) bool { return w.excuses[a] })
+		w.Violate(promise, format, args...)
+	}
+}
+
+// Excused reports whether a rollback that the guarantees do not cover explains the promise that was broken.
+func (w *World) Excused() bool {
+	v, broken := w.err.(*Violation)
+	return w.excused || broken && slices.Contains(brokenByStaleAnswers, v.Promise) && w.deposedLeaderFollowed()
+}
+
+func (w *World) deposedLeaderFollowed() bool {
+	for a := range w.excuses {
+		if a.verb == followed && a.term < w.lastLedTerm {
+			return true
+		}
+	}
+	return false
 }

@@ -114,7 +114,8 @@ type World struct {
 	events   []event // A binary heap.
 	sequence uint64
 	err      error
-	excused  bool
+	excuses  map[act]bool
+	excused  bool          // One of them explains err.
 	frozen   time.Duration // The longest that any machine is frozen between slices.
 	slowest  time.Duration // The most that any server's syncs have been slowed.
 	machines int
@@ -135,7 +136,7 @@ func (e *event) before(other *event) bool {
 
 // New returns a calm world with nothing in it.
 func New(seed uint64) *World {
-	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}}
+	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}, excuses: map[act]bool{}}
 	w.Ledger = newLedger(w)
 	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]string{}, actors: map[string][]*Node{}}
 	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/verify/sim/world"
+)
+
+// A rollback does harm only together with several other things, which the usual draw of faults seldom brings together.
+// These runs have little else, and clusters large enough for a vote to be in flight without having decided anything.
+
+var forgetfulFaults = []*fault{
+	{"lost writes", (*run).loseWrites},
+	{"restored blocks", (*run).restoreBlocks},
+	{"forgotten in flight", (*run).forgetInFlight},
+	{"forgotten in flight", (*run).forgetInFlight},
+}
+
+func (r *run) drawForgetfulness() {
+	r.faults = append(r.faults[:1], forgetfulFaults...)
+	r.faultEvery = pick(r, 500*ms, 1500*ms)
+	r.turmoil = min(r.turmoil, 5000*ms)
+	r.sizes = []int{3, 4, 5, 5, 5, 7}
+	r.Replica.Strict = r.Chance(0.5)
+}
+
+// forgetInFlight has a leader or a candidate be heard by one server alone. It is frozen with that one's acknowledgement
+// or vote, which is then forgotten. When it thaws, it can reach only some of the servers.
+func (r *run) forgetInFlight(collector *world.Server) bool {
+	s := r.victim(nil)
+	if s == collector || !s.Up() || !collector.Up() {
+		return false
+	}
+	if !collector.InOffice() {
+		r.transfer(collector)
+	}
+	image := s.Disk()
+	unheard := func(from, to *world.Machine) bool {
+		among := []*world.Machine{&s.Machine, &collector.Machine}
+		return slices.Contains(among, from) && !slices.Contains(among, to)
+	}
+	r.Intercept = func(m *world.Message) world.Fate {
+		if m.From == s && m.To == collector && promises(m, image) {
+			r.lift(r.Latency.Max, func() { r.freezeAndForget(collector, s, image) })
+		}
+		if unheard(&m.From.Machine, &m.To.Machine) && !r.over {
+			return world.Drop
+		}
+		return world.Pass
+	}
+	return r.lift(80*ms, func() { r.Intercept = nil })
+}
+
+// promises reports whether a message has a vote, or acknowledges more than the disk holds.
+func promises(m *world.Message, disk *world.Disk) bool {
+	return slices.ContainsFunc(m.Raft(), func(sent *raftpb.Message) bool {
+		kind := sent.GetType()
+		return !sent.GetReject() && (kind == raftpb.MsgVoteResp || kind == raftpb.MsgAppResp && sent.GetIndex() > disk.Last())
+	})
+}
+
+func (r *run) freezeAndForget(collector, s *world.Server, image *world.Disk) {
+	if !s.Up() || !collector.Up() || collector.Paused() || !r.mayRollBack(s, image) {
+		return
+	}
+	r.Intercept = nil
+	collector.Pause()
+	r.rollBack(s, image)
+	s.Start()
+	r.lift(r.between(0, 100*ms), func() {
+		r.partition("a split", func(other *world.Server) bool { return other == collector || other != s && r.Chance(0.35) })
+		r.lift(r.between(0, 400*ms), collector.Resume)
+	})
+}

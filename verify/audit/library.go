@@ -46,6 +46,17 @@ func (c *cluster) finder(ip string, certificate *tls.Config) client.Cluster {
 type libraryNode struct {
 	*cluster
 	number int
+	// One for each shard. A token that resumes after a lapse goes to OnLease, and Acquire returns it too. If both led, one
+	// could release the token under the other's write, which would then look like a request that the cluster had failed.
+	leading map[string]*sync.Mutex
+}
+
+func newLibraryNode(c *cluster, number int) libraryNode {
+	l := libraryNode{c, number, map[string]*sync.Mutex{}}
+	for _, shard := range allShards {
+		l.leading[shard] = new(sync.Mutex)
+	}
+	return l
 }
 
 func (l libraryNode) name() string { return fmt.Sprint("library", l.number) }
@@ -116,6 +127,8 @@ func (l libraryNode) read(node *client.Node, shard, key string) {
 
 // lead acts on a lease for a while, noting how long the package says that it is safe, and then releases it.
 func (l libraryNode) lead(lease *client.Lease) {
+	l.leading[lease.Shard()].Lock()
+	defer l.leading[lease.Shard()].Unlock()
 	c := claim{shard: lease.Shard(), node: l.name(), token: lease.Token()}
 	for until := now() + rand.N(faultTime); now() < until; time.Sleep(50 * time.Millisecond) {
 		if !l.noteHold(c.node, lease) {

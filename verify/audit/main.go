@@ -90,7 +90,7 @@ func play(dir string) *record {
 	s.killAll()
 	scribe.readBack()
 	s.history()
-	libraryNode{c, 0}.joinByStateFile(c.stateFile(0))
+	newLibraryNode(c, 0).joinByStateFile(c.stateFile(0))
 	dozing.wake() // Meanwhile the watchers hear of the last grant.
 	stopWatchers()
 	seen := r.copy()
@@ -111,7 +111,7 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 		all = append(all, newKeeper(c, i).work)
 	}
 	for i := range libraryNodes {
-		all = append(all, libraryNode{c, i}.work)
+		all = append(all, newLibraryNode(c, i).work)
 	}
 	for i := range bidders {
 		lasting, restless := newBidder(ctx, c, fmt.Sprint("bidder", i), offeredShards), newBidder(ctx, c, fmt.Sprint("restless", i), restlessShards)

@@ -149,7 +149,7 @@ func (p *program) advice(err error) string {
 	case strings.Contains(err.Error(), "has set its data aside"):
 		return "`tenure cluster status` says why, and how to bring the cluster back."
 	case strings.Contains(err.Error(), "is a spare"):
-		return "Found a cluster with `tenure cluster init`, or give a member's address as --servers."
+		return "Give a member's address as --servers. `tenure cluster status` shows what each server has, once all are running."
 	case p.Certs == "":
 		return "Check --servers, and that the servers are running. If they have certificates, give --certs."
 	}

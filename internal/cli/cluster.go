@@ -60,12 +60,33 @@ func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) 
 	}
 	found := o.Survey(ctx, surveyPatience)
 	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
-	if slices.ContainsFunc(found, hasAsides) {
+	switch {
+	case slices.ContainsFunc(found, hasAsides):
 		p.explainAsides(found, asidesWithNoLeader)
 		return errors.New("no leader answers, and servers have set their data aside")
+	case !slices.ContainsFunc(found, mayHaveServed):
+		return errors.New("these servers belong to no cluster. Found one with `tenure cluster init`, or give a member's address as --servers")
+	case slices.ContainsFunc(found, hasServed) && slices.ContainsFunc(found, isSpare):
+		p.say("%s", sparesBesideAMember)
+		return errors.New("no leader answers, and some of the servers have no data")
 	}
 	return err
 }
+
+const sparesBesideAMember = `There is a cluster already, so do not found another. If a spare should be a member, see that its disk is mounted and that its
+--data-dir is right, and start it again. If a majority has lost its data, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + `
+on those that have some, and ` + "`tenure restore`" + ` the file that reaches furthest into new directories.
+`
+
+func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration == nil }
+
+// hasServed leaves out a founder that an interrupted init has only reserved.
+func hasServed(f operator.Finding) bool {
+	return f.GetAppliedIndex() > 0 || f.GetConfiguration().GetNumber() > 1
+}
+
+// mayHaveServed includes a server that does not answer, which may have the only copy.
+func mayHaveServed(f operator.Finding) bool { return f.Err != nil || hasServed(f) }
 
 const surveyPatience = time.Second
 
@@ -149,8 +170,8 @@ func surveyTable(found []operator.Finding) *table {
 		}
 		if hasAsides(f) {
 			state += ", with data set aside"
-		} else if f.Configuration == nil {
-			state += ", waiting for `tenure cluster init` or a reshape"
+		} else if isSpare(f) {
+			state += ", in no cluster"
 		}
 		t.add(f.Address, f.Server.Name, f.Configuration.GetClusterId(), f.Configuration.GetNumber(), f.Term, f.CommitIndex, state)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"syscall"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,6 +101,7 @@ func TestServeSaysWhyItCannotStart(t *testing.T) {
 	serve("--name", "two words").fails("has a space")
 	serve("--listen", "nowhere").fails("HOST:PORT")
 	serve("--listen", ":17400").fails("not a loopback address", "--certs", "--insecure")
+	serve("--raft-listen", "0.0.0.0:17401").fails("not a loopback address")
 	serve("--http-listen", "0.0.0.0:17402").fails("not a loopback address")
 	serve("--certs", t.TempDir()).fails("ca.crt")
 	launch(t, nil, "serve").fails("--name", "--data-dir")
@@ -151,4 +153,27 @@ func TestDev(t *testing.T) {
 			t.Errorf("a server still listens at %s", s.Address)
 		}
 	}
+}
+
+// The volumes of two servers are not mounted, and the third has the only copy. An operator who founded a cluster on
+// fresh directories now would be told that all is well.
+func TestNoCommandAdvisesInitWhileAServerMayHaveTheData(t *testing.T) {
+	c := newCluster(t).founded()
+	for _, m := range c.servers {
+		m.kill()
+	}
+	for _, m := range c.servers[1:] {
+		m.wipe()
+	}
+	silent := func(args ...string) *process {
+		p := c.tenure(append(args, "--timeout=1s")...)
+		if p.fails(); strings.Contains(p.stderr.String(), "cluster init") {
+			t.Errorf("%v advises init:\n%s", p, &p.stderr)
+		}
+		return p
+	}
+	silent("cluster", "status")
+	silent("lease", "list")
+	c.servers[0].start()
+	silent("cluster", "status").fails("There is a cluster already", "tenure recover")
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,10 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 // writeBackup gives the path a backup that has been read back and found whole.
 func (p *program) writeBackup(path string, write func(io.Writer) error) (summary backup.Summary, err error) {
 	err = p.disk().Replace(path, func(f vfs.File) error {
+		// It holds all that a data directory does, and those are private.
+		if err := syscall.Fchmod(int(f.Fd()), 0o600); err != nil {
+			return err
+		}
 		if err := write(f); err != nil {
 			return err
 		}

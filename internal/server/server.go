@@ -95,24 +95,30 @@ func Run(ctx context.Context, opts Options) error {
 	log, closeLog := logqueue.New(cmp.Or(opts.Log, slog.Default()))
 	defer closeLog()
 	opts.Log = log
-	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
-		return errors.New(refusal.Message)
-	}
-	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
-		return fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
-	}
-	s := &server{Options: opts, started: time.Now(), disk: opts.Disk}
-	if s.disk.FS == nil {
-		s.disk = disk.Real(log)
-	}
-	s.disk.Log = log
-	s.metrics = metrics.New(s.reading)
-	s.inbox.wake = mailbox.NewBell()
-	var err error
-	if s.dir, err = datadir.Open(s.disk, opts.DataDir); err != nil {
+	s, err := open(opts)
+	if err != nil {
 		return err
 	}
 	return errors.Join(s.serve(ctx), s.dir.Close())
+}
+
+// open checks the options, and claims the data directory.
+func open(opts Options) (s *server, err error) {
+	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
+		return nil, errors.New(refusal.Message)
+	}
+	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
+		return nil, fmt.Errorf("the election timeout is %v; it must be from 50ms to 10s", timeout)
+	}
+	s = &server{Options: opts, started: time.Now(), disk: opts.Disk}
+	if s.disk.FS == nil {
+		s.disk = disk.Real(s.Log)
+	}
+	s.disk.Log = s.Log
+	s.metrics = metrics.New(s.reading)
+	s.inbox.wake = mailbox.NewBell()
+	s.dir, err = datadir.Open(s.disk, opts.DataDir)
+	return s, err
 }
 
 func (s *server) serve(ctx context.Context) error {

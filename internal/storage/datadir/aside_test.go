@@ -22,9 +22,6 @@ import (
 // is an entry's term and proposer: "2a 2a 3b". A dash stands for Raft's own empty entry.
 func live(t *testing.T, dir *Dir, cluster, history string, applied int) {
 	t.Helper()
-	config := &pb.Configuration{ClusterId: cluster, Number: 1}
-	must(t, dir.Found(func(w state.Writer) error { return state.Found(w, config) }))
-	must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: config}))
 	var entries []*raftpb.Entry
 	for i, word := range strings.Fields(history) {
 		e := &raftpb.Entry{Index: new(uint64(i + 2)), Term: new(uint64(word[0] - '0'))}
@@ -33,7 +30,15 @@ func live(t *testing.T, dir *Dir, cluster, history string, applied int) {
 		}
 		entries = append(entries, e)
 	}
-	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(9))}, entries, true))
+	liveThrough(t, dir, cluster, entries, applied)
+}
+
+func liveThrough(t *testing.T, dir *Dir, cluster string, entries []*raftpb.Entry, applied int) {
+	t.Helper()
+	config := &pb.Configuration{ClusterId: cluster, Number: 1}
+	must(t, dir.Found(func(w state.Writer) error { return state.Found(w, config) }))
+	must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: config}))
+	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(99))}, entries, true))
 	must(t, dir.Store().Update(func(w state.Writer) error { return state.Replay(w, entries[:min(applied, len(entries))]) }))
 }
 

@@ -1,0 +1,256 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+	"tenure/internal/server/sessions"
+	"tenure/internal/storage/disk/disktest"
+)
+
+// These tests are about the order of the loop's steps. Each holds the loop still, lines up what it will find, and lets it
+// go, so none depends on how fast the machine is.
+
+const patience = 30 * time.Second
+
+// A rig is a spare's loop, on a disk in memory. It has no peers, and its callers come in below gRPC.
+type rig struct {
+	*host
+	t     *testing.T
+	disk  sync.RWMutex // Locked to hold up every write.
+	ended chan *ending
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, ended: make(chan *ending, 1)}
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			r.disk.RLock()
+			defer r.disk.RUnlock()
+		}
+		return nil
+	}))
+	s, err := open(Options{Name: "s1", DataDir: "dir", Disk: disktest.On(fs), Log: slog.New(slog.DiscardHandler)})
+	disktest.Must(t, err)
+	s.self = &pb.Server{Name: s.Name}
+	r.host, err = s.nextHost()
+	disktest.Must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	disktest.Must(t, err)
+	s.links = s.startLinks(listener, nil)
+	stop, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { r.ended <- r.run(stop) })
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+		s.links.Close()
+		s.dir.Close()
+	})
+	r.hold(func() {})()
+	return r
+}
+
+// hold stops the loop at the end of a turn's events, where it has yet to choose what comes next. When it is released it
+// first does one more thing.
+func (r *rig) hold(then func()) (release func()) {
+	held, released := make(chan struct{}), make(chan struct{})
+	wait := func(*replica.Replica, mono.Instant) {
+		close(held)
+		<-released
+		then()
+	}
+	r.post(func(*replica.Replica, mono.Instant) { r.post(wait) })
+	receive(r.t, "the loop to be held", held)
+	release = sync.OnceFunc(func() { close(released) })
+	r.t.Cleanup(release)
+	return release
+}
+
+func receive[T any](t *testing.T, what string, from <-chan T) (v T) {
+	t.Helper()
+	select {
+	case v = <-from:
+	case <-time.After(patience):
+		t.Fatalf("gave up waiting for %s", what)
+	}
+	return v
+}
+
+// A line is a session, as the poller sees one.
+type line struct {
+	sessions.Session
+	t         *testing.T
+	woken     chan struct{}
+	saturated bool
+}
+
+func (l *line) Saturated() bool { return l.saturated }
+func (l *line) HangUp()         {}
+
+func (l *line) Wake() {
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (r *rig) connect(role, name string, saturated bool) *line {
+	l := &line{t: r.t, woken: make(chan struct{}, 1), saturated: saturated}
+	var err error
+	l.Session, err = r.openPolled(l, proofOf(role, name, time.Hour))
+	disktest.Must(r.t, err)
+	r.t.Cleanup(l.Close)
+	return l
+}
+
+// send numbers the calls from 1, and does not wake the loop.
+func (l *line) send(calls ...*pb.Call) {
+	for i, call := range calls {
+		call.Id = uint64(i + 1)
+	}
+	disktest.Must(l.t, l.Receive(wire.Encode(&pb.Calls{Calls: calls})))
+}
+
+// answers waits for the one answer to each of n calls.
+func (l *line) answers(n int) []*pb.Answer {
+	l.t.Helper()
+	all := make([]*pb.Answer, n)
+	for n > 0 {
+		d, err := l.Next()
+		disktest.Must(l.t, err)
+		if d == nil {
+			receive(l.t, "every call to be answered", l.woken)
+			continue
+		}
+		for _, a := range d.(*pb.Delivery).Answers {
+			if all[a.Id-1] != nil {
+				l.t.Fatalf("call %d is answered twice", a.Id)
+			}
+			all[a.Id-1] = a
+			n--
+		}
+	}
+	return all
+}
+
+func reads(n int) (calls []*pb.Call) {
+	for range n {
+		calls = append(calls, pb.CallOf(&pb.GetLeaseRequest{Shard: "a"}))
+	}
+	return calls
+}
+
+// A server that was not running must not find its leader silent, when the heartbeat is there to be read.
+func TestALateTickComesAfterWhatArrivedBeforeIt(t *testing.T) {
+	// The loop chooses at random among what is ready, so without the rule about half would be overtaken. With it a few may be,
+	// if the loop is held within a tick that has already begun.
+	const events, tolerated = 40, 8
+	r, overtaken := newRig(t), 0
+	for range events {
+		time.Sleep(timing.Tick / 2)
+		var before *replica.Status
+		release := r.hold(func() { before = r.status.Load() })
+		ticked := make(chan bool, 1)
+		r.post(func(*replica.Replica, mono.Instant) { ticked <- r.status.Load() != before })
+		time.Sleep(publishEvery + timing.Tick) // So a tick is due, and will publish a new status.
+		release()
+		if receive(t, "the event", ticked) {
+			overtaken++
+		}
+	}
+	if overtaken > tolerated {
+		t.Errorf("a tick overtook %d events of %d", overtaken, events)
+	}
+}
+
+// It could acknowledge entries that the snapshot, judged a moment ago, is about to replace.
+func TestNoEventReachesAReplicaThatIsToEnd(t *testing.T) {
+	for range 10 {
+		r, heard := newRig(t), new(atomic.Bool)
+		release := r.hold(func() {})
+		r.post(func(*replica.Replica, mono.Instant) {})
+		r.post(func(*replica.Replica, mono.Instant) { r.finish(&ending{snapshot: "staged"}) })
+		r.post(func(*replica.Replica, mono.Instant) { heard.Store(true) })
+		release()
+		if e := receive(t, "the end", r.ended); heard.Load() || e.snapshot == "" {
+			t.Fatalf("it ended with %+v, and heard the event: %v", e, heard.Load())
+		}
+	}
+}
+
+func TestAVerdictOnTheDiskOutranksEveryOtherEnding(t *testing.T) {
+	verdict := func(r *rig) { r.carryOut(replica.Effects{End: &replica.End{Quarantined: true}}) }
+	install := func(r *rig) { r.finish(&ending{snapshot: "staged"}) }
+	for _, steps := range [][2]func(*rig){{verdict, install}, {install, verdict}} {
+		r := newRig(t)
+		r.hold(func() { steps[0](r); steps[1](r) })()
+		if e := receive(t, "the end", r.ended); e.End == nil || e.snapshot != "" {
+			t.Errorf("it ended with %+v", e)
+		}
+	}
+}
+
+func TestEveryCallIsAnsweredThoughItsReplicaEnds(t *testing.T) {
+	const calls = 3 * maxIntake
+	r := newRig(t)
+	waiting, late := r.connect("reader", "r", false), r.connect("reader", "r", false)
+	release := r.hold(func() { r.finish(&ending{snapshot: "staged"}) })
+	waiting.send(reads(calls)...)
+	release()
+	receive(t, "the end", r.ended)
+	late.send(reads(1)...)
+	for _, a := range append(waiting.answers(calls), late.answers(1)...) {
+		if refusal := a.GetRefusal(); !refusal.GetReason().Transient() || refusal.RetryAfter == nil {
+			t.Fatalf("call %d is answered with %v", a.Id, a)
+		}
+	}
+}
+
+// Otherwise the old replica's write could land on what the next has started from.
+func TestAReplicaEndsOnlyAfterItsLastWrite(t *testing.T) {
+	r := newRig(t)
+	identity := func(number uint64) *wire.Identity {
+		return &wire.Identity{Id: r.dir.Identity().Id, Configuration: &pb.Configuration{ClusterId: "c", Number: number}}
+	}
+	identities := []*wire.Identity{identity(1), identity(2), identity(3)}
+	r.disk.Lock()
+	r.hold(func() {
+		for _, next := range identities {
+			r.carryOut(replica.Effects{Identity: next})
+		}
+		r.finish(&ending{snapshot: "staged"})
+	})()
+	receive(t, "the loop to stop", r.ctx.Done())
+	time.Sleep(50 * time.Millisecond)
+	early := len(r.ended) > 0
+	r.disk.Unlock()
+	receive(t, "the end", r.ended)
+	if saved := r.dir.Identity().Configuration.GetNumber(); early || saved != 3 {
+		t.Errorf("it ended while its disk was held: %v; the identity saved is number %d of 3", early, saved)
+	}
+}
+
+// What the loop has not answered may yet take effect, so a caller must not be told that it did not.
+func TestAUnaryCallThatOutlastsAHeldLoopIsInDoubt(t *testing.T) {
+	r := newRig(t)
+	r.hold(func() {})
+	_, err := metaService{server: r.server}.Put(t.Context(), &pb.PutRequest{Shard: "a", Key: "k", Node: "n"})
+	if refusal := pb.RefusalOf(err); refusal.GetReason() != pb.Reason_OUTCOME_UNKNOWN || !strings.Contains(refusal.Message, "in time") {
+		t.Errorf("it is answered with %v", err)
+	}
+}

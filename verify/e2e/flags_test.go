@@ -1,0 +1,141 @@
+//go:build linux
+
+package e2e
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// A flag passes through several hands on its way to the code that heeds it, and a default hides its loss. So each is
+// tested by what a real server then does. Each wait that matters is for something not to happen, which a slow machine
+// cannot make fail.
+
+func TestEveryFlagOfServeIsTested(t *testing.T) {
+	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise
+		restart election-timeout snapshot-rate log-limit log-format log-level data-dir`)
+	flagsOf := func(args ...string) []string {
+		return regexp.MustCompile(`(?m)^ {6}--[a-z-]+`).FindAllString(launch(t, nil, append(args, "--help")...).succeeds().stdout.String(), -1)
+	}
+	common, own := flagsOf("version"), 0
+	for _, flag := range flagsOf("serve") {
+		if slices.Contains(common, flag) {
+			continue
+		}
+		if own++; !slices.Contains(tested, strings.TrimLeft(flag, " -")) {
+			t.Errorf("no test in this file shows that %s has its effect", flag)
+		}
+	}
+	equal(t, own, len(tested))
+}
+
+func TestAServerListensAndCallsItselfAsItIsTold(t *testing.T) {
+	c := newCluster(t)
+	for i, told := range []struct{ flags, listens, advertises string }{
+		{"", "H:17401 H:17402", "H:17400 H:17401 H:17402"},
+		{"--raft-listen=H:17411 --http-listen=H:17412", "H:17411 H:17412", "H:17400 H:17411 H:17412"},
+		{"--advertise=outer:1", "H:17401 H:17402", "outer:1 outer:17401 outer:17402"},
+		{"--advertise=outer:1 --raft-advertise=raft:2 --http-advertise=web:3", "H:17401 H:17402", "outer:1 raft:2 web:3"},
+	} {
+		m := &member{cluster: c, name: "named", host: fmt.Sprint(c.subnet, i+1)}
+		words := func(text string) []string { return strings.Fields(strings.ReplaceAll(text, "H", m.host)) }
+		c.servers = []*member{m}
+		m.process = launch(t, nil, append([]string{"serve", "--name=named", "--zone=east", "--data-dir", t.TempDir(), "--listen", m.address()}, words(told.flags)...)...)
+		s := m.describe().Server
+		equal(t, []string{s.Name, s.Zone, s.Address, s.RaftAddress, s.HttpAddress}, words("named east "+told.advertises))
+		for _, address := range words(told.listens) {
+			conn, err := net.Dial("tcp", address)
+			check(t, err)
+			conn.Close()
+		}
+	}
+}
+
+func TestAServerLogsAsItIsTold(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"TENURE_LOG_FORMAT=json"}
+	loud := c.spares(1)[0]
+	loud.prints(`"msg":"serving"`)
+	for line := range strings.Lines(loud.stderr.String()) {
+		equal(t, json.Valid([]byte(line)), true)
+	}
+	c.env = []string{"TENURE_LOG_LEVEL=error"}
+	quiet := c.spares(1)[0]
+	quiet.signal(syscall.SIGTERM)
+	equal(t, quiet.succeeds().stderr.String(), "")
+}
+
+func TestOnlyAStrictServerWaitsForMoreThanABareMajority(t *testing.T) {
+	c := newCluster(t).founded()
+	restartTwo := func(env ...string) {
+		for _, m := range c.servers {
+			m.kill()
+		}
+		c.env = env
+		c.servers[0].start()
+		c.servers[1].start()
+	}
+	restartTwo()
+	c.status()
+
+	restartTwo("TENURE_RESTART=strict")
+	c.tenure("cluster", "status", "--timeout=3s").fails(`s1 .* verifying`, `s2 .* verifying`)
+	c.servers[2].start()
+	c.status()
+}
+
+func TestFollowersWaitOutTheElectionTimeout(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"TENURE_ELECTION_TIMEOUT=4s"}
+	leader, others := c.founded().roles()
+	c.settles(c.servers...)
+	term := leader.describe().Term
+	began := time.Now()
+	leader.freeze()
+	eventually(t, "an election", func() bool { return others[0].describe().Term > term })
+	if waited := time.Since(began); waited < 2*time.Second {
+		t.Errorf("the followers waited for only %v", waited)
+	}
+}
+
+// The log is cut only after the state has been flushed, which an idle server does every ten seconds.
+func TestALaggardBeyondTheLogLimitFetchesASnapshotAtItsRate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a flush")
+	}
+	const stateBytes, rate = 12 << 20, 2 << 20
+	c := newCluster(t).steady()
+	c.env = append(c.env, "TENURE_LOG_LIMIT=100000", fmt.Sprint("TENURE_SNAPSHOT_RATE=", rate))
+	_, others := c.founded().roles()
+	_, lease := c.holder("n", time.Minute)
+	laggard, value := others[0], make([]byte, pb.MaxValueBytes)
+	for round := 0; !strings.Contains(laggard.stderr.String(), "fetching a snapshot"); round++ {
+		if round == 3 {
+			t.Fatal("the log was kept for the laggard")
+		}
+		laggard.kill()
+		for i := range stateBytes / len(value) {
+			rand.Read(value)
+			_, err := lease.Put(within(t, patience), fmt.Sprint(i), value)
+			check(t, err)
+		}
+		time.Sleep(12 * time.Second)
+		began, applied := time.Now(), others[1].describe().AppliedIndex
+		laggard.start()
+		eventually(t, "the laggard to catch up", func() bool { return laggard.describe().AppliedIndex >= applied })
+		// The first few megabytes come in a burst.
+		if took := time.Since(began); took < stateBytes/rate/2*time.Second && strings.Contains(laggard.stderr.String(), "fetching a snapshot") {
+			t.Errorf("the snapshot took only %v", took)
+		}
+	}
+}

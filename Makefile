@@ -1,4 +1,4 @@
-# Everything here needs only Go, except `acceptance`, `audit` and `failover`, which install Debian packages.
+# Everything here needs only Go, except `test-all`, `acceptance`, `audit` and `failover`, which install Debian packages.
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
@@ -35,6 +35,7 @@ test:
 	go test -p 1 -short -vet=off ./...
 
 test-all:
+	command -v python3 || $(INSTALL) python3
 	go test -p 1 ./...
 	go test -tags portable ./internal/server/sessions
 

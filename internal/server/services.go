@@ -98,6 +98,10 @@ func (s nodeService) Stand(ctx context.Context, r *pb.StandRequest) (*pb.StandRe
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Stand{Stand: r}}, empty[pb.StandResponse])
 }
 
+func (s nodeService) Bid(ctx context.Context, r *pb.BidRequest) (*pb.BidResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Bid{Bid: r}}, empty[pb.BidResponse])
+}
+
 func (s nodeService) List(ctx context.Context, r *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
 }
@@ -113,6 +117,10 @@ type leaseService struct {
 
 func (s leaseService) Acquire(ctx context.Context, r *pb.AcquireRequest) (*pb.AcquireResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Acquire{Acquire: r}}, (*pb.Answer).GetAcquire)
+}
+
+func (s leaseService) Accept(ctx context.Context, r *pb.AcceptRequest) (*pb.AcceptResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Accept{Accept: r}}, (*pb.Answer).GetAccept)
 }
 
 func (s leaseService) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {

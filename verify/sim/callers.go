@@ -205,7 +205,7 @@ func (c *caller) write(incarnation uint64) *pb.Call {
 	})
 }
 
-// campaign makes one of a candidate's calls, though the caller has no session on which to be invited.
+// campaign makes one of a candidate's calls, whatever notices the caller has had.
 func (c *caller) campaign(incarnation uint64) *pb.Call {
 	shard, other := c.anyShard(), c.anyShard()
 	switch c.Rand.IntN(4) {

@@ -242,6 +242,136 @@ func (x *AcquireResponse) GetToken() uint64 {
 	return 0
 }
 
+// An AcceptRequest takes up many invitations at once, for a fraction of the cost of acquiring each. It wins
+// only shards that have candidates, and of those the ones that an acquire would win: where the node is
+// invited, or no candidate is live, fit and answering.
+//
+// Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, while those
+// leases last and no acquire has renewed them. So the holder must count their ttl from when it sent the
+// *first* copy.
+type AcceptRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// At most 4,096.
+	Shards []string `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// As in an AcquireRequest, and from the same series of ids, but the id is required.
+	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	RequestId     uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRequest) Reset() {
+	*x = AcceptRequest{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRequest) ProtoMessage() {}
+
+func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcceptRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *AcceptRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *AcceptRequest) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *AcceptRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *AcceptRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+type AcceptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each shard. A zero means that the invitation no longer stands; another may follow.
+	Tokens        []uint64 `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptResponse) Reset() {
+	*x = AcceptResponse{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptResponse) ProtoMessage() {}
+
+func (x *AcceptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptResponse.ProtoReflect.Descriptor instead.
+func (*AcceptResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AcceptResponse) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 type RenewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -253,7 +383,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[3]
+	mi := &file_tenure_v1_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +395,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[3]
+	mi := &file_tenure_v1_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +408,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{3}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewRequest) GetNode() string {
@@ -312,7 +442,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[4]
+	mi := &file_tenure_v1_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +454,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[4]
+	mi := &file_tenure_v1_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +467,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewResponse) GetStale() []string {
@@ -360,7 +490,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[5]
+	mi := &file_tenure_v1_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +502,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[5]
+	mi := &file_tenure_v1_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +515,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseRequest) GetShard() string {
@@ -424,7 +554,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[6]
+	mi := &file_tenure_v1_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +566,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[6]
+	mi := &file_tenure_v1_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +579,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{6}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{8}
 }
 
 type GetLeaseRequest struct {
@@ -461,7 +591,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[7]
+	mi := &file_tenure_v1_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +603,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[7]
+	mi := &file_tenure_v1_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +616,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetLeaseRequest) GetShard() string {
@@ -506,7 +636,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[8]
+	mi := &file_tenure_v1_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +648,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[8]
+	mi := &file_tenure_v1_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +661,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckRequest) GetShard() string {
@@ -556,7 +686,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	mi := &file_tenure_v1_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +698,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[9]
+	mi := &file_tenure_v1_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +711,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{11}
 }
 
 // Lists come in pages, in order of name. Each page is a linearizable read of its own.
@@ -598,7 +728,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	mi := &file_tenure_v1_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +740,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[10]
+	mi := &file_tenure_v1_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +753,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListLeasesRequest) GetPrefix() string {
@@ -658,7 +788,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[11]
+	mi := &file_tenure_v1_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +800,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[11]
+	mi := &file_tenure_v1_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +813,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -710,7 +840,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[12]
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +852,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[12]
+	mi := &file_tenure_v1_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +865,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveRequest) GetShard() string {
@@ -760,7 +890,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[13]
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +902,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[13]
+	mi := &file_tenure_v1_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +915,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
 }
 
 // It names the token, so that a late copy cannot strike the next holder. If that lease has ended, it is
@@ -800,7 +930,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +942,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[14]
+	mi := &file_tenure_v1_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +955,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeRequest) GetShard() string {
@@ -850,7 +980,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +992,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[15]
+	mi := &file_tenure_v1_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1005,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
 type WatchRequest struct {
@@ -891,7 +1021,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1033,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[16]
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1046,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -947,7 +1077,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1089,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[17]
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1102,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -1006,7 +1136,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1148,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1161,7 @@ func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest_Held.ProtoReflect.Descriptor instead.
 func (*RenewRequest_Held) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{3, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *RenewRequest_Held) GetShard() string {
@@ -1058,7 +1188,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1200,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1213,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1121,7 +1251,16 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\"'\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x04R\x05token\"\xae\x01\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\"\xa9\x01\n" +
+	"\rAcceptRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06shards\x18\x03 \x03(\tR\x06shards\x12+\n" +
+	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\"(\n" +
+	"\x0eAcceptResponse\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\"\xae\x01\n" +
 	"\fRenewRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x124\n" +
@@ -1167,9 +1306,10 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xba\x04\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xf9\x04\n" +
 	"\fLeaseService\x12@\n" +
-	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12:\n" +
+	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12=\n" +
+	"\x06Accept\x12\x18.tenure.v1.AcceptRequest\x1a\x19.tenure.v1.AcceptResponse\x12:\n" +
 	"\x05Renew\x12\x17.tenure.v1.RenewRequest\x1a\x18.tenure.v1.RenewResponse\x12@\n" +
 	"\aRelease\x12\x19.tenure.v1.ReleaseRequest\x1a\x1a.tenure.v1.ReleaseResponse\x123\n" +
 	"\x03Get\x12\x1a.tenure.v1.GetLeaseRequest\x1a\x10.tenure.v1.Lease\x12:\n" +
@@ -1191,61 +1331,66 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_lease_proto_rawDescData
 }
 
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tenure_v1_lease_proto_goTypes = []any{
 	(*Lease)(nil),                // 0: tenure.v1.Lease
 	(*AcquireRequest)(nil),       // 1: tenure.v1.AcquireRequest
 	(*AcquireResponse)(nil),      // 2: tenure.v1.AcquireResponse
-	(*RenewRequest)(nil),         // 3: tenure.v1.RenewRequest
-	(*RenewResponse)(nil),        // 4: tenure.v1.RenewResponse
-	(*ReleaseRequest)(nil),       // 5: tenure.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 6: tenure.v1.ReleaseResponse
-	(*GetLeaseRequest)(nil),      // 7: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),         // 8: tenure.v1.CheckRequest
-	(*CheckResponse)(nil),        // 9: tenure.v1.CheckResponse
-	(*ListLeasesRequest)(nil),    // 10: tenure.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),   // 11: tenure.v1.ListLeasesResponse
-	(*MoveRequest)(nil),          // 12: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 13: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 14: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 15: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 16: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 17: tenure.v1.WatchResponse
-	(*RenewRequest_Held)(nil),    // 18: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 19: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 20: google.protobuf.Duration
+	(*AcceptRequest)(nil),        // 3: tenure.v1.AcceptRequest
+	(*AcceptResponse)(nil),       // 4: tenure.v1.AcceptResponse
+	(*RenewRequest)(nil),         // 5: tenure.v1.RenewRequest
+	(*RenewResponse)(nil),        // 6: tenure.v1.RenewResponse
+	(*ReleaseRequest)(nil),       // 7: tenure.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),      // 8: tenure.v1.ReleaseResponse
+	(*GetLeaseRequest)(nil),      // 9: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),         // 10: tenure.v1.CheckRequest
+	(*CheckResponse)(nil),        // 11: tenure.v1.CheckResponse
+	(*ListLeasesRequest)(nil),    // 12: tenure.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),   // 13: tenure.v1.ListLeasesResponse
+	(*MoveRequest)(nil),          // 14: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),         // 15: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),        // 16: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 17: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),         // 18: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),        // 19: tenure.v1.WatchResponse
+	(*RenewRequest_Held)(nil),    // 20: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil), // 21: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),  // 22: google.protobuf.Duration
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	20, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	20, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	18, // 2: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 3: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	0,  // 4: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	19, // 5: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	0,  // 6: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	1,  // 7: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	3,  // 8: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	5,  // 9: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	7,  // 10: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	8,  // 11: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	10, // 12: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	12, // 13: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	14, // 14: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	16, // 15: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	2,  // 16: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	4,  // 17: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	6,  // 18: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	0,  // 19: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	9,  // 20: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	11, // 21: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	13, // 22: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	15, // 23: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	17, // 24: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	22, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	22, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	22, // 2: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	20, // 3: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 4: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	0,  // 5: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	21, // 6: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	0,  // 7: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	1,  // 8: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	3,  // 9: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	5,  // 10: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	7,  // 11: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	9,  // 12: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	10, // 13: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	12, // 14: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	14, // 15: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	16, // 16: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	18, // 17: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	2,  // 18: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	4,  // 19: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	6,  // 20: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	8,  // 21: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	0,  // 22: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	11, // 23: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	13, // 24: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	15, // 25: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	17, // 26: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	19, // 27: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1259,7 +1404,7 @@ func file_tenure_v1_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

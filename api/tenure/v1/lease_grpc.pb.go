@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	LeaseService_Acquire_FullMethodName = "/tenure.v1.LeaseService/Acquire"
+	LeaseService_Accept_FullMethodName  = "/tenure.v1.LeaseService/Accept"
 	LeaseService_Renew_FullMethodName   = "/tenure.v1.LeaseService/Renew"
 	LeaseService_Release_FullMethodName = "/tenure.v1.LeaseService/Release"
 	LeaseService_Get_FullMethodName     = "/tenure.v1.LeaseService/Get"
@@ -41,6 +42,7 @@ const (
 type LeaseServiceClient interface {
 	// Acquire takes a vacant shard. Asking again while holding it is a renewal.
 	Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*AcquireResponse, error)
+	Accept(ctx context.Context, in *AcceptRequest, opts ...grpc.CallOption) (*AcceptResponse, error)
 	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*RenewResponse, error)
 	// Release ends a lease early. Stop acting before sending it, and never use its token again, even
 	// if a later Acquire returns that token: the release may still be on its way.
@@ -72,6 +74,16 @@ func (c *leaseServiceClient) Acquire(ctx context.Context, in *AcquireRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcquireResponse)
 	err := c.cc.Invoke(ctx, LeaseService_Acquire_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Accept(ctx context.Context, in *AcceptRequest, opts ...grpc.CallOption) (*AcceptResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Accept_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -178,6 +190,7 @@ type LeaseService_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 type LeaseServiceServer interface {
 	// Acquire takes a vacant shard. Asking again while holding it is a renewal.
 	Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error)
+	Accept(context.Context, *AcceptRequest) (*AcceptResponse, error)
 	Renew(context.Context, *RenewRequest) (*RenewResponse, error)
 	// Release ends a lease early. Stop acting before sending it, and never use its token again, even
 	// if a later Acquire returns that token: the release may still be on its way.
@@ -207,6 +220,9 @@ type UnimplementedLeaseServiceServer struct{}
 
 func (UnimplementedLeaseServiceServer) Acquire(context.Context, *AcquireRequest) (*AcquireResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Acquire not implemented")
+}
+func (UnimplementedLeaseServiceServer) Accept(context.Context, *AcceptRequest) (*AcceptResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Accept not implemented")
 }
 func (UnimplementedLeaseServiceServer) Renew(context.Context, *RenewRequest) (*RenewResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
@@ -267,6 +283,24 @@ func _LeaseService_Acquire_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LeaseServiceServer).Acquire(ctx, req.(*AcquireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Accept_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Accept(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Accept_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Accept(ctx, req.(*AcceptRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -418,6 +452,10 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Acquire",
 			Handler:    _LeaseService_Acquire_Handler,
+		},
+		{
+			MethodName: "Accept",
+			Handler:    _LeaseService_Accept_Handler,
 		},
 		{
 			MethodName: "Renew",

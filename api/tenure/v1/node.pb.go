@@ -291,10 +291,10 @@ type HeartbeatRequest struct {
 	Tokens []uint64 `protobuf:"varint,3,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	// Renew every lease of the incarnation, named or not, at a cost that does not depend on how many there are.
 	// It cannot bring back one that has expired. So the caller may count it only for leases whose time has not run out
-	// when the answer arrives, and must name any other before it uses that again. It must also know of every lease that is
-	// acquired under its incarnation, or it will take that one for an orphan.
+	// when the answer arrives, and must name any other before it uses that again.
 	KeepAll bool `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
-	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans.
+	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans. Only a caller
+	// that knows of every call made under its incarnation can tell an orphan from a lease that is in use.
 	Complete *TokenRange `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Optional, for the metrics: how much of its time the node had used up when it was last renewed. At 100 it lapses.
 	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
@@ -452,17 +452,23 @@ type HeartbeatResponse struct {
 	// The tokens that were named and not renewed. They are dead for good.
 	Stale []uint64 `protobuf:"varint,1,rep,packed,name=stale,proto3" json:"stale,omitempty"`
 	// With keep_all: the sum of the incarnation's live tokens, modulo 2^64. If it goes on differing from the caller's,
-	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever: send a complete list.
+	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever. The simple cure is if_token_sum.
+	// The quick one is a complete list.
 	TokenSum uint64 `protobuf:"varint,2,opt,name=token_sum,json=tokenSum,proto3" json:"token_sum,omitempty"`
-	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Release them.
-	// Like the sum, they may not yet show a grant, release or expiry of which the caller has not been told.
+	// The incarnation's leases that are in the complete range and were not named, or 4,096 of them. Like the sum,
+	// they may not yet show a grant, release or expiry of which the caller has not been told.
+	//
+	// A grant that was on its way when the list was made is among them, and may be in use by now. So release one only if,
+	// at that very moment, you neither have its token nor are asking for its shard; and from then on never use the token.
 	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named, and name the
 	// rest at once. It does not act while one of the node's leases is revoked, or if if_token_sum differs.
 	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	// The leader is new, and has yet to commit an entry. The renewal is as good as any, but there is no token_sum, and
 	// the revision may be lower than one that the caller has seen.
-	Interim       bool `protobuf:"varint,9,opt,name=interim,proto3" json:"interim,omitempty"`
+	Interim bool `protobuf:"varint,9,opt,name=interim,proto3" json:"interim,omitempty"`
+	// Only in the answer to a unary call: what the leader has had for the node since the last one.
+	Notice        *Notice `protobuf:"bytes,5,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +536,13 @@ func (x *HeartbeatResponse) GetInterim() bool {
 		return x.Interim
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
 }
 
 type Candidacy struct {
@@ -709,6 +722,170 @@ func (*StandResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
+// A Notice comes from the leader, on the session that carried the node's latest heartbeat, or if that was
+// a unary call, in the answer to the next. It gives no rights and may be lost, repeated or late.
+type Notice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These shards are vacant: bid for each.
+	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
+	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
+	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
+	// Finish the work under these tokens, and release them.
+	Yield         []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Notice) GetCanvass() []string {
+	if x != nil {
+		return x.Canvass
+	}
+	return nil
+}
+
+func (x *Notice) GetInvite() []string {
+	if x != nil {
+		return x.Invite
+	}
+	return nil
+}
+
+func (x *Notice) GetYield() []uint64 {
+	if x != nil {
+		return x.Yield
+	}
+	return nil
+}
+
+// A BidRequest answers a canvass. Positions are asked for only once a shard is vacant, because one
+// read earlier could miss the last holder's last writes.
+type BidRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// At most 4,096.
+	Bids          []*BidRequest_Bid `protobuf:"bytes,3,rep,name=bids,proto3" json:"bids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BidRequest) Reset() {
+	*x = BidRequest{}
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BidRequest) ProtoMessage() {}
+
+func (x *BidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BidRequest.ProtoReflect.Descriptor instead.
+func (*BidRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BidRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *BidRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BidRequest) GetBids() []*BidRequest_Bid {
+	if x != nil {
+		return x.Bids
+	}
+	return nil
+}
+
+type BidResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BidResponse) Reset() {
+	*x = BidResponse{}
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BidResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BidResponse) ProtoMessage() {}
+
+func (x *BidResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BidResponse.ProtoReflect.Descriptor instead.
+func (*BidResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
 // Pages work as in ListLeasesRequest.
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -721,7 +898,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +910,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[10]
+	mi := &file_tenure_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +923,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListNodesRequest) GetPrefix() string {
@@ -780,7 +957,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +969,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[11]
+	mi := &file_tenure_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +982,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListNodesResponse) GetNodes() []*ListNodesResponse_Node {
@@ -833,7 +1010,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1022,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[12]
+	mi := &file_tenure_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1035,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -886,7 +1063,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1075,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[13]
+	mi := &file_tenure_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1088,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainResponse) GetLeases() uint32 {
@@ -938,7 +1115,7 @@ type HeartbeatResponse_Orphan struct {
 
 func (x *HeartbeatResponse_Orphan) Reset() {
 	*x = HeartbeatResponse_Orphan{}
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1127,7 @@ func (x *HeartbeatResponse_Orphan) String() string {
 func (*HeartbeatResponse_Orphan) ProtoMessage() {}
 
 func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[14]
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,6 +1157,68 @@ func (x *HeartbeatResponse_Orphan) GetToken() uint64 {
 	return 0
 }
 
+type BidRequest_Bid struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
+	// comes last, unless the leader has changed since.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Decline       bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BidRequest_Bid) Reset() {
+	*x = BidRequest_Bid{}
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BidRequest_Bid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BidRequest_Bid) ProtoMessage() {}
+
+func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BidRequest_Bid.ProtoReflect.Descriptor instead.
+func (*BidRequest_Bid) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *BidRequest_Bid) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *BidRequest_Bid) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *BidRequest_Bid) GetDecline() bool {
+	if x != nil {
+		return x.Decline
+	}
+	return false
+}
+
 type ListNodesResponse_Node struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -997,7 +1236,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1248,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[15]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1261,7 @@ func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse_Node.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse_Node) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_node_proto_rawDescGZIP(), []int{11, 0}
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ListNodesResponse_Node) GetName() string {
@@ -1117,13 +1356,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe9\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x94\x02\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x03(\x04R\x05stale\x12\x1b\n" +
 	"\ttoken_sum\x18\x02 \x01(\x04R\btokenSum\x12=\n" +
 	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x12\x12\n" +
 	"\x04kept\x18\x04 \x01(\bR\x04kept\x12\x18\n" +
-	"\ainterim\x18\t \x01(\bR\ainterim\x1a4\n" +
+	"\ainterim\x18\t \x01(\bR\ainterim\x12)\n" +
+	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"S\n" +
@@ -1138,7 +1378,21 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\twithdrawn\x18\x04 \x03(\tR\twithdrawn\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\"\x0f\n" +
-	"\rStandResponse\"V\n" +
+	"\rStandResponse\"P\n" +
+	"\x06Notice\x12\x18\n" +
+	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
+	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
+	"\x05yield\x18\x03 \x03(\x04R\x05yield\"\xc4\x01\n" +
+	"\n" +
+	"BidRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1aQ\n" +
+	"\x03Bid\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
+	"\adecline\x18\x03 \x01(\bR\adecline\"\r\n" +
+	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1160,13 +1414,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"C\n" +
 	"\rDrainResponse\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
-	"\bstranded\x18\x02 \x01(\rR\bstranded2\xa0\x03\n" +
+	"\bstranded\x18\x02 \x01(\rR\bstranded2\xd6\x03\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
 	"Deregister\x12\x1c.tenure.v1.DeregisterRequest\x1a\x1d.tenure.v1.DeregisterResponse\x12F\n" +
 	"\tHeartbeat\x12\x1b.tenure.v1.HeartbeatRequest\x1a\x1c.tenure.v1.HeartbeatResponse\x12:\n" +
-	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x12A\n" +
+	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x124\n" +
+	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
 	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
@@ -1182,7 +1437,7 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
@@ -1194,37 +1449,45 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*Candidacy)(nil),                // 7: tenure.v1.Candidacy
 	(*StandRequest)(nil),             // 8: tenure.v1.StandRequest
 	(*StandResponse)(nil),            // 9: tenure.v1.StandResponse
-	(*ListNodesRequest)(nil),         // 10: tenure.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 11: tenure.v1.ListNodesResponse
-	(*DrainRequest)(nil),             // 12: tenure.v1.DrainRequest
-	(*DrainResponse)(nil),            // 13: tenure.v1.DrainResponse
-	(*HeartbeatResponse_Orphan)(nil), // 14: tenure.v1.HeartbeatResponse.Orphan
-	(*ListNodesResponse_Node)(nil),   // 15: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),      // 16: google.protobuf.Duration
+	(*Notice)(nil),                   // 10: tenure.v1.Notice
+	(*BidRequest)(nil),               // 11: tenure.v1.BidRequest
+	(*BidResponse)(nil),              // 12: tenure.v1.BidResponse
+	(*ListNodesRequest)(nil),         // 13: tenure.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 14: tenure.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 15: tenure.v1.DrainRequest
+	(*DrainResponse)(nil),            // 16: tenure.v1.DrainResponse
+	(*HeartbeatResponse_Orphan)(nil), // 17: tenure.v1.HeartbeatResponse.Orphan
+	(*BidRequest_Bid)(nil),           // 18: tenure.v1.BidRequest.Bid
+	(*ListNodesResponse_Node)(nil),   // 19: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	16, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	20, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
-	14, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
-	7,  // 3: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	15, // 4: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
-	0,  // 5: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
-	2,  // 6: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
-	4,  // 7: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
-	8,  // 8: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
-	10, // 9: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
-	12, // 10: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 11: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 12: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 13: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	9,  // 14: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	11, // 15: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	13, // 16: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	17, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	10, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
+	7,  // 4: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
+	18, // 5: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	19, // 6: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	0,  // 7: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
+	2,  // 8: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
+	4,  // 9: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
+	8,  // 10: tenure.v1.NodeService.Stand:input_type -> tenure.v1.StandRequest
+	11, // 11: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
+	13, // 12: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
+	15, // 13: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
+	1,  // 14: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 15: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 16: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	9,  // 17: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	12, // 18: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	14, // 19: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	16, // 20: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_node_proto_init() }
@@ -1243,7 +1506,7 @@ func file_tenure_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

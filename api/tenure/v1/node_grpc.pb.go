@@ -23,6 +23,7 @@ const (
 	NodeService_Deregister_FullMethodName = "/tenure.v1.NodeService/Deregister"
 	NodeService_Heartbeat_FullMethodName  = "/tenure.v1.NodeService/Heartbeat"
 	NodeService_Stand_FullMethodName      = "/tenure.v1.NodeService/Stand"
+	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
 )
@@ -46,9 +47,11 @@ type NodeServiceClient interface {
 	// Heartbeat shows that the node is alive, and renews all of its leases or those whose tokens it carries.
 	// Missed heartbeats never shorten a lease.
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
-	// Stand changes the node's candidacies. A candidate must keep a session, where it is canvassed
-	// and invited when one of its shards falls vacant.
+	// Stand changes the node's candidacies. A candidate is canvassed and invited, by a Notice, when one of
+	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
+	// answer may be acquired by any node.
 	Stand(ctx context.Context, in *StandRequest, opts ...grpc.CallOption) (*StandResponse, error)
+	Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error)
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
@@ -103,6 +106,16 @@ func (c *nodeServiceClient) Stand(ctx context.Context, in *StandRequest, opts ..
 	return out, nil
 }
 
+func (c *nodeServiceClient) Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BidResponse)
+	err := c.cc.Invoke(ctx, NodeService_Bid_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeServiceClient) List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListNodesResponse)
@@ -142,9 +155,11 @@ type NodeServiceServer interface {
 	// Heartbeat shows that the node is alive, and renews all of its leases or those whose tokens it carries.
 	// Missed heartbeats never shorten a lease.
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
-	// Stand changes the node's candidacies. A candidate must keep a session, where it is canvassed
-	// and invited when one of its shards falls vacant.
+	// Stand changes the node's candidacies. A candidate is canvassed and invited, by a Notice, when one of
+	// its shards falls vacant, and has about a second to answer. A shard whose candidates have all failed to
+	// answer may be acquired by any node.
 	Stand(context.Context, *StandRequest) (*StandResponse, error)
+	Bid(context.Context, *BidRequest) (*BidResponse, error)
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
@@ -170,6 +185,9 @@ func (UnimplementedNodeServiceServer) Heartbeat(context.Context, *HeartbeatReque
 }
 func (UnimplementedNodeServiceServer) Stand(context.Context, *StandRequest) (*StandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Stand not implemented")
+}
+func (UnimplementedNodeServiceServer) Bid(context.Context, *BidRequest) (*BidResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bid not implemented")
 }
 func (UnimplementedNodeServiceServer) List(context.Context, *ListNodesRequest) (*ListNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -270,6 +288,24 @@ func _NodeService_Stand_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Bid_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BidRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Bid(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Bid_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Bid(ctx, req.(*BidRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_List_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListNodesRequest)
 	if err := dec(in); err != nil {
@@ -328,6 +364,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Stand",
 			Handler:    _NodeService_Stand_Handler,
+		},
+		{
+			MethodName: "Bid",
+			Handler:    _NodeService_Bid_Handler,
 		},
 		{
 			MethodName: "List",

@@ -9,7 +9,7 @@ package tenurev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	_ "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1055,326 +1055,6 @@ func (x *View) GetSilent() []uint64 {
 	return nil
 }
 
-// A Notice comes from the leader, on the session that carried the node's latest heartbeat. It gives
-// no rights and may be lost, repeated or late.
-type Notice struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These shards are vacant: bid for each.
-	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
-	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
-	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
-	// Finish the work under these tokens, and release them.
-	Yield         []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Notice) Reset() {
-	*x = Notice{}
-	mi := &file_tenure_v1_session_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Notice) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Notice) ProtoMessage() {}
-
-func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
-func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Notice) GetCanvass() []string {
-	if x != nil {
-		return x.Canvass
-	}
-	return nil
-}
-
-func (x *Notice) GetInvite() []string {
-	if x != nil {
-		return x.Invite
-	}
-	return nil
-}
-
-func (x *Notice) GetYield() []uint64 {
-	if x != nil {
-		return x.Yield
-	}
-	return nil
-}
-
-// A BidRequest answers a canvass. Positions are asked for only once a shard is vacant, because one
-// read earlier could miss the last holder's last writes.
-type BidRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// At most 4,096.
-	Bids          []*BidRequest_Bid `protobuf:"bytes,3,rep,name=bids,proto3" json:"bids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BidRequest) Reset() {
-	*x = BidRequest{}
-	mi := &file_tenure_v1_session_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BidRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BidRequest) ProtoMessage() {}
-
-func (x *BidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BidRequest.ProtoReflect.Descriptor instead.
-func (*BidRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *BidRequest) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *BidRequest) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *BidRequest) GetBids() []*BidRequest_Bid {
-	if x != nil {
-		return x.Bids
-	}
-	return nil
-}
-
-// An AcceptRequest takes up many invitations at once, for a fraction of the cost of acquiring each. It wins
-// only shards that have candidates, and of those the ones that an acquire would win: where the node is
-// invited, or no candidate is live and fit.
-//
-// Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, while those
-// leases last and no acquire has renewed them. So the holder must count their ttl from when it sent the
-// *first* copy.
-type AcceptRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// At most 4,096.
-	Shards []string `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	// As in an AcquireRequest, and from the same series of ids, but the id is required.
-	Ttl           *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	RequestId     uint64               `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptRequest) Reset() {
-	*x = AcceptRequest{}
-	mi := &file_tenure_v1_session_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptRequest) ProtoMessage() {}
-
-func (x *AcceptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptRequest.ProtoReflect.Descriptor instead.
-func (*AcceptRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *AcceptRequest) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *AcceptRequest) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *AcceptRequest) GetShards() []string {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
-func (x *AcceptRequest) GetTtl() *durationpb.Duration {
-	if x != nil {
-		return x.Ttl
-	}
-	return nil
-}
-
-func (x *AcceptRequest) GetRequestId() uint64 {
-	if x != nil {
-		return x.RequestId
-	}
-	return 0
-}
-
-type AcceptResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each shard. A zero means that the invitation no longer stands; another may follow.
-	Tokens        []uint64 `protobuf:"varint,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcceptResponse) Reset() {
-	*x = AcceptResponse{}
-	mi := &file_tenure_v1_session_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcceptResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcceptResponse) ProtoMessage() {}
-
-func (x *AcceptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcceptResponse.ProtoReflect.Descriptor instead.
-func (*AcceptResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *AcceptResponse) GetTokens() []uint64 {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-type BidRequest_Bid struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
-	// comes last, unless the leader has changed since.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Decline       bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BidRequest_Bid) Reset() {
-	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_session_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BidRequest_Bid) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BidRequest_Bid) ProtoMessage() {}
-
-func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BidRequest_Bid.ProtoReflect.Descriptor instead.
-func (*BidRequest_Bid) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{6, 0}
-}
-
-func (x *BidRequest_Bid) GetShard() string {
-	if x != nil {
-		return x.Shard
-	}
-	return ""
-}
-
-func (x *BidRequest_Bid) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *BidRequest_Bid) GetDecline() bool {
-	if x != nil {
-		return x.Decline
-	}
-	return false
-}
-
 var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
@@ -1453,29 +1133,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
 	"\aserving\x18\x05 \x01(\bR\aserving\x12\x16\n" +
-	"\x06silent\x18\x06 \x03(\x06R\x06silentJ\x04\b\a\x10\b\"P\n" +
-	"\x06Notice\x12\x18\n" +
-	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
-	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
-	"\x05yield\x18\x03 \x03(\x04R\x05yield\"\xc4\x01\n" +
-	"\n" +
-	"BidRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1aQ\n" +
-	"\x03Bid\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\adecline\x18\x03 \x01(\bR\adecline\"\xa9\x01\n" +
-	"\rAcceptRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06shards\x18\x03 \x03(\tR\x06shards\x12+\n" +
-	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"(\n" +
-	"\x0eAcceptResponse\x12\x16\n" +
-	"\x06tokens\x18\x01 \x03(\x04R\x06tokens2C\n" +
+	"\x06silent\x18\x06 \x03(\x06R\x06silentJ\x04\b\a\x10\b2C\n" +
 	"\x0eSessionService\x121\n" +
 	"\x04Open\x12\x10.tenure.v1.Calls\x1a\x13.tenure.v1.Delivery(\x010\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
@@ -1491,119 +1149,115 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_session_proto_rawDescData
 }
 
-var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tenure_v1_session_proto_goTypes = []any{
-	(*Calls)(nil),               // 0: tenure.v1.Calls
-	(*Call)(nil),                // 1: tenure.v1.Call
-	(*Answer)(nil),              // 2: tenure.v1.Answer
-	(*Delivery)(nil),            // 3: tenure.v1.Delivery
-	(*View)(nil),                // 4: tenure.v1.View
-	(*Notice)(nil),              // 5: tenure.v1.Notice
-	(*BidRequest)(nil),          // 6: tenure.v1.BidRequest
-	(*AcceptRequest)(nil),       // 7: tenure.v1.AcceptRequest
-	(*AcceptResponse)(nil),      // 8: tenure.v1.AcceptResponse
-	(*BidRequest_Bid)(nil),      // 9: tenure.v1.BidRequest.Bid
-	(*HeartbeatRequest)(nil),    // 10: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),     // 11: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),        // 12: tenure.v1.StandRequest
-	(*AcquireRequest)(nil),      // 13: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),        // 14: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),      // 15: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),     // 16: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),        // 17: tenure.v1.CheckRequest
-	(*PutRequest)(nil),          // 18: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),       // 19: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),      // 20: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),     // 21: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),   // 22: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),    // 23: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),         // 24: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),        // 25: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),       // 26: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),      // 27: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),      // 28: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),       // 29: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),     // 30: tenure.v1.TransferRequest
-	(*DeregisterRequest)(nil),   // 31: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),       // 32: tenure.v1.RevokeRequest
-	(*Refusal)(nil),             // 33: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),   // 34: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),    // 35: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),     // 36: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),       // 37: tenure.v1.RenewResponse
-	(*Lease)(nil),               // 38: tenure.v1.Lease
-	(*WriteResponse)(nil),       // 39: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),     // 40: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),    // 41: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil),  // 42: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),   // 43: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),       // 44: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),      // 45: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),     // 46: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),     // 47: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),      // 48: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),    // 49: tenure.v1.TransferResponse
-	(*Configuration)(nil),       // 50: tenure.v1.Configuration
-	(*durationpb.Duration)(nil), // 51: google.protobuf.Duration
+	(*Calls)(nil),              // 0: tenure.v1.Calls
+	(*Call)(nil),               // 1: tenure.v1.Call
+	(*Answer)(nil),             // 2: tenure.v1.Answer
+	(*Delivery)(nil),           // 3: tenure.v1.Delivery
+	(*View)(nil),               // 4: tenure.v1.View
+	(*HeartbeatRequest)(nil),   // 5: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),    // 6: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),       // 7: tenure.v1.StandRequest
+	(*BidRequest)(nil),         // 8: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),     // 9: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),       // 10: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),     // 11: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),    // 12: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),       // 13: tenure.v1.CheckRequest
+	(*PutRequest)(nil),         // 14: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),      // 15: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),     // 16: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),    // 17: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),  // 18: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),   // 19: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),        // 20: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),       // 21: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),      // 22: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),     // 23: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),     // 24: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),      // 25: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),    // 26: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),      // 27: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),  // 28: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),      // 29: tenure.v1.RevokeRequest
+	(*Refusal)(nil),            // 30: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),  // 31: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),   // 32: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),    // 33: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),      // 34: tenure.v1.RenewResponse
+	(*Lease)(nil),              // 35: tenure.v1.Lease
+	(*WriteResponse)(nil),      // 36: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),    // 37: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),   // 38: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil), // 39: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),  // 40: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),      // 41: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),     // 42: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),    // 43: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),    // 44: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),     // 45: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),   // 46: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),     // 47: tenure.v1.AcceptResponse
+	(*Notice)(nil),             // 48: tenure.v1.Notice
+	(*Configuration)(nil),      // 49: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
-	10, // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
-	11, // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
-	12, // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
-	6,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
-	13, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
-	14, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
-	15, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
-	16, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
-	17, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
-	18, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
-	19, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
-	20, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
-	21, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
-	22, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
-	23, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
-	24, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
-	25, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	26, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	27, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	28, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	29, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	30, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	7,  // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	31, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	32, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	33, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	34, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	35, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	36, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	37, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	38, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	39, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	40, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	41, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	42, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	43, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	44, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	45, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	46, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	47, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	48, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	49, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	8,  // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	5,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
+	6,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
+	7,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
+	8,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
+	9,  // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
+	10, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
+	11, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
+	12, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
+	13, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
+	14, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
+	15, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
+	16, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
+	17, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
+	18, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
+	19, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
+	20, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
+	21, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
+	22, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	23, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	24, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	25, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	26, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	27, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	28, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	29, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	30, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	31, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	32, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	33, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	34, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	35, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	36, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	37, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	38, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	39, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	40, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	41, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	42, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	43, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	44, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	45, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	46, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	47, // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
 	2,  // 44: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	5,  // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	48, // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
 	4,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	50, // 47: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	9,  // 48: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	51, // 49: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	0,  // 50: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 51: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	51, // [51:52] is the sub-list for method output_type
-	50, // [50:51] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	49, // 47: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 48: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 49: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	49, // [49:50] is the sub-list for method output_type
+	48, // [48:49] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1669,7 +1323,7 @@ func file_tenure_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_session_proto_rawDesc), len(file_tenure_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

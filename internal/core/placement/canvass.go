@@ -24,6 +24,8 @@ type vacancy struct {
 	name     string
 	shard    lease.ShardID
 	releaser lease.NodeID
+	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
+	ignored bool
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -46,11 +48,12 @@ const (
 	asked
 	offered
 	invited
+	unheard    // It was asked and did not answer.
 	passedOver // It was invited and did not answer. If it does after all, it is still the best.
 )
 
 func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
-func (b *bid) running() bool { return b.stage != out && b.stage != passedOver }
+func (b *bid) running() bool { return b.awaited() || b.stage == offered }
 
 func (v *vacancy) bid(n lease.NodeID) *bid {
 	for i := 0; v != nil && i < len(v.bids); i++ {
@@ -126,6 +129,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 			continue
 		}
 		c.window.answered(now, b.notice)
+		v.ignored = false
 		if answer.Decline {
 			c.enter(now, v, b, out)
 		} else {
@@ -161,14 +165,15 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 }
 
 // Permits takes a node's request for a vacant shard, and reports whether it may have it: it was invited, or
-// nobody could be.
+// nobody could be. A candidate that lives and never answers must not keep the shard from everybody, itself included.
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
-	if b := c.vacancies.at(shard).bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
+	v := c.vacancies.at(shard)
+	if b := v.bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
 		c.window.answered(now, b.notice)
 		b.accepted = true
 		return true
 	}
-	return !c.hasOther(now, c.office.Shard(shard))
+	return v != nil && v.ignored || !c.hasOther(now, c.office.Shard(shard))
 }
 
 // canvass asks the candidates who have not been asked, and invites the best once all have answered.
@@ -195,6 +200,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	case v.has(offered):
 		c.enter(now, v, c.best(v, s), invited)
 	case len(v.bids) > 0:
+		v.ignored = !v.has(out)
 		c.dismiss(v)
 		v.waitIn(&c.idle, now.Add(retryAfter))
 	default:

@@ -165,7 +165,7 @@ func (c *Chooser) repeatNotice(now mono.Instant, sent notice) {
 		case b.stage == invited:
 			c.enter(now, v, b, passedOver)
 		default:
-			c.enter(now, v, b, out)
+			c.enter(now, v, b, unheard)
 		}
 		c.canvass(now, v)
 	}

@@ -99,6 +99,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 		v.bids = v.room[:0]
 		c.vacancies.add(v)
 	}
+	v.ignored = false // It may have a new candidate.
 	if vacated || len(v.bids) > 0 {
 		c.canvass(now, v)
 	} else {

@@ -352,3 +352,26 @@ func TestAReturningFleetIsGatheredToo(t *testing.T) {
 	f.run(2 * tick)
 	f.expect("n1 canvass a", "n2 canvass a")
 }
+
+func TestCandidatesThatIgnoreTheirNoticesReserveNothing(t *testing.T) {
+	const toPassOver = (timesTold + 1) * repeatEvery
+	f := newFleet(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n1", "n2")
+	f.stand(&pb.Candidacy{Shard: "b"}, "n1", "n2")
+	f.run(gatherTime)
+	if f.permits("a", "n3") {
+		t.Fatal("a stranger may have the shard before its candidates have had their time")
+	}
+	f.decline("n2", "b")
+	f.run(toPassOver)
+	if !f.permits("a", "n1") || !f.permits("a", "n3") {
+		t.Error("the shard is still reserved")
+	}
+	if f.permits("b", "n3") {
+		t.Error("a stranger may have a shard for which a candidate does answer")
+	}
+	f.bid("a", 5)
+	if f.permits("a", "n3") {
+		t.Error("a stranger may have the shard although a candidate has now bid")
+	}
+}

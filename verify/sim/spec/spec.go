@@ -192,6 +192,7 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 		return r.Complete == nil && proto.Equal(a.GetHeartbeat(), &pb.HeartbeatResponse{Interim: true, Kept: r.KeepAll})
 	}
 	want := s.steps[s.stepAt(a.Revision)].heartbeat(actor(call), r)
+	want.Notice = a.GetHeartbeat().GetNotice() // It gives no rights.
 	return a.Revision >= call.SeenRevision && proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), want)
 }
 

@@ -22,7 +22,7 @@ type desk struct {
 
 	office  *lease.Office
 	chooser *placement.Chooser
-	routes  map[lease.NodeID]requests.Origin // Where each node's last heartbeat came from.
+	routes  map[lease.NodeID]route
 
 	blocked []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock bool
@@ -31,7 +31,7 @@ type desk struct {
 func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]requests.Origin{},
+		routes: map[lease.NodeID]route{},
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -155,7 +155,7 @@ func (d *desk) decide(c *requests.Call) {
 func (d *desk) decideForNode(c *requests.Call) {
 	switch req := c.Request.(type) {
 	case *pb.Call_Heartbeat, *pb.Call_Renew:
-		d.answerOrBlock(c, d.office.Renew(d.now(), c.Call))
+		d.answerOrBlock(c, d.withMail(c, d.office.Renew(d.now(), c.Call)))
 	case *pb.Call_Acquire:
 		d.acquire(c, req.Acquire)
 	case *pb.Call_Accept, *pb.Call_Stand:
@@ -276,35 +276,4 @@ func (d *desk) retryBlocked() {
 	for _, c := range blocked {
 		d.decide(c)
 	}
-}
-
-// noteRoute remembers where a node's notices should go.
-func (d *desk) noteRoute(c *requests.Call) {
-	n, refusal := d.office.Current(c.Actor())
-	if refusal == nil && !c.Unary && d.routes[n.ID] != c.Origin() {
-		d.routes[n.ID] = c.Origin()
-		d.chooser.Rerouted(n.ID)
-	}
-}
-
-// inheritRoutes takes those of the renewals that were answered before we took office.
-func (d *desk) inheritRoutes(routes map[string]requests.Origin) {
-	for name, origin := range routes {
-		if n := d.office.NodeNamed(name); n != nil {
-			d.routes[n.ID] = origin
-		}
-	}
-}
-
-func (d *desk) reachable(n lease.NodeID) bool {
-	_, known := d.routes[n]
-	return known
-}
-
-func (d *desk) sendNotices() {
-	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
-		if d.reachable(n) {
-			d.Requests.Notify(d.routes[n], notice)
-		}
-	})
 }

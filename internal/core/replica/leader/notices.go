@@ -1,0 +1,91 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/replica/requests"
+)
+
+// A route is the way by which a node gets its notices: the session that it last used, or else a mailbox, which
+// is emptied into the answer to its next unary heartbeat.
+type route struct {
+	session requests.Origin
+	mailbox *pb.Notice // Nil if it has a session.
+}
+
+// noteRoute takes a call that DrawsNotices.
+func (d *desk) noteRoute(c *requests.Call) {
+	n, refusal := d.office.Current(c.Actor())
+	if refusal != nil {
+		return
+	}
+	switch old := d.routes[n.ID]; {
+	case !c.Unary && old != route{session: c.Origin()}:
+		d.routes[n.ID] = route{session: c.Origin()}
+	case c.Unary && c.GetHeartbeat() != nil && old.mailbox == nil:
+		d.routes[n.ID] = route{mailbox: &pb.Notice{}}
+	default:
+		return
+	}
+	d.chooser.Rerouted(n.ID)
+}
+
+// inheritRoutes takes those of the renewals that were answered before we took office.
+func (d *desk) inheritRoutes(routes map[string]requests.Origin) {
+	for name, origin := range routes {
+		if n := d.office.NodeNamed(name); n != nil {
+			d.routes[n.ID] = route{session: origin}
+		}
+	}
+}
+
+func (d *desk) reachable(n lease.NodeID) bool {
+	_, known := d.routes[n]
+	return known
+}
+
+func (d *desk) sendNotices() {
+	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
+		switch r, known := d.routes[n]; {
+		case r.mailbox != nil:
+			r.mailbox.Canvass = merge(r.mailbox.Canvass, notice.Canvass)
+			r.mailbox.Invite = merge(r.mailbox.Invite, notice.Invite)
+			r.mailbox.Yield = merge(r.mailbox.Yield, notice.Yield)
+		case known:
+			d.Requests.Notify(r.session, notice)
+		}
+	})
+}
+
+// merge leaves out repeats, and what would not fit in one bid or accept. That is lost, as any notice may be.
+func merge[T cmp.Ordered](waiting, more []T) []T {
+	if len(more) == 0 {
+		return waiting
+	}
+	all := append(waiting, more...)
+	slices.Sort(all)
+	all = slices.Compact(all)
+	return all[:min(len(all), pb.MaxShards)]
+}
+
+// withMail adds to the answer to a unary heartbeat what is in its node's mailbox.
+func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
+	if !c.Unary || c.GetHeartbeat() == nil {
+		return a
+	}
+	if a == nil || a.GetRefusal() != nil {
+		return a
+	}
+	n := d.office.NodeNamed(c.GetHeartbeat().Node)
+	mail := d.routes[n.ID].mailbox
+	if len(mail.GetCanvass())+len(mail.GetInvite())+len(mail.GetYield()) == 0 {
+		return a
+	}
+	d.routes[n.ID] = route{mailbox: &pb.Notice{}}
+	response := cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{})
+	response.Notice = mail
+	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
+}

@@ -1,0 +1,192 @@
+//go:build linux
+
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+const nodePage = "../../docs/use/writing-a-node.md"
+
+var pythonShards = []string{"s/1", "s/2", "s/3", "s/4"}
+
+// A pythonFleet is three nodes that run the client in writing-a-node.md, and stand for the same shards.
+type pythonFleet struct {
+	*cluster
+	names []string
+	nodes []*process
+	dice  *rand.Rand
+}
+
+func newPythonFleet(t *testing.T, rule string) *pythonFleet {
+	if _, err := exec.LookPath("python3"); err != nil || testing.Short() {
+		t.Skip("this needs python3, and up to half a minute")
+	}
+	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
+	f := &pythonFleet{cluster: newCluster(t).founded(), names: []string{"a", "b", "c"}}
+	seed := rand.Uint64()
+	t.Log("the faults are drawn from seed", seed)
+	f.dice = rand.New(rand.NewPCG(seed, 0))
+	var urls []string
+	for _, m := range f.servers {
+		urls = append(urls, "http://"+m.httpAddress())
+	}
+	for _, name := range f.names {
+		cmd := exec.Command("python3", "testdata/python_node.py", nodePage, fmt.Sprint(seed, name), rule, name,
+			strings.Join(urls, ","), strings.Join(pythonShards, ","))
+		cmd.Env = []string{"PATH=" + os.Getenv("PATH")} // And no proxy.
+		f.nodes = append(f.nodes, start(t, cmd))
+	}
+	return f
+}
+
+// An act is a time for which a node has been told that it may act on a shard.
+type act struct {
+	node, shard string
+	token       uint64
+	from, to    float64
+}
+
+// acts returns all so far, in order of beginning.
+func (f *pythonFleet) acts() (all []act) {
+	for i, p := range f.nodes {
+		for line := range strings.Lines(p.stdout.String()) {
+			a := act{node: f.names[i]}
+			fmt.Sscan(line, &a.shard, &a.token, &a.from, &a.to)
+			if strings.HasSuffix(line, "\n") && a.from < a.to {
+				all = append(all, a)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b act) int { return cmp.Compare(a.from, b.from) })
+	return all
+}
+
+// judge counts the handovers, and reports the first act that begins under a lower token than the one before, or under
+// a higher one before that has ended.
+func (f *pythonFleet) judge() (handovers int, err error) {
+	last := map[string]act{}
+	for _, a := range f.acts() {
+		before := last[a.shard]
+		if a.token != before.token {
+			handovers++
+			if a.token < before.token || a.from < before.to {
+				return handovers, fmt.Errorf("two hold a shard: %+v and %+v", before, a)
+			}
+		}
+		last[a.shard] = a
+	}
+	return handovers, nil
+}
+
+// leads waits for a node to act under the shard's present token, and returns the lease.
+func (f *pythonFleet) leads(shard string, wanted func(*pb.Lease) bool) (lease *pb.Lease) {
+	f.t.Helper()
+	o := f.operator()
+	eventually(f.t, shard+" to be led", func() bool {
+		lease, _ = o.Leases.Get(f.t.Context(), &pb.GetLeaseRequest{Shard: shard})
+		return wanted(lease) && slices.ContainsFunc(f.acts(), func(a act) bool { return a.token == lease.GetToken() })
+	})
+	return lease
+}
+
+// mend ends the faults of the nodes' network, once each is ready for the signal.
+func (f *pythonFleet) mend() {
+	eventually(f.t, "all to register", func() bool { return int(f.status().Nodes) == len(f.nodes) })
+	for _, p := range f.nodes {
+		p.signal(syscall.SIGUSR1)
+	}
+}
+
+// moveAll returns a while after the node has acted on every shard.
+func (f *pythonFleet) moveAll(node string) {
+	f.t.Helper()
+	o := f.operator()
+	defer o.Close()
+	began := len(f.acts())
+	eventually(f.t, node+" to lead every shard", func() bool {
+		acts := f.acts()[began:]
+		unmoved := slices.DeleteFunc(slices.Clone(pythonShards), func(shard string) bool {
+			return slices.ContainsFunc(acts, func(a act) bool { return a.node == node && a.shard == shard })
+		})
+		for _, shard := range unmoved {
+			if lease, err := o.Leases.Get(f.t.Context(), &pb.GetLeaseRequest{Shard: shard}); err == nil && lease.Holder != node {
+				o.Leases.Move(f.t.Context(), &pb.MoveRequest{Shard: shard, Node: node}) // It is refused until the node is live.
+			}
+		}
+		return len(unmoved) == 0
+	})
+	time.Sleep(time.Second)
+}
+
+// steer moves each shard to some node, or revokes its lease. Many of those are refused.
+func (f *pythonFleet) steer() {
+	o := f.operator()
+	defer o.Close()
+	for _, shard := range pythonShards {
+		if f.dice.IntN(8) > 0 {
+			o.Leases.Move(f.t.Context(), &pb.MoveRequest{Shard: shard, Node: f.names[f.dice.IntN(len(f.names))]})
+		} else if lease, err := o.Leases.Get(f.t.Context(), &pb.GetLeaseRequest{Shard: shard}); err == nil {
+			o.Leases.Revoke(f.t.Context(), &pb.RevokeRequest{Shard: shard, Token: lease.Token})
+		}
+	}
+	time.Sleep(700 * time.Millisecond)
+}
+
+func TestThePagesPythonClientNeverSharesAShard(t *testing.T) {
+	f := newPythonFleet(t, "page")
+	eventually(t, "the first grants", func() bool { return len(f.acts()) > 0 })
+	for range 3 {
+		leader, _ := f.roles()
+		frozen := f.nodes[f.dice.IntN(len(f.nodes))]
+		f.steer()
+		frozen.freeze()
+		f.steer()
+		f.steer()
+		leader.kill()
+		f.steer()
+		frozen.thaw()
+		leader.start()
+		f.steer()
+	}
+	eventually(t, "enough handovers to judge by", func() bool {
+		f.steer()
+		handovers, err := f.judge()
+		check(t, err)
+		return handovers >= 25
+	})
+
+	f.mend()
+	f.moveAll("b")
+	f.moveAll("a")
+	f.tenure("node", "drain", "a", "--no-wait").succeeds()
+	for _, shard := range pythonShards {
+		f.leads(shard, func(l *pb.Lease) bool { return l.GetHolder() != "a" })
+	}
+	handovers, err := f.judge()
+	check(t, err)
+	t.Log(handovers, "handovers")
+}
+
+// This shows that the test above can fail, and why the page does not have a simple client release what it has not heard of.
+func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
+	f := newPythonFleet(t, "orphans")
+	f.mend()
+	eventually(t, "two to hold a shard", func() bool {
+		f.moveAll("b")
+		f.moveAll("a")
+		_, err := f.judge()
+		return err != nil
+	})
+}

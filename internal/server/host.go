@@ -47,12 +47,9 @@ type host struct {
 	feed    *watch.Feed
 
 	events chan event
-	// Relayed calls and replies are taken an intake at a time, so that Raft never queues behind them, nor
-	// a relayed renewal behind relayed reads and writes.
-	relayed, bulk chan *wire.Envelope
-	ctx           context.Context // Ends with the loop.
-	end           context.CancelFunc
-	ending        *ending
+	ctx    context.Context // Ends with the loop.
+	end    context.CancelFunc
+	ending *ending
 
 	workers    sync.WaitGroup
 	appends    *mailbox.Box[replica.Append]
@@ -81,8 +78,6 @@ func (s *server) nextHost() (*host, error) {
 		}
 	}
 	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
-	h.relayed = make(chan *wire.Envelope, maxEvents)
-	h.bulk = make(chan *wire.Envelope, maxEvents)
 	image, err := h.load()
 	if corrupt(err) {
 		s.dir.Quarantine(err.Error())
@@ -179,12 +174,6 @@ func (h *host) run(stop context.Context) *ending {
 			if behind := h.takeIn(); !behind {
 				intakeAt = h.now().Add(intakeEvery)
 			}
-		case e := <-h.relayed:
-			woke = h.now()
-			h.takeRelayed(e, h.relayed)
-		case e := <-h.bulk:
-			woke = h.now()
-			h.takeRelayed(e, h.bulk)
 		case <-more:
 		case <-intake.C:
 			h.inbox.ring()
@@ -226,26 +215,32 @@ func (h *host) hearAll() {
 	}
 }
 
-// takeRelayed goes on to the envelopes behind e. A busy loop turns far less often than they come.
-func (h *host) takeRelayed(e *wire.Envelope, behind chan *wire.Envelope) {
-	for taken := 0; ; e = <-behind {
-		h.replica.Receive(h.now(), e)
-		taken += len(e.Calls) + len(e.Replies)
-		if taken >= maxIntake || len(behind) == 0 {
-			return
-		}
-	}
-}
-
 func (h *host) takeIn() (more bool) {
 	now := h.now()
-	return h.inbox.drain(func(r replica.Request) { h.replica.Submit(now, r) })
+	reading, writing := h.poller.Lag()
+	h.metrics.Lagging(reading, writing)
+	lag := max(reading, writing)
+	more = h.inbox.drain(func(class pb.Class, arrivals []arrival) {
+		waited := now.Sub(arrivals[0].Arrived)
+		h.metrics.TookIn(class, waited)
+		lag = max(lag, waited)
+		for _, a := range arrivals {
+			if a.relayed == nil {
+				h.replica.Submit(now, a.Request)
+			} else if h.ending == nil {
+				h.replica.Receive(now, a.relayed)
+			}
+		}
+	})
+	h.replica.Lagging(lag)
+	return more
 }
 
 func (h *host) tick(stoppingSince mono.Instant) {
 	now := h.now()
 	h.replica.Downloading(h.download.progress())
 	h.replica.Tick(now)
+	h.sessions.credit.Store(h.replica.Credit())
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
 	}
@@ -273,15 +268,8 @@ func (h *host) post(e event) bool {
 func (h *host) receive(e *wire.Envelope) {
 	if len(e.Calls)+len(e.Replies) == 0 {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
-		return
-	}
-	queue := h.relayed
-	if len(e.Calls) > 0 && e.Calls[0].Call.Kind().Class == pb.Metadata { // Then all are; see wire.Bulk.
-		queue = h.bulk
-	}
-	select {
-	case queue <- e:
-	case <-h.ctx.Done():
+	} else {
+		h.inbox.putRelayed(arrival{replica.Request{Arrived: h.now()}, e})
 	}
 }
 

@@ -47,6 +47,7 @@ func newRig(t *testing.T) *rig {
 	s, err := open(Options{Name: "s1", DataDir: "dir", Disk: disktest.On(fs), Log: slog.New(slog.DiscardHandler)})
 	disktest.Must(t, err)
 	s.self = &pb.Server{Name: s.Name}
+	s.poller = new(sessions.Poller)
 	r.host, err = s.nextHost()
 	disktest.Must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -94,13 +95,11 @@ func receive[T any](t *testing.T, what string, from <-chan T) (v T) {
 // A line is a session, as the poller sees one.
 type line struct {
 	sessions.Session
-	t         *testing.T
-	woken     chan struct{}
-	saturated bool
+	t     *testing.T
+	woken chan struct{}
 }
 
-func (l *line) Saturated() bool { return l.saturated }
-func (l *line) HangUp()         {}
+func (l *line) HangUp() {}
 
 func (l *line) Wake() {
 	select {
@@ -109,8 +108,8 @@ func (l *line) Wake() {
 	}
 }
 
-func (r *rig) connect(role, name string, saturated bool) *line {
-	l := &line{t: r.t, woken: make(chan struct{}, 1), saturated: saturated}
+func (r *rig) connect(role, name string) *line {
+	l := &line{t: r.t, woken: make(chan struct{}, 1)}
 	var err error
 	l.Session, err = r.openPolled(l, proofOf(role, name, time.Hour))
 	disktest.Must(r.t, err)
@@ -206,9 +205,9 @@ func TestAVerdictOnTheDiskOutranksEveryOtherEnding(t *testing.T) {
 }
 
 func TestEveryCallIsAnsweredThoughItsReplicaEnds(t *testing.T) {
-	const calls = 3 * maxIntake
+	calls := 3 * policy.Intake[pb.Renewals]
 	r := newRig(t)
-	waiting, late := r.connect("reader", "r", false), r.connect("reader", "r", false)
+	waiting, late := r.connect("reader", "r"), r.connect("reader", "r")
 	release := r.hold(func() { r.finish(&ending{snapshot: "staged"}) })
 	waiting.send(reads(calls)...)
 	release()

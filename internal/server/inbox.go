@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 )
 
@@ -19,18 +20,21 @@ type sharedSource struct{}
 
 func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 
-// The loop takes in about this much of each class at a time, a few milliseconds' work, so that a burst
-// cannot keep it from its heartbeats.
-const maxIntake = 2 << 10
-
-// The inbox holds callers' requests until the loop takes them in, the more urgent classes first.
+// The inbox holds calls until the loop takes them in, the more urgent classes first, whether they come from this server's
+// callers or are relayed by another.
 type inbox struct {
-	requests [pb.Classes]mailbox.Box[replica.Request]
-	taken    []replica.Request // Only the loop touches it.
-	wake     mailbox.Bell
+	classes [pb.Classes]mailbox.Box[arrival]
+	taken   []arrival // Only the loop touches it.
+	wake    mailbox.Bell
 
 	mu     sync.RWMutex // Held through a put, so that none lands after close and goes unanswered.
 	isOpen bool
+}
+
+// An arrival is a caller's request, or else an envelope of relayed calls and replies, of which only Arrived is set.
+type arrival struct {
+	replica.Request
+	relayed *wire.Envelope
 }
 
 // put queues a request, or refuses it at once. The loop comes for it after a ring.
@@ -41,33 +45,39 @@ func (in *inbox) put(r replica.Request) *pb.Refusal {
 	if !in.isOpen {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "this server is starting, stopping or installing a state").After(retryHint())
 	}
-	box := &in.requests[kind.Class]
+	box := &in.classes[kind.Class]
 	if refusal := policy.AtInbox(box.Weight()); refusal != nil {
 		return refusal
 	}
-	box.Add(r, kind.Weight)
+	box.Add(arrival{Request: r}, kind.Weight)
 	return nil
+}
+
+// putRelayed queues an envelope. Like any other it may be lost, but only if its senders have overrun their own bounds.
+func (in *inbox) putRelayed(a arrival) {
+	class, weight := a.relayed.Relays()
+	in.classes[class].Offer(a, weight, policy.RelayedBound(class))
+	in.ring()
 }
 
 func (in *inbox) ring() { in.wake.Ring() }
 
 func retryHint() time.Duration { return policy.RetryHint() }
 
-// drain hands over one intake, and reports whether more is waiting.
-func (in *inbox) drain(take func(replica.Request)) (more bool) {
-	for class := range in.requests {
+// drain hands over one intake, each class's oldest first, and reports whether more is waiting.
+func (in *inbox) drain(take func(pb.Class, []arrival)) (more bool) {
+	for class := range pb.Classes {
 		var left bool
-		in.taken, left = in.requests[class].Take(in.taken, maxIntake)
+		in.taken, left = in.classes[class].Take(in.taken[:0], policy.Intake[class])
 		more = more || left
+		if len(in.taken) > 0 {
+			take(class, in.taken)
+		}
+		clear(in.taken)
 	}
 	if more {
 		in.ring()
 	}
-	for _, r := range in.taken {
-		take(r)
-	}
-	clear(in.taken)
-	in.taken = in.taken[:0]
 	return more
 }
 

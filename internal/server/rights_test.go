@@ -21,12 +21,12 @@ func proofOf(role, name string, lifetime time.Duration) credentials.AuthInfo {
 	return credentials.TLSInfo{State: tls.ConnectionState{HandshakeComplete: true, PeerCertificates: []*x509.Certificate{cert}}}
 }
 
-// everyCall has each request of the contract twice, as one that may be shed and one that may not, in the name of node n.
+// everyCall has each request of the contract, in the name of node n.
 func everyCall() (calls []*pb.Call) {
 	requests := new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request").Fields()
-	for i := range 2 * requests.Len() {
-		call := &pb.Call{Shed: i%2 == 0}
-		request := call.ProtoReflect().Mutable(requests.Get(i / 2)).Message()
+	for i := range requests.Len() {
+		call := &pb.Call{}
+		request := call.ProtoReflect().Mutable(requests.Get(i)).Message()
 		if node := request.Descriptor().Fields().ByName("node"); node != nil {
 			request.Set(node, protoreflect.ValueOfString("n"))
 		}
@@ -36,19 +36,16 @@ func everyCall() (calls []*pb.Call) {
 }
 
 // Load may turn any answer into a refusal. It must never let in a call that would have been forbidden, whichever
-// shortcuts and exemptions it brings with it. Who may make which call is tested in packages certs and e2e.
+// shortcuts it brings with it. Who may make which call is tested in packages certs and e2e.
 func TestLoadGivesNobodyMoreRights(t *testing.T) {
 	callers := []certs.Caller{{Role: certs.Node, Name: "n"}, {Role: certs.Node, Name: "other"}, {Role: certs.Reader, Name: "n"}, {Role: certs.Operator, Name: "n"}}
-	for _, load := range []struct {
-		saturated bool
-		queued    int
-	}{{false, 0}, {true, 0}, {false, 1000}, {true, 1000}, {false, 1 << 17}, {true, 1 << 17}} {
-		t.Run(fmt.Sprintf("%+v", load), func(t *testing.T) {
+	for _, queued := range []int{0, 1000, 1 << 17} {
+		t.Run(fmt.Sprint(queued), func(t *testing.T) {
 			r := newRig(t)
 			release := r.hold(func() {})
-			r.flood(load.queued)
+			r.flood(queued)
 			r.Certs = &certs.Store{}
-			// Each call comes on a session of its own, so that it is the first to be spared, and again among all the others.
+			// Each call comes on a session of its own, and again among all the others.
 			type attempt struct {
 				caller certs.Caller
 				calls  []*pb.Call
@@ -57,7 +54,7 @@ func TestLoadGivesNobodyMoreRights(t *testing.T) {
 			var attempts []attempt
 			for _, caller := range callers {
 				for _, calls := range append(slices.Collect(slices.Chunk(everyCall(), 1)), everyCall()) {
-					l := r.connect(string(caller.Role), caller.Name, load.saturated)
+					l := r.connect(string(caller.Role), caller.Name)
 					l.send(calls...)
 					attempts = append(attempts, attempt{caller, calls, l})
 				}
@@ -85,7 +82,7 @@ func (r *rig) flood(weight int) {
 		pb.CallOf(&pb.PutRequest{Node: "flood", Value: make([]byte, 60<<10)}),
 	} {
 		for sent := 0; sent < weight; sent += call.Kind().Weight {
-			r.connect("node", "flood", false).send(call)
+			r.connect("node", "flood").send(call)
 		}
 	}
 }

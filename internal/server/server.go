@@ -87,6 +87,7 @@ type server struct {
 	status   atomic.Pointer[replica.Status]
 	inbox    inbox
 	sessions sessionTable
+	poller   *sessions.Poller
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
@@ -139,6 +140,7 @@ func (s *server) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.poller = poller
 	defer poller.Close()
 	defer s.startGRPC(ports.grpc, poller)()
 	defer s.startHTTP(ports.http)()

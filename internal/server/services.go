@@ -27,6 +27,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	request.Session = session.id
 	request.Unary = true
 	request.By = name(ctx, caller)
+	request.Arrived = s.now()
 	if refusal := s.inbox.put(request); refusal != nil {
 		return nil, s.refused(refusal)
 	}

@@ -27,6 +27,7 @@ type sessionTable struct {
 	byID   map[uint64]*session
 	lastID uint64
 	view   atomic.Pointer[pb.View]
+	credit atomic.Pointer[pb.Credit]
 }
 
 type session struct {

@@ -12,7 +12,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
-	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
@@ -26,12 +25,10 @@ const maxCallsInFrame = 1 << 15
 // A stream is a node's session, whether gRPC or the poller carries it.
 type stream struct {
 	*server
-	connection sessions.Connection // Nil under gRPC.
-	session    *session
-	caller     *certs.Caller
-	shown      *pb.View
-	expiry     *time.Timer
-	exemption  backpressure.Exemption
+	session *session
+	caller  *certs.Caller
+	shown   *pb.View
+	expiry  *time.Timer
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
@@ -51,14 +48,11 @@ func (c *stream) Close() {
 }
 
 func (c *stream) submit(calls *pb.Calls) {
-	saturated := c.connection != nil && c.connection.Saturated()
+	now := c.now()
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
-		if refusal == nil && saturated {
-			refusal = policy.AtSocket(c.now(), call, &c.exemption)
-		}
 		if refusal == nil {
-			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call})
+			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call, Arrived: now})
 		}
 		if refusal != nil {
 			answer := c.refused(refusal).Answer()
@@ -70,7 +64,7 @@ func (c *stream) submit(calls *pb.Calls) {
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{}
+	d := &pb.Delivery{Credit: c.sessions.credit.Load()}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view
@@ -113,9 +107,7 @@ func (s *server) openPolled(connection sessions.Connection, proof credentials.Au
 	if refusal != nil {
 		return nil, refusal
 	}
-	c := s.openStream(caller, connection.Wake, connection.HangUp)
-	c.connection = connection
-	return c, nil
+	return s.openStream(caller, connection.Wake, connection.HangUp), nil
 }
 
 type sessionService struct {

@@ -50,7 +50,7 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 		c := s.openStream(&caller, func() {}, func() {})
 		c.submit(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})
 		var got []pb.Reason
-		s.inbox.drain(func(replica.Request) { got = append(got, pb.Reason_REASON_UNSPECIFIED) })
+		s.inbox.drain(func(_ pb.Class, taken []arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
 		for _, answer := range delivered(t, c) {
 			got = append(got, answer.GetRefusal().GetReason())
 		}
@@ -106,7 +106,7 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 	for calls, want := range map[int]int{maxCallsInFrame: maxCallsInFrame, maxCallsInFrame + 1: 0} {
 		s, taken := idleServer(), 0
 		err := s.openStream(nil, func() {}, nil).Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
-		for s.inbox.drain(func(replica.Request) { taken++ }) {
+		for s.inbox.drain(func(_ pb.Class, some []arrival) { taken += len(some) }) {
 		}
 		if taken != want || (err == nil) != (want > 0) {
 			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
@@ -116,28 +116,8 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 
 type fakeConnection chan struct{}
 
-func (fakeConnection) Wake()           {}
-func (fakeConnection) Saturated() bool { return true }
-func (l fakeConnection) HangUp()       { close(l) }
-
-func TestASaturatedConnectionTakesInRenewalsAndRefusesWrites(t *testing.T) {
-	s := idleServer()
-	session, _ := s.openPolled(make(fakeConnection), nil)
-	if err := session.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{
-		{Id: 1, Request: &pb.Call_Put{Put: &pb.PutRequest{}}, Shed: true},
-		{Id: 2, Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{}}},
-		{Id: 3, Request: &pb.Call_Put{Put: &pb.PutRequest{}}}, // One that may not be shed is spared.
-		{Id: 4, Request: &pb.Call_Put{Put: &pb.PutRequest{}}},
-	}})); err != nil {
-		t.Fatal(err)
-	}
-	var taken []uint64
-	s.inbox.drain(func(r replica.Request) { taken = append(taken, r.Call.Id) })
-	answers := delivered(t, session.(*stream))
-	if !slices.Equal(taken, []uint64{2, 3}) || len(answers) != 2 || answers[0].GetRefusal().GetRetryAfter() == nil || answers[1].GetRefusal().GetRetryAfter() == nil {
-		t.Errorf("calls %v were taken in, and the answers are %v", taken, answers)
-	}
-}
+func (fakeConnection) Wake()     {}
+func (l fakeConnection) HangUp() { close(l) }
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeConnection)

@@ -94,6 +94,8 @@ const (
 	// KeepsAll marks a Heartbeat that renews every lease which its node holds when the answer arrives. Its Key is
 	// how many renewals it counts as, in the figures.
 	KeepsAll
+	// Merged marks a Renew or a Heartbeat that its node, being behind, sent in one request with others.
+	Merged
 )
 
 // An Op is one request. Record every grant, renewal and release from the first, since who holds a

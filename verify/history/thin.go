@@ -11,7 +11,7 @@ import (
 // A Thinning makes a record small enough to collect from many machines. It drops requests that
 // succeeded quickly and that no check needs, and leaves a histogram of their waits. What remains:
 //
-//   - every acquire, release and probe, and every request that was slow, late or unsuccessful;
+//   - every acquire, release and probe, and every request that was slow, late, merged or unsuccessful;
 //   - the first and last of each unbroken run of renewals, the first carrying the Attempt of the last,
 //     so that who held what when is exact;
 //   - the last write under each token, which is the one that could have got past the fence;
@@ -94,7 +94,7 @@ func (t Thinning) apply(p *part, changes []NodeChange) {
 	for i, op := range p.ops {
 		switch {
 		case op.Kind == Read && op.Flags&Final != 0 && !needed[i]:
-		case needed[i], op.Outcome != OK, op.Flags&Final != 0, op.Ended-op.Due > quick, op.Sent-op.Due > Late:
+		case needed[i], op.Outcome != OK, op.Flags&(Final|Merged) != 0, op.Ended-op.Due > quick, op.Sent-op.Due > Late:
 			kept = append(kept, op)
 		case op.Flags&Shed == 0:
 			timed[op.Kind] = append(timed[op.Kind], op)

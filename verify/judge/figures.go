@@ -49,7 +49,9 @@ type Load struct {
 	// Offered were sent. Of those, Served succeeded and Stale were refused for their token.
 	Offered, Served, Stale int64
 	Skipped                int64
-	Waits                  Waits
+	// Merged shared a request with others because their node was behind.
+	Merged int64
+	Waits  Waits
 }
 
 // A Second is one second of the timed period: what fell due and its waits, and what was served.

@@ -138,6 +138,9 @@ func (t *tally) addOp(op *history.Op) {
 func (t *tally) addAs(op *history.Op, kind history.Kind, n int64) {
 	wait, end := t.wait(op)
 	t.offer(kind, op.Due, n)
+	if op.Flags&history.Merged != 0 {
+		t.f.Load[kind].Merged += n
+	}
 	if op.Outcome == history.OK {
 		t.serve(kind, op.Ended, n)
 	} else if op.Outcome == history.Stale {

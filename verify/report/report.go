@@ -67,6 +67,7 @@ func headline(r *judge.Result) (figures []figure) {
 		figure{"renew_max_ms", ms(renew.Waits.Max)},
 		figure{"write_p99_ms", ms(write.Waits.P99)},
 		figure{"renewals_per_s", perSecond(r, renew.Served)},
+		figure{"merged_per_s", perSecond(r, renew.Merged)},
 		figure{"writes_per_s", perSecond(r, write.Served)},
 		figure{"server_cpu_cores", serverCores(r)},
 		figure{"first_grant_s", seconds(r.FirstGrants)},

@@ -45,7 +45,7 @@ func TestScriptsFindEveryFigure(t *testing.T) {
 
 	want := "\nverdict=fail"
 	for name := range strings.FieldsSeq(`renew_p999_ms wait_max_ms lost_leases unled_max_s rejoin_max_s catchup_max_s memory_max_mb
-		renew_p50_ms renew_p99_ms renew_max_ms write_p99_ms renewals_per_s writes_per_s server_cpu_cores first_grant_s leader_changes`) {
+		renew_p50_ms renew_p99_ms renew_max_ms write_p99_ms renewals_per_s merged_per_s writes_per_s server_cpu_cores first_grant_s leader_changes`) {
 		want += fmt.Sprintf(" %s=%.0f", name, doc[name])
 	}
 	var out strings.Builder

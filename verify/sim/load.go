@@ -47,8 +47,8 @@ func (r *run) drawBounds() {
 	b.BacklogBytes = pick(r, b.BacklogBytes, 1, 300)
 	b.UnsentBytes = pick(r, b.UnsentBytes, 500, 1500)
 	r.Replica.Bounds = &b
-	r.Saturation = pick(r, 0, 0.1, 0.5)
-	r.Logf("", "bounds %+v, saturation %v", b, r.Saturation)
+	r.Lag = pick(r, 0, 50*time.Millisecond, time.Second)
+	r.Logf("", "bounds %+v, lag %v", b, r.Lag)
 }
 
 // endOverload gives the queues their real lengths. With short ones the nodes offer more than the servers take,
@@ -56,7 +56,7 @@ func (r *run) drawBounds() {
 func (r *run) endOverload() {
 	if r.Replica.Bounds != nil {
 		*r.Replica.Bounds = *backpressure.DefaultBounds
-		r.Saturation = 0
+		r.Lag = 0
 	}
 }
 

@@ -75,8 +75,6 @@ type Call struct {
 	// The highest revision in any answer that the caller has had. A leader that is behind it has lost
 	// data, and refuses rather than issue a token twice.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
-	// The caller will not ask again if it is refused as OVERLOADED. Such calls are refused first.
-	Shed bool `protobuf:"varint,26,opt,name=shed,proto3" json:"shed,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -151,13 +149,6 @@ func (x *Call) GetSeenRevision() uint64 {
 		return x.SeenRevision
 	}
 	return 0
-}
-
-func (x *Call) GetShed() bool {
-	if x != nil {
-		return x.Shed
-	}
-	return false
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -908,7 +899,9 @@ type Delivery struct {
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	Notices []*Notice              `protobuf:"bytes,2,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Sent first, and soon after it changes.
-	View          *View `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
+	View *View `protobuf:"bytes,3,opt,name=view,proto3" json:"view,omitempty"`
+	// How much the caller may send until the next delivery. Absent while there is no limit.
+	Credit        *Credit `protobuf:"bytes,4,opt,name=credit,proto3" json:"credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +957,71 @@ func (x *Delivery) GetView() *View {
 	return nil
 }
 
+func (x *Delivery) GetCredit() *Credit {
+	if x != nil {
+		return x.Credit
+	}
+	return nil
+}
+
+// Credit is how a server that is behind asks for less, at no cost to itself. A caller that ignores it is refused as
+// OVERLOADED once the server's queues are full. No credit holds back a heartbeat, a grant or a release.
+type Credit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Add no read while reads of this weight are unanswered, and likewise for writes. A call weighs one for each KiB or part
+	// of one, and a list 1,024. Zero means no limit.
+	Window uint32 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
+	// Gather reads and writes for this long, or until there are 32, and send them in one message. Gather renewals that
+	// name their leases for as long, or until the next heartbeat, and send them as one.
+	GapMs         uint32 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credit) Reset() {
+	*x = Credit{}
+	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credit) ProtoMessage() {}
+
+func (x *Credit) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credit.ProtoReflect.Descriptor instead.
+func (*Credit) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Credit) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Credit) GetGapMs() uint32 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
 // A View is what one server believes about the cluster.
 type View struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -985,7 +1043,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	mi := &file_tenure_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1055,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	mi := &file_tenure_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1068,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *View) GetConfiguration() *Configuration {
@@ -1061,11 +1119,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xa0\v\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x92\v\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
-	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x12\n" +
-	"\x04shed\x18\x1a \x01(\bR\x04shed\x12;\n" +
+	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +
@@ -1096,7 +1153,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
 	"deregister\x122\n" +
 	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revokeB\t\n" +
-	"\arequest\"\xa1\b\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"\xa1\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -1122,11 +1179,15 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
 	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06acceptB\n" +
 	"\n" +
-	"\bresponse\"\x89\x01\n" +
+	"\bresponse\"\xb4\x01\n" +
 	"\bDelivery\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.tenure.v1.AnswerR\aanswers\x12+\n" +
 	"\anotices\x18\x02 \x03(\v2\x11.tenure.v1.NoticeR\anotices\x12#\n" +
-	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\"\xc2\x01\n" +
+	"\x04view\x18\x03 \x01(\v2\x0f.tenure.v1.ViewR\x04view\x12)\n" +
+	"\x06credit\x18\x04 \x01(\v2\x11.tenure.v1.CreditR\x06credit\"7\n" +
+	"\x06Credit\x12\x16\n" +
+	"\x06window\x18\x01 \x01(\rR\x06window\x12\x15\n" +
+	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\"\xc2\x01\n" +
 	"\x04View\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\x06R\x06server\x12\x16\n" +
@@ -1149,115 +1210,117 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_session_proto_rawDescData
 }
 
-var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tenure_v1_session_proto_goTypes = []any{
 	(*Calls)(nil),              // 0: tenure.v1.Calls
 	(*Call)(nil),               // 1: tenure.v1.Call
 	(*Answer)(nil),             // 2: tenure.v1.Answer
 	(*Delivery)(nil),           // 3: tenure.v1.Delivery
-	(*View)(nil),               // 4: tenure.v1.View
-	(*HeartbeatRequest)(nil),   // 5: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 6: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 7: tenure.v1.StandRequest
-	(*BidRequest)(nil),         // 8: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),     // 9: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 10: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 11: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 12: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 13: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 14: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 15: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 16: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 17: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 18: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 19: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 20: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 21: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 22: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 23: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 24: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 25: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 26: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),      // 27: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),  // 28: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),      // 29: tenure.v1.RevokeRequest
-	(*Refusal)(nil),            // 30: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 31: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 32: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 33: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 34: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 35: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 36: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 37: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 38: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 39: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 40: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 41: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 42: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 43: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 44: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 45: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 46: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 47: tenure.v1.AcceptResponse
-	(*Notice)(nil),             // 48: tenure.v1.Notice
-	(*Configuration)(nil),      // 49: tenure.v1.Configuration
+	(*Credit)(nil),             // 4: tenure.v1.Credit
+	(*View)(nil),               // 5: tenure.v1.View
+	(*HeartbeatRequest)(nil),   // 6: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),    // 7: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),       // 8: tenure.v1.StandRequest
+	(*BidRequest)(nil),         // 9: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),     // 10: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),       // 11: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),     // 12: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),    // 13: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),       // 14: tenure.v1.CheckRequest
+	(*PutRequest)(nil),         // 15: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),      // 16: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),     // 17: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),    // 18: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),  // 19: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),   // 20: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),        // 21: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),       // 22: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),      // 23: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),     // 24: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),     // 25: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),      // 26: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),    // 27: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),      // 28: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),  // 29: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),      // 30: tenure.v1.RevokeRequest
+	(*Refusal)(nil),            // 31: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),  // 32: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),   // 33: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),    // 34: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),      // 35: tenure.v1.RenewResponse
+	(*Lease)(nil),              // 36: tenure.v1.Lease
+	(*WriteResponse)(nil),      // 37: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),    // 38: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),   // 39: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil), // 40: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),  // 41: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),      // 42: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),     // 43: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),    // 44: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),    // 45: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),     // 46: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),   // 47: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),     // 48: tenure.v1.AcceptResponse
+	(*Notice)(nil),             // 49: tenure.v1.Notice
+	(*Configuration)(nil),      // 50: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
-	5,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
-	6,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
-	7,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
-	8,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
-	9,  // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
-	10, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
-	11, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
-	12, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
-	13, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
-	14, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
-	15, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
-	16, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
-	17, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
-	18, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
-	19, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
-	20, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
-	21, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	22, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	23, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	24, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	25, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	26, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	27, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	28, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	29, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	30, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	31, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	32, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	33, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	34, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	35, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	36, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	37, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	38, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	39, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	40, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	41, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	42, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	43, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	44, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	45, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	46, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	47, // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	6,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
+	7,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
+	8,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
+	9,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
+	10, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
+	11, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
+	12, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
+	13, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
+	14, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
+	15, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
+	16, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
+	17, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
+	18, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
+	19, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
+	20, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
+	21, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
+	22, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
+	23, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	24, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	25, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	26, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	27, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	28, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	29, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	30, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	31, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	32, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	33, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	34, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	35, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	36, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	37, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	38, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	39, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	40, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	41, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	42, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	43, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	44, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	45, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	46, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	47, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	48, // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
 	2,  // 44: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	48, // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	4,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	49, // 47: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 48: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 49: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	49, // [49:50] is the sub-list for method output_type
-	48, // [48:49] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	49, // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	5,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	4,  // 47: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	50, // 48: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 49: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 50: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	50, // [50:51] is the sub-list for method output_type
+	49, // [49:50] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1323,7 +1386,7 @@ func file_tenure_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_session_proto_rawDesc), len(file_tenure_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,14 +1,17 @@
-// Package backpressure decides what a server refuses under load. A call passes five queues, and each has
-// one rule here:
+// Package backpressure keeps what waits at a server bounded.
 //
-//	socket ──▶ inbox ──▶ open calls ──▶ log ──▶ unsent answers
-//	AtSocket   AtInbox   AtReplica      AtLog   AtOutbox, Unread
+// The first means is credit (credit.go), with which a server that is behind has its sessions send less. Nodes that keep
+// to it are refused nothing. The second is for callers that do not, and bounds memory. A call passes four queues, and each
+// has one rule here:
+//
+//	inbox ──▶ open calls ──▶ log ──▶ unsent answers
+//	AtInbox   AtReplica      AtLog   AtOutbox, Unread
 //
 // Whoever owns a queue says how long it is, and obeys. Every refusal is OVERLOADED with a retry hint, and
 // comes before the call has had any effect. A renewal is refused only for other renewals. An empty queue takes
 // a call of any size, so no bound can starve one for good.
 //
-// What a node does about a refusal is in package holder, and journal/overload.md has the measurements.
+// What a node does about either is in package holder/calls, and journal/credit.md has the measurements.
 package backpressure
 
 import (
@@ -16,7 +19,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 )
 
@@ -28,6 +30,9 @@ type Bounds struct {
 
 	BacklogBytes int
 	UnsentBytes  int
+
+	// Intake is how much of each class one turn of the loop takes from the inbox. It takes the most urgent first.
+	Intake [pb.Classes]int
 }
 
 // MaxBacklogBytes is the default for the entries that a leader has proposed and not applied. A follower
@@ -45,17 +50,12 @@ var DefaultBounds = &Bounds{
 	BacklogBytes: MaxBacklogBytes,
 	// Half is for large reads. The rest holds small answers to twice the 16,384 calls that a node may have open.
 	UnsentBytes: 16 << 20,
+	// A few milliseconds' work for leases, so that a burst cannot keep the loop from Raft. A renewal waits through several turns,
+	// so each has only a little of the rest.
+	Intake: [pb.Classes]int{pb.Renewals: 2 << 10, pb.Grants: 2 << 10, pb.Metadata: 256},
 }
 
 const (
-	// Calls that may be shed get only one part in this many, so a flood of them leaves the rest a short queue.
-	shedShare = 4
-	// At most 16,000 calls a second from 4,000 sessions, which two cores can take beside the renewals.
-	exemptEvery = 250 * time.Millisecond
-)
-
-const (
-	socketsFull = "this server is behind with reading its sessions"
 	inboxFull   = "this server is behind with calls of this kind"
 	tooManyOpen = "too many calls of this kind are open"
 	logFull     = "too much of the log is waiting to commit"
@@ -64,29 +64,12 @@ const (
 )
 
 // Messages has the message of each rule's refusal, so that a search can show that it has reached them all.
-var Messages = []string{socketsFull, inboxFull, tooManyOpen, logFull, outboxFull, unread}
+var Messages = []string{inboxFull, tooManyOpen, logFull, outboxFull, unread}
 
 // A Policy has no state of its own. It is safe for concurrent use if Rand is.
 type Policy struct {
 	*Bounds
 	Rand *rand.Rand // For retry hints.
-}
-
-// An Exemption is one session's right to get a call through a saturated server now and then. The zero
-// Exemption is due at once on a clock that starts at zero or later.
-type Exemption struct{ dueAt mono.Instant }
-
-// AtSocket judges a call that is read while frames are coming faster than they can be read. The flood is
-// then queueing in the sockets, where no other bound sees it, and renewals are behind it.
-func (p *Policy) AtSocket(now mono.Instant, call *pb.Call, e *Exemption) *pb.Refusal {
-	switch {
-	case call.Kind().Class != pb.Metadata:
-		return nil
-	case call.Shed, now < e.dueAt:
-		return p.refuse(socketsFull)
-	}
-	e.dueAt = now.Add(exemptEvery) // Its caller would only ask again, and could be refused for ever.
-	return nil
 }
 
 // AtInbox judges a call that finds so much of its class waiting for the loop.
@@ -97,11 +80,12 @@ func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 	return nil
 }
 
+// RelayedBound is how much of a class may wait in the inbox before what other servers relay is dropped. Their callers
+// cannot be refused from there, so it is as much as they can all have open.
+func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
+
 // AtReplica judges a call that finds so much of its class taken in and not yet answered.
-func (p *Policy) AtReplica(class pb.Class, shed bool, open int) *pb.Refusal {
-	if shed {
-		open *= shedShare
-	}
+func (p *Policy) AtReplica(class pb.Class, open int) *pb.Refusal {
 	if open >= p.Open[class] {
 		return p.refuse(tooManyOpen)
 	}
@@ -135,6 +119,11 @@ func (p *Policy) Unread(unsentBytes int) *pb.Refusal {
 		return p.refuse(unread)
 	}
 	return nil
+}
+
+// Overdue is the refusal of a call that has waited out its time while others were being served.
+func (p *Policy) Overdue() *pb.Refusal {
+	return p.refuse("the cluster is serving, but was too far behind to get to this call")
 }
 
 // RetryHint draws how long a refused caller should wait.

@@ -3,10 +3,8 @@ package backpressure
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 )
 
@@ -20,10 +18,8 @@ func TestEachQueueTakesCallsUntilItIsFull(t *testing.T) {
 		full  int
 	}{
 		"inbox":                   {p.AtInbox, 10},
-		"renewals":                {func(n int) *pb.Refusal { return p.AtReplica(pb.Renewals, false, n) }, 20},
-		"metadata":                {func(n int) *pb.Refusal { return p.AtReplica(pb.Metadata, false, n) }, 40},
-		"metadata that is shed":   {func(n int) *pb.Refusal { return p.AtReplica(pb.Metadata, true, n) }, 10},
-		"shed, with hardly room":  {func(n int) *pb.Refusal { return p.AtReplica(pb.Grants, true, n) }, 1},
+		"renewals":                {func(n int) *pb.Refusal { return p.AtReplica(pb.Renewals, n) }, 20},
+		"metadata":                {func(n int) *pb.Refusal { return p.AtReplica(pb.Metadata, n) }, 40},
 		"log":                     {p.AtLog, 50},
 		"large answers":           {func(n int) *pb.Refusal { return p.AtOutbox(read, &pb.Answer{}, n).GetRefusal() }, 30},
 		"a session that's unread": {p.Unread, 60},
@@ -45,28 +41,5 @@ func TestOnlyAReadIsRefusedAfterItWasCarriedOut(t *testing.T) {
 	}
 	if got := p.AtOutbox(pb.CallOf(&pb.ListMetaRequest{}).Kind(), answer, 1); got.GetRefusal() == nil || got.Id != 7 {
 		t.Errorf("the answer to a list became %v", got)
-	}
-}
-
-func TestASaturatedServerTakesLeasesAndATrickleOfTheRest(t *testing.T) {
-	put, shed := pb.CallOf(&pb.PutRequest{}), pb.CallOf(&pb.PutRequest{})
-	shed.Shed = true
-	p, session := policy(DefaultBounds), &Exemption{}
-	for i, step := range []struct {
-		at    time.Duration
-		call  *pb.Call
-		taken bool
-	}{
-		{0, shed, false},
-		{0, put, true},
-		{0, pb.CallOf(&pb.HeartbeatRequest{}), true},
-		{0, pb.CallOf(&pb.ReleaseRequest{}), true},
-		{exemptEvery - 1, put, false},
-		{exemptEvery, put, true},
-		{exemptEvery, put, false},
-	} {
-		if refusal := p.AtSocket(mono.Instant(step.at), step.call, session); (refusal == nil) != step.taken {
-			t.Errorf("call %d, %v, met %v", i, step.call, refusal)
-		}
 	}
 }

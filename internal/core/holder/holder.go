@@ -246,14 +246,16 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 	if !owed {
 		return
 	}
-	switch n.calls.Answer(now, c, answer) {
-	case calls.Late:
-		n.grants.AnsweredLate(now, c.Op.Call, answer)
-	case calls.Final:
-		n.finished(now, c.Op)
-		if n.superseded(c.Op) {
-			// Registering again would take the name back, and the two processes would fight for ever.
-			n.end(now, fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), c.Op.Err))
+	for op := range c.Ops {
+		switch n.calls.Answer(now, c, op, answer) {
+		case calls.Late:
+			n.grants.AnsweredLate(now, op.Call, answer)
+		case calls.Final:
+			n.finished(now, op)
+			if n.superseded(op) {
+				// Registering again would take the name back, and the two processes would fight for ever.
+				n.end(now, fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), op.Err))
+			}
 		}
 	}
 }
@@ -271,7 +273,7 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 	switch calls.PurposeOf(op) {
 	case calls.ToRegister:
 		n.registered(now, op)
-	case calls.ToRenew:
+	case calls.ToRenew, calls.ToList:
 		n.renewed(now, op)
 	case calls.ToAcquire, calls.ToAccept:
 		n.grants.Acquired(now, op)
@@ -291,19 +293,16 @@ func (n *Node) registered(now mono.Instant, op *Op) {
 	n.heartbeats.Start(now, n.rng)
 }
 
-// renewed acts on a heartbeat, and then on each that it overtook.
 func (n *Node) renewed(now mono.Instant, op *Op) {
-	for ; op != nil; op = n.calls.FinishOvertaken(now, op) {
-		if op.Answer != nil && op.Err != nil {
-			n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
-		}
-		resumed, orphans := n.heartbeats.Finished(now, op)
-		for _, l := range resumed {
-			n.grants.GiveToWaiters(now, l)
-		}
-		for _, l := range orphans {
-			n.grants.Release(now, l)
-		}
+	if op.Answer != nil && op.Err != nil {
+		n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
+	}
+	resumed, orphans := n.heartbeats.Finished(now, op)
+	for _, l := range resumed {
+		n.grants.GiveToWaiters(now, l)
+	}
+	for _, l := range orphans {
+		n.grants.Release(now, l)
 	}
 }
 

@@ -98,7 +98,7 @@ func TestANodeRejoinsSoonAfterALongOutage(t *testing.T) {
 	}
 }
 
-func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
+func TestAnOutageLeavesOneRenewalToSend(t *testing.T) {
 	const leases = 30
 	w := warmedUp(t, 1, Config{RenewBatch: 1, RenewInterval: 3 * time.Second, RenewPhase: func(shard string) time.Duration {
 		return time.Duration(len(shard)) * 100 * time.Millisecond
@@ -117,8 +117,8 @@ func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 		for _, send := range out.Sends {
 			if calls := send.Calls.Calls; len(calls[0].GetHeartbeat().GetTokens()) > 0 {
 				sent++
-				if len(calls) != 1 || len(calls[0].GetHeartbeat().Tokens) != 1 {
-					t.Errorf("a renewal shares its message: %v", send.Calls)
+				if len(calls) != 1 || len(calls[0].GetHeartbeat().Tokens) != leases {
+					t.Errorf("the renewal does not name each lease once: %v", send.Calls)
 				}
 			}
 		}
@@ -131,8 +131,8 @@ func TestAnOutageLeavesOneRenewalALeaseToSend(t *testing.T) {
 	for sent == 0 {
 		w.advance(10 * time.Millisecond)
 	}
-	if sent != leases || reported != 3*leases {
-		t.Errorf("%d renewals were sent and %d reported; want %d and %d", sent, reported, leases, 3*leases)
+	if sent != 1 || reported != 3*leases {
+		t.Errorf("%d renewals were sent and %d reported; want 1 and %d", sent, reported, 3*leases)
 	}
 }
 
@@ -205,24 +205,6 @@ func TestLargeWritesNeitherOverfillAMessageNorTheStream(t *testing.T) {
 	w.quiesce()
 	if total < calls.MaxWriteBytes || total > calls.MaxWriteBytes+pb.MaxValueBytes {
 		t.Errorf("%d bytes are in flight", total)
-	}
-}
-
-func TestAHintShedsTheWritesThatWaitForTheWindow(t *testing.T) {
-	w := warmedUp(t, 1, Config{})
-	sent := put("sent", calls.MaxWriteBytes)
-	hasty := put("hasty", 1)
-	patient := put("patient", 1)
-	hasty.Shed = true
-	for _, op := range []*Op{sent, hasty, patient} {
-		w.node.Submit(w.now, op)
-	}
-	w.quiesce()
-	overloaded := pb.Refuse(pb.Reason_OVERLOADED, "")
-	w.answer("", "put sent ", overloaded.Answer())
-	w.quiesce()
-	if !errors.Is(hasty.Err, overloaded) || hasty.Uncertain() || sent.Done() || patient.Done() {
-		t.Errorf("the writes ended with %v, %v and %v, and only the second should have", sent.Err, hasty.Err, patient.Err)
 	}
 }
 

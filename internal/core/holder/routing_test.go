@@ -52,7 +52,7 @@ func (w *world) answerLate(server string, lag time.Duration, arrived map[*pb.Cal
 			arrived[call] = cmp.Or(arrived[call], w.now)
 		}
 		for ; len(l.pending) > 0 && w.now.Sub(arrived[l.pending[0]]) >= lag; l.pending = l.pending[1:] {
-			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{{Id: l.pending[0].Id}}})
+			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{{Id: l.pending[0].Id}}, Credit: w.credit})
 		}
 	}
 }
@@ -103,36 +103,6 @@ func TestShortLeasesOutliveAnyOneServer(t *testing.T) {
 	}
 }
 
-func TestHeartbeatsTakeTurnsOnlyWhileTheLeaderIsCrowded(t *testing.T) {
-	w := warmedUp(t, 1, Config{HeartbeatInterval: 100 * time.Millisecond})
-	w.states["s1"] = holding
-	arrived := map[*pb.Call]mono.Instant{}
-	for _, phase := range []struct {
-		lag    time.Duration
-		direct int // Of 100 heartbeats.
-	}{{5 * time.Millisecond, 100}, {40 * time.Millisecond, 50}, {5 * time.Millisecond, 100}} {
-		pass := func() (direct int) {
-			w.tap = func(out *Effects) {
-				leader, _ := w.node.routing.Carriers()
-				for _, send := range out.Sends {
-					if send.Session == leader.Session && leader.Address == "s1" {
-						direct++
-					}
-				}
-			}
-			for range 10_000 {
-				w.advance(time.Millisecond)
-				w.answerLate("s1", phase.lag, arrived)
-			}
-			return direct
-		}
-		pass()
-		if direct := pass(); direct != phase.direct {
-			t.Errorf("a leader that takes %v was sent %d heartbeats of 100, want %d", phase.lag, direct, phase.direct)
-		}
-	}
-}
-
 func TestASlowClusterIsSentNoMoreHeartbeatsThanAQuickOne(t *testing.T) {
 	w := warmedUp(t, 1, Config{TTL: 500 * time.Millisecond})
 	w.states["s1"], w.states["s2"], w.states["s3"] = holding, holding, holding
@@ -147,34 +117,6 @@ func TestASlowClusterIsSentNoMoreHeartbeatsThanAQuickOne(t *testing.T) {
 	}
 	if sent > 120 { // A hundred fall due, and a few trials are held before the round trip is known.
 		t.Errorf("%d heartbeats were sent in ten seconds", sent)
-	}
-}
-
-func TestHeartbeatsDoNotTurnAsideToASlowerFollower(t *testing.T) {
-	w := warmedUp(t, 1, Config{HeartbeatInterval: 100 * time.Millisecond})
-	_, follower := w.carriers()
-	w.states["s1"], w.states[follower] = holding, holding
-	arrived := map[*pb.Call]mono.Instant{}
-	relayed := 0
-	pass := func() {
-		for range 10_000 {
-			w.advance(time.Millisecond)
-			w.answerLate("s1", 26*time.Millisecond, arrived)
-			w.answerLate(follower, 70*time.Millisecond, arrived)
-		}
-	}
-	pass()
-	w.tap = func(out *Effects) {
-		leader, _ := w.node.routing.Carriers()
-		for _, send := range out.Sends {
-			if send.Session != leader.Session && send.Calls.Calls[0].GetHeartbeat() != nil {
-				relayed++
-			}
-		}
-	}
-	pass()
-	if relayed > 0 {
-		t.Errorf("%d heartbeats went by the follower", relayed)
 	}
 }
 

@@ -61,6 +61,11 @@ func (s *story) play() {
 		}})
 	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
 		s.showsBeats = s.word(0) == "shown"
+	case "credit": // Every server tells it at once.
+		s.credit = pb.NewCredit(int(s.number("window")), s.duration(s.text("gap")))
+		for _, l := range s.links {
+			s.node.Delivered(s.now, l.Session, &pb.Delivery{Credit: s.credit})
+		}
 	case "sessions":
 		s.say("active and others: %v", s.sessions())
 	default:

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
 )
 
@@ -34,6 +33,8 @@ type world struct {
 	missed []uint64          // The servers that the others have not heard from.
 
 	revoked bool // Heartbeats keep nothing.
+
+	credit *pb.Credit // In every delivery.
 
 	showsBeats bool
 
@@ -201,7 +202,7 @@ func (w *world) sayFinished(op *Op) {
 	if op.Err != nil && op.Uncertain() {
 		outcome += " (may have taken effect)"
 	}
-	if late := op.Ended > op.Due; what == "heartbeat" || calls.PurposeOf(op) == calls.ToRenew && op.Err == nil && !late {
+	if late := op.Ended > op.Due; what == "heartbeat" || op.Call.GetHeartbeat() != nil && op.Err == nil && !late {
 		return
 	} else if late {
 		outcome += ", due at " + w.show(op.Due)
@@ -214,7 +215,7 @@ func (w *world) receive(send Send) {
 	l.pending = append(l.pending, send.Calls.Calls...)
 	var calls []string
 	for _, call := range send.Calls.Calls {
-		if d := describe(call) + map[bool]string{true: " shed"}[call.Shed]; (d != "heartbeat" || w.showsBeats) && d != "probe" {
+		if d := describe(call); (d != "heartbeat" || w.showsBeats) && d != "probe" {
 			if w.showsBeats && call.GetHeartbeat().GetLate() {
 				d += " late"
 			}
@@ -285,7 +286,7 @@ func (w *world) serve(l *link) bool {
 	if state == silent || state == mute {
 		return false
 	}
-	d := &pb.Delivery{}
+	d := &pb.Delivery{Credit: w.credit}
 	view := w.view(l.Address)
 	if brief := fmt.Sprint(view.Configuration.Number, view.Term, view.Serving, view.Silent); brief != l.view {
 		w.node.Reached(w.now, l.Session)
@@ -368,7 +369,7 @@ func (w *world) answer(server, what string, answer *pb.Answer) bool {
 			delete(w.live, 0)
 			answer.Id = l.pending[i].Id
 			l.pending = slices.Delete(l.pending, i, i+1)
-			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{answer}})
+			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{answer}, Credit: w.credit})
 			return true
 		}
 	}

@@ -25,7 +25,7 @@ func newCallers() callers { return callers{incarnations: map[string]uint64{}} }
 
 func (s *script) callOn(c command) {
 	switch c.verb {
-	case "ask": // SERVER CALL [via=session] [seen=REVISION] [shed]. It waits for the answer.
+	case "ask": // SERVER CALL [via=session] [seen=REVISION]. It waits for the answer.
 		s.wait(s.send(c, s.show(c)))
 	case "send": // The same, but the answer shows when it comes. With every=DURATION [for=DURATION] it never does.
 		if every := c.options["every"]; every != "" {
@@ -63,7 +63,7 @@ func (s *script) repeat(every time.Duration, until world.Time, do func()) {
 func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 	node, answered := cmp.Or(c.options["node"], "n1"), new(false)
 	call, server := s.call(node, c), s.server(c.words[0])
-	call.SeenRevision, call.Shed = s.number(c.options["seen"]), c.has("shed")
+	call.SeenRevision = s.number(c.options["seen"])
 	submit := server.Call
 	if c.options["via"] == "session" {
 		submit = server.Relay

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +18,12 @@ func (r *Replica) Submit(now mono.Instant, req Request) {
 	r.env.Now = now
 	r.requests.Submit(req)
 }
+
+// Lagging takes how long calls are waiting in the host: in its sockets, its inbox or its outboxes. The host calls it at each intake.
+func (r *Replica) Lagging(by time.Duration) { r.requests.Lagging(by) }
+
+// Credit is what the host should put in each delivery.
+func (r *Replica) Credit() *pb.Credit { return r.requests.Load().Credit }
 
 // Receive takes an envelope from another server.
 func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
@@ -43,6 +51,7 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if e.Tail != nil {
 		r.life.TakeTail(p.ID, e.Tail)
 	}
+	r.requests.Hear(e)
 	for _, c := range e.Calls {
 		r.requests.TakeRelayed(p, c)
 	}

@@ -47,6 +47,7 @@ type Disk struct {
 // What a host and a replica pass to each other.
 type (
 	Request       = requests.Request
+	Load          = requests.Load
 	Effects       = effects.Effects
 	Append        = effects.Append
 	Query         = effects.Query

@@ -21,6 +21,7 @@ type Status struct {
 	// How long a call may stay open at present.
 	CallTimeout time.Duration
 	Counts      Counts
+	Load        Load
 	// Some server still needs the entries after this index.
 	Needed uint64
 }
@@ -52,6 +53,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall,
 		CallTimeout: r.requests.Timeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
+		Load: r.requests.Load(),
 	}
 	if r.state != nil {
 		s.Needed = r.peers.Needed(r.state.StoredIndex())

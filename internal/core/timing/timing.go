@@ -50,6 +50,8 @@ const (
 	LoopGrace = 400 * time.Millisecond
 	// ClientAttempt is how long a client waits for one server to answer or refuse, before it drops the connection.
 	ClientAttempt = 2500 * time.Millisecond
+	// HeldBack is how long a client keeps a read or a write that overload will not let through, before it tells its caller.
+	HeldBack = time.Second
 	// A refusal's retry hint is at least the first, and at most the second longer. That spreads the callers
 	// whom one event has refused.
 	MinRetryHint = 50 * time.Millisecond

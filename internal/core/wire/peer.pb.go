@@ -92,7 +92,12 @@ type Envelope struct {
 	Calls   []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
 	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that is recovering.
-	Tail          []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
+	Lane uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
+	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
+	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
+	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
+	Window        uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +200,27 @@ func (x *Envelope) GetTail() []byte {
 		return x.Tail
 	}
 	return nil
+}
+
+func (x *Envelope) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Envelope) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Envelope) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
 }
 
 // Gossip is what servers tell each other beside Raft, many times a second.
@@ -508,7 +534,9 @@ type RelayedCall struct {
 	Session uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	Call    *v1.Call               `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	// Only the leader of this term may act on it.
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// When it came to the relay, by the leader's clock as far as the relay can tell.
+	Arrived       int64 `protobuf:"varint,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +595,13 @@ func (x *RelayedCall) GetCall() *v1.Call {
 func (x *RelayedCall) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RelayedCall) GetArrived() int64 {
+	if x != nil {
+		return x.Arrived
 	}
 	return 0
 }
@@ -792,7 +827,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xb3\x02\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf5\x02\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -805,7 +840,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\"\xc1\t\n" +
+	" \x01(\fR\x04tail\x12\x12\n" +
+	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
+	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xc1\t\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -852,12 +890,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tCANDIDATE\x10\x02\x12\n" +
 	"\n" +
 	"\x06LEADER\x10\x03J\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11\"x\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11\"\x92\x01\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
 	"\x04call\x18\x03 \x01(\v2\x0f.tenure.v1.CallR\x04call\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"\xaa\x01\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
+	"\aarrived\x18\x05 \x01(\x03R\aarrived\"\xaa\x01\n" +
 	"\fRelayedReply\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
 )
 
 // Version is the version of every format here, and of the files and frames around them. A data
@@ -23,6 +25,17 @@ const (
 	Bulk                // ...except their reads and writes, of which there can be a flood.
 	Lanes               // How many there are.
 )
+
+// Relays returns the most urgent class of the calls and replies in an envelope, and their weight, which is zero if it has none.
+func (e *Envelope) Relays() (class pb.Class, weight int) {
+	if Lane(e.Lane) == Bulk {
+		class = pb.Metadata
+	}
+	for _, c := range e.Calls {
+		weight += c.Call.Kind().Weight
+	}
+	return class, weight + len(e.Replies)
+}
 
 // Encode marshals a message of our own making. Only a string that is not UTF-8 could fail, and every
 // string that we hold has come through a decoder that checks.

@@ -31,20 +31,25 @@ type Reading struct {
 
 // Metrics are those of one server. They are safe for concurrent use.
 type Metrics struct {
-	read     func() Reading
-	waits    [pb.Classes]prometheus.Histogram
-	syncs    prometheus.Histogram
-	turns    prometheus.Histogram
-	used     prometheus.Histogram
-	refusals []atomic.Uint64 // By reason.
+	read             func() Reading
+	waits            [pb.Classes]prometheus.Histogram
+	inbox            [pb.Classes]prometheus.Histogram
+	reading, writing prometheus.Histogram
+	syncs            prometheus.Histogram
+	turns            prometheus.Histogram
+	used             prometheus.Histogram
+	refusals         []atomic.Uint64 // By reason.
 }
 
 // New returns metrics that call read once for each scrape.
 func New(read func() Reading) *Metrics {
 	m := &Metrics{read: read, refusals: make([]atomic.Uint64, len(pb.Reason_name))}
 	for class, name := range classNames {
-		m.waits[class] = newHistogram("wait_seconds", "Time from taking a call in to answering it, for this server's own callers.", prometheus.Labels{"class": name})
+		m.waits[class] = newHistogram("wait_seconds", "Time from reading a call to answering it, for this server's own callers.", prometheus.Labels{"class": name})
+		m.inbox[class] = newQueueDelay("inbox", name)
 	}
+	m.reading = newQueueDelay("read", "all")
+	m.writing = newQueueDelay("write", "all")
 	m.syncs = newHistogram("log_sync_seconds", "Time to write and sync a batch of log entries.", nil)
 	m.turns = newHistogram("loop_turn_seconds", "Time for one turn of the server's loop. The rate of the sum is how busy the loop is.", nil)
 	m.used = prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -77,6 +82,22 @@ func (m *Metrics) Refused(refusal *pb.Refusal) {
 	}
 }
 
+func newQueueDelay(queue, class string) prometheus.Histogram {
+	return newHistogram("queue_delay_seconds", "Samples of how long a queue keeps a call: to be read from its socket, to be taken from the inbox, or for its answer to be written.",
+		prometheus.Labels{"queue": queue, "class": class})
+}
+
+// TookIn counts the wait of the oldest call in one intake.
+func (m *Metrics) TookIn(class pb.Class, waited time.Duration) {
+	m.inbox[class].Observe(waited.Seconds())
+}
+
+// Lagging counts how far behind the sockets are at one moment.
+func (m *Metrics) Lagging(reading, writing time.Duration) {
+	m.reading.Observe(reading.Seconds())
+	m.writing.Observe(writing.Seconds())
+}
+
 // Synced counts one write and sync of the log.
 func (m *Metrics) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
 
@@ -100,9 +121,12 @@ var classNames = [pb.Classes]string{pb.Renewals: "renewals", pb.Grants: "grants"
 func (c collector) Collect(to chan<- prometheus.Metric) {
 	s := scrape(to)
 	reading := c.read()
-	for _, waits := range c.waits {
-		waits.Collect(to)
+	for class := range pb.Classes {
+		c.waits[class].Collect(to)
+		c.inbox[class].Collect(to)
 	}
+	c.reading.Collect(to)
+	c.writing.Collect(to)
 	c.syncs.Collect(to)
 	c.turns.Collect(to)
 	c.used.Collect(to)
@@ -110,6 +134,7 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 		s.counter("refusals_total", "Calls refused.", c.refusals[reason].Load(), "reason", pb.Reason(reason).String())
 	}
 	s.server(reading)
+	s.load(reading.Load)
 	if reading.Cluster != nil {
 		s.cluster(reading.Cluster)
 	}
@@ -129,6 +154,16 @@ func (s scrape) server(r Reading) {
 	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires.", float64(r.Expires.Unix()))
+	}
+}
+
+func (s scrape) load(l replica.Load) {
+	s.gauge("credit_window", "How many reads, and how many writes, each node may have open. Zero means no limit.", float64(l.Credit.GetWindow()))
+	s.gauge("credit_gap_seconds", "How long nodes are asked to gather their calls before they send them.", l.Credit.Gap().Seconds())
+	s.counter("calls_expired_total", "Calls that waited out their time at this server.", l.Expired)
+	s.counter("calls_served_late_total", "Answers that were ready only after their calls had been given up.", l.TooLate)
+	for class, name := range classNames {
+		s.summary("relay_delay_seconds", "Time from a follower's reading a call to this leader's taking it.", l.Relayed[class], l.RelayWait[class].Seconds(), "class", name)
 	}
 }
 

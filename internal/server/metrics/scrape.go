@@ -29,6 +29,10 @@ func (s scrape) counter(name, help string, value uint64, labels ...string) {
 	s <- prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.CounterValue, float64(value))
 }
 
+func (s scrape) summary(name, help string, count uint64, sum float64, labels ...string) {
+	s <- prometheus.MustNewConstSummary(describe(name, help, labels), count, sum, nil)
+}
+
 func describe(name, help string, labels []string) *prometheus.Desc {
 	named := prometheus.Labels{}
 	for i := 0; i < len(labels); i += 2 {

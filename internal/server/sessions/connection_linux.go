@@ -75,8 +75,6 @@ func (c *connection) HangUp() {
 	_ = unix.Shutdown(c.fd, unix.SHUT_RDWR)
 }
 
-func (c *connection) Saturated() bool { return c.reader.saturated() }
-
 func (c *connection) close() {
 	c.mu.Lock()
 	unix.Close(c.fd)

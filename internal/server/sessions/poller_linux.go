@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,12 +31,6 @@ const (
 	// it then sees that it should stop.
 	idleWait = 50 * time.Millisecond
 
-	// A reader is saturated once it has worked for this long without a pass that was brisk and not full.
-	saturatedAfter = 100 * time.Millisecond
-	briskPass      = 25 * time.Millisecond
-	// It counts its work after this many connections, and so notices in the middle of a long pass.
-	countEvery = 32
-
 	// A connection gets one read of this size in each pass, so none can hog its reader.
 	readBytes = 64 << 10
 	// What comes with the preface is a call or two, and a whole fleet may connect at once.
@@ -51,6 +44,7 @@ type Poller struct {
 	afterPass func()
 	readers   []*reader
 	writers   []*mailbox.Box[*connection] // For each, those of its connections that have been woken.
+	writing   []*lag                      // Of each writer.
 	adopted   atomic.Uint32
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -74,7 +68,9 @@ func Start(open Opener, afterPass func()) (*Poller, error) {
 	for range max(1, cores*3/4) {
 		woken := mailbox.New[*connection]()
 		p.writers = append(p.writers, woken)
-		p.running.Go(func() { write(ctx, woken) })
+		behind := new(lag)
+		p.writing = append(p.writing, behind)
+		p.running.Go(func() { write(ctx, woken, behind) })
 	}
 	return p, nil
 }
@@ -83,6 +79,17 @@ func Start(open Opener, afterPass func()) (*Poller, error) {
 func (p *Poller) Close() {
 	p.stop()
 	p.running.Wait()
+}
+
+// Lag is about how long a frame that has come waits to be read, and a session that has been woken waits to be written.
+func (p *Poller) Lag() (reading, writing time.Duration) {
+	for _, r := range p.readers {
+		reading = max(reading, r.behind.read())
+	}
+	for _, behind := range p.writing {
+		writing = max(writing, behind.read())
+	}
+	return reading, writing
 }
 
 // adopt moves a socket from the runtime's poller to this one. The stream is the socket, or TLS on top of it.
@@ -123,7 +130,7 @@ func (p *Poller) begin(c *connection, caller credentials.AuthInfo) error {
 }
 
 // write sends one frame for each connection that has been woken, with all that its session has gathered.
-func write(ctx context.Context, woken *mailbox.Box[*connection]) {
+func write(ctx context.Context, woken *mailbox.Box[*connection], behind *lag) {
 	var batch []*connection
 	var buf []byte
 	for {
@@ -133,6 +140,7 @@ func write(ctx context.Context, woken *mailbox.Box[*connection]) {
 			return
 		}
 		batch = woken.TakeAll(batch[:0])
+		behind.begin()
 		for _, c := range batch {
 			c.woken.Store(false) // Before the session is asked, or a Wake in between would be lost.
 			if err := c.sendNext(&buf); err != nil {
@@ -140,13 +148,18 @@ func write(ctx context.Context, woken *mailbox.Box[*connection]) {
 			}
 		}
 		clear(batch)
+		if woken.Len() == 0 {
+			behind.idle()
+		} else {
+			behind.end()
+		}
 	}
 }
 
 // A reader is one epoll set, and the goroutine that reads and in the end closes the connections in it.
 type reader struct {
 	epoll  int
-	behind atomic.Int64 // Nanoseconds of work since it last kept up.
+	behind lag
 
 	// Lent to one connection at a time: for what the kernel gives, and for what TLS makes of that.
 	arrived, plain []byte
@@ -181,9 +194,8 @@ func (r *reader) run(ctx context.Context, afterPass func()) {
 			wait = 0 // Finding nothing next time shows that it has caught up.
 			r.pass(began, ready)
 			afterPass()
-		}
-		if time.Since(began) < briskPass && len(ready) < maxReady {
-			r.behind.Store(0)
+		} else {
+			r.behind.idle()
 		}
 		if began.Sub(sweptAt) > idleTimeout/4 {
 			sweptAt = began
@@ -211,17 +223,16 @@ func period(ready int) time.Duration {
 	return passEvery * time.Duration(min(1+ready/fleetReady, maxPassStretch))
 }
 
+// pass leaves the round unfinished if it may not have been told of every connection that is ready.
 func (r *reader) pass(now time.Time, ready []unix.EpollEvent) {
-	for some := range slices.Chunk(ready, countEvery) {
-		began := time.Now()
-		for _, event := range some {
-			r.handle(now, event)
-		}
-		r.behind.Add(int64(min(time.Since(began), briskPass))) // Any more may only mean that the process was paused.
+	r.behind.begin()
+	for _, event := range ready {
+		r.handle(now, event)
+	}
+	if len(ready) < maxReady {
+		r.behind.end()
 	}
 }
-
-func (r *reader) saturated() bool { return time.Duration(r.behind.Load()) > saturatedAfter }
 
 func (r *reader) handle(now time.Time, event unix.EpollEvent) {
 	r.mu.Lock()

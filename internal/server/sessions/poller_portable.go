@@ -16,7 +16,7 @@ import (
 )
 
 // A Poller without epoll gives each connection a goroutine for each direction, and never finds itself
-// saturated. That is enough for `tenure dev`. The tag "portable" lets it be tested on Linux.
+// behind. That is enough for `tenure dev`. The tag "portable" lets it be tested on Linux.
 type Poller struct {
 	open      Opener
 	afterPass func()
@@ -29,6 +29,9 @@ func Start(open Opener, afterPass func()) (*Poller, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Poller{open, afterPass, ctx, stop}, nil
 }
+
+// Lag is always zero.
+func (p *Poller) Lag() (reading, writing time.Duration) { return 0, 0 }
 
 // Close hangs up every connection.
 func (p *Poller) Close() { p.stop() }
@@ -57,9 +60,8 @@ type connection struct {
 	hangUp context.CancelFunc
 }
 
-func (c connection) Wake()         { c.woken.Ring() }
-func (c connection) HangUp()       { c.hangUp() }
-func (connection) Saturated() bool { return false }
+func (c connection) Wake()   { c.woken.Ring() }
+func (c connection) HangUp() { c.hangUp() }
 
 func (c connection) read(session Session, afterFrame func()) {
 	defer c.HangUp()

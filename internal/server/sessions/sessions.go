@@ -46,8 +46,6 @@ type Connection interface {
 	// Wake says that Next has something.
 	Wake()
 	HangUp()
-	// Saturated reports whether frames have for some time been coming faster than they can be read.
-	Saturated() bool
 }
 
 // An Opener starts the session of a new connection, given what the handshake proved of the caller.

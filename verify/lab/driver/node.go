@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -197,9 +198,25 @@ func (n *node) Do(op *history.Op) {
 	if !n.ready() {
 		return
 	}
-	sent := &client.Op{Call: n.call(op), Shed: op.Flags&history.Shed != 0}
-	n.submit(sent)
-	n.conclude(op, sent)
+	for {
+		sent := &client.Op{Call: n.call(op), Shed: op.Flags&history.Shed != 0}
+		n.submit(sent)
+		if sent.Shed || !obeyHint(sent) || n.host.Now() > op.Due+n.host.Plan().LeaseTTL {
+			n.conclude(op, sent)
+			return
+		}
+	}
+}
+
+// obeyHint reports whether a call was refused for load, and if so first waits for as long as it was told to. A workload's
+// request waits across refusals, so one that may not be shed is then sent again.
+func obeyHint(sent *client.Op) bool {
+	refusal := pb.RefusalOf(sent.Err)
+	again := refusal.GetReason() == pb.Reason_OVERLOADED && !sent.Unaccounted
+	if again {
+		time.Sleep(refusal.RetryAfter.AsDuration())
+	}
+	return again
 }
 
 // ready waits for the node to have joined, for as long as a request may wait.
@@ -234,19 +251,25 @@ func (n *node) call(op *history.Op) *pb.Call {
 	panic("the lab does not send a " + op.Kind.String())
 }
 
-func (n *node) Preload(_ context.Context, l system.Lease, first, count int32) error {
+func (n *node) Preload(ctx context.Context, l system.Lease, first, count int32) error {
 	ops := make([]*client.Op, count)
 	for i := range count {
 		write := history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token, Key: first + i, Value: history.Preloaded(l.Shard, first+i)}
 		ops[i] = &client.Op{Call: n.call(&write)}
 	}
-	n.submit(ops...)
-	for _, op := range ops {
-		if op.Err != nil {
-			return op.Err
+	for len(ops) > 0 && ctx.Err() == nil {
+		n.submit(ops...)
+		var again []*client.Op
+		for _, op := range ops {
+			if errors.Is(op.Err, client.ErrOverloaded) {
+				again = append(again, &client.Op{Call: proto.CloneOf(op.Call)})
+			} else if op.Err != nil {
+				return op.Err
+			}
 		}
+		ops = again
 	}
-	return nil
+	return ctx.Err()
 }
 
 func (n *node) Close(ctx context.Context) {

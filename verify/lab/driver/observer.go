@@ -74,6 +74,9 @@ func (n *node) recordBeat(sent *client.Op, beat *pb.HeartbeatRequest) {
 		op.Flags = history.KeepsAll
 		op.Key = n.renewalsDue(op.Due)
 	}
+	if sent.Merged {
+		op.Flags |= history.Merged
+	}
 	if len(beat.Tokens) == 0 {
 		op.Kind = history.Heartbeat
 		record(op)
@@ -155,7 +158,7 @@ func outcome(op *history.Op, sent *client.Op) history.Outcome {
 	switch reason := refusal.GetReason(); {
 	case sent.Answer == nil && sent.Shed && !sent.Unaccounted:
 		return history.Refused
-	case sent.Answer == nil:
+	case sent.Answer == nil, reason == pb.Reason_OUTCOME_UNKNOWN:
 		return history.Unknown
 	case reason == pb.Reason_STALE_TOKEN, op.Kind == history.Renew && slices.Contains(sent.Answer.GetHeartbeat().GetStale(), op.Token):
 		return history.Stale

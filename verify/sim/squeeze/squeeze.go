@@ -86,6 +86,7 @@ func scaledBounds(scale int) *backpressure.Bounds {
 	b.Inbox /= scale
 	for class := range b.Open {
 		b.Open[class] /= scale
+		b.Intake[class] = max(1, b.Intake[class]/scale)
 	}
 	b.BacklogBytes /= scale
 	return &b

@@ -10,19 +10,15 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// maxIntake is as in package server.
-const maxIntake = 2 << 10
-
 // A loop is the thread that runs the replica of a host with Hardware. It takes its work in the order in which
 // package server's does, and must be changed when that is.
 type loop struct {
 	h *host
 
-	events        []func() // Raft's messages, the disks' news, and ticks.
-	relayed, bulk []*wire.Envelope
-	rung          bool // The inbox has calls.
-	turning       bool
-	debt          time.Duration // For the last turn's effects, and for the envelopes among the events.
+	events  []func() // Raft's messages, the disks' news, and ticks.
+	rung    bool     // The inbox has calls.
+	turning bool
+	debt    time.Duration // For the last turn's effects, and for the envelopes among the events.
 }
 
 func (l *loop) post(event func()) {
@@ -32,13 +28,11 @@ func (l *loop) post(event func()) {
 
 func (l *loop) receive(e *wire.Envelope) {
 	l.debt += envelopeCost
-	switch {
-	case len(e.Calls)+len(e.Replies) == 0:
+	if class, weight := e.Relays(); weight == 0 {
 		l.events = append(l.events, func() { l.h.replica.Receive(l.h.Clock(), e) })
-	case len(e.Calls) > 0 && e.Calls[0].Call.Kind().Class == pb.Metadata:
-		l.bulk = append(l.bulk, e)
-	default:
-		l.relayed = append(l.relayed, e)
+	} else {
+		l.h.intake.add(class, arrival{replica.Request{Arrived: l.h.Clock()}, e, weight})
+		l.rung = true
 	}
 	l.wake()
 }
@@ -56,11 +50,6 @@ func (l *loop) wake() {
 	var ready []task
 	if l.rung {
 		ready = append(ready, l.takeIn)
-	}
-	for _, queue := range []*[]*wire.Envelope{&l.relayed, &l.bulk} {
-		if len(*queue) > 0 {
-			ready = append(ready, func() (time.Duration, func()) { return l.takeRelayed(queue) })
-		}
 	}
 	if len(l.events) > 0 {
 		ready = append(ready, func() (time.Duration, func()) { return 0, func() {} })
@@ -100,45 +89,22 @@ func (l *loop) endTurn() {
 }
 
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	h := l.h
-	var taken []replica.Request
-	l.rung = false
-	for class := range h.intake.requests {
-		waiting, enough := &h.intake.requests[class], h.intake.weight[class]-h.w.Hardware.few(maxIntake)
-		for ; len(*waiting) > 0 && h.intake.weight[class] > enough; *waiting = (*waiting)[1:] {
-			call := (*waiting)[0].Call
-			taken = append(taken, (*waiting)[0])
-			h.intake.weight[class] -= call.Kind().Weight
-			cost += costOf(call)
+	taken := l.h.intake.take(l.h.policy.Intake)
+	l.rung = !l.h.intake.empty()
+	for _, a := range taken {
+		if a.relayed == nil {
+			cost += costOf(a.Call)
+			continue
 		}
-		l.rung = l.rung || len(*waiting) > 0
-	}
-	return cost, func() {
-		for _, req := range taken {
-			h.replica.Submit(h.Clock(), req)
-		}
-	}
-}
-
-func (l *loop) takeRelayed(queue *[]*wire.Envelope) (cost time.Duration, take func()) {
-	var taken []*wire.Envelope
-	for n := 0; len(*queue) > 0 && n < l.h.w.Hardware.few(maxIntake); *queue = (*queue)[1:] {
-		e := (*queue)[0]
-		taken = append(taken, e)
-		n += relayedIn(e)
-		cost += time.Duration(relayedIn(e)) * codingCost
-		for _, relayed := range e.Calls {
+		cost += time.Duration(relayedIn(a.relayed)) * codingCost
+		for _, relayed := range a.relayed.Calls {
 			cost += costOf(relayed.Call)
 		}
 	}
-	return cost, func() {
-		for _, e := range taken {
-			l.h.replica.Receive(l.h.Clock(), e)
-		}
-	}
+	return cost, func() { l.h.hand(taken) }
 }
 
-func relayedIn(e *wire.Envelope) int { return len(e.Calls) + len(e.Replies) }
+func relayedIn(e *wire.Envelope) int { return len(e.GetCalls()) + len(e.GetReplies()) }
 
 func costOf(call *pb.Call) time.Duration {
 	return time.Duration(call.Kind().Weight)*callCost + time.Duration(len(call.GetHeartbeat().GetTokens()))*tokenCost
@@ -181,8 +147,8 @@ func (s *Server) Backlog() (b Backlog) {
 			b.Unread += len(frame.Calls)
 		}
 	}
-	for _, e := range slices.Concat(h.loop.relayed, h.loop.bulk) {
-		b.Relayed += relayedIn(e)
+	for _, a := range slices.Concat(h.intake.classes[:]...) {
+		b.Relayed += relayedIn(a.relayed)
 	}
 	return b
 }

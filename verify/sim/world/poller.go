@@ -8,10 +8,8 @@ import (
 
 // These are as in package server/sessions.
 const (
-	passEvery      = 2 * time.Millisecond
-	maxReady       = 1024
-	briskPass      = 25 * time.Millisecond
-	saturatedAfter = 100 * time.Millisecond
+	passEvery = 2 * time.Millisecond
+	maxReady  = 1024
 )
 
 // A poller is the threads that serve the sockets of a host with Hardware. One reads, in passes over the sockets
@@ -22,7 +20,9 @@ type poller struct {
 
 	ready   []*session
 	reading bool
-	behind  time.Duration // How long it has read since it last kept up.
+	// When the reader's round began, and how long the last one took; and how long the last delivery waited for a writer.
+	roundBegan         Time
+	lastRound, writing time.Duration
 }
 
 // A socket is what waits in the kernel, and in the server, for one session.
@@ -61,7 +61,7 @@ func (p *poller) arrive(c *session, calls *pb.Calls) {
 func (p *poller) wake(c *session) {
 	p.ready = append(p.ready, c)
 	if !p.reading {
-		p.reading = true
+		p.reading, p.roundBegan = true, p.h.w.now
 		p.pass()
 	}
 }
@@ -70,7 +70,7 @@ func (p *poller) pass() {
 	w, most := p.h.w, p.h.w.Hardware.few(maxReady)
 	began, sockets := w.now, min(len(p.ready), most)
 	if sockets == 0 || p.h.host != p.h {
-		p.reading, p.behind = false, 0
+		p.reading, p.lastRound = false, 0
 		return
 	}
 	p.read(sockets, func() {
@@ -79,9 +79,7 @@ func (p *poller) pass() {
 			p.pass()
 			return
 		}
-		if w.now-began < briskPass {
-			p.behind = 0
-		}
+		p.lastRound, p.roundBegan = w.now-p.roundBegan, w.now
 		w.After(max(0, began+passEvery-w.now), p.pass)
 	})
 }
@@ -92,16 +90,15 @@ func (p *poller) read(sockets int, then func()) {
 		then()
 		return
 	}
-	c, began := p.ready[0], p.h.w.now
+	c := p.ready[0]
 	frames, cost := c.unread, readCost
 	p.ready, c.unread = p.ready[1:], nil
 	for _, frame := range frames {
 		cost += time.Duration(len(frame.Calls)) * codingCost
 	}
 	p.h.spend(p.h.w.Hardware.scaled(cost), func() {
-		p.behind += min(p.h.w.now-began, briskPass)
 		for _, frame := range frames {
-			c.take(frame, p.behind > saturatedAfter)
+			c.take(frame)
 		}
 		p.read(sockets-1, then)
 	})
@@ -119,10 +116,27 @@ func (p *poller) write(c *session, d *pb.Delivery, bytes int) {
 		return
 	}
 	c.unsent = d
+	woken := p.h.w.now
 	p.writers.add(func() (time.Duration, func()) {
+		p.writing = p.h.w.now - woken
 		bytes := c.bytes
 		c.unsent, c.bytes = nil, 0
 		cost := writeCost + time.Duration(len(d.Answers)+len(d.Notices))*codingCost
 		return p.h.w.Hardware.scaled(cost), func() { c.carry(d, bytes) }
 	})
+}
+
+// lag is how far behind the sockets are. A host without Hardware gives the world's Lag.
+func (h *host) lag() (lag time.Duration) {
+	p := h.poller
+	if p == nil {
+		return h.w.Lag
+	}
+	if p.reading {
+		lag = max(p.lastRound, h.w.now-p.roundBegan)
+	}
+	if len(p.writers.tasks) > 0 {
+		lag = max(lag, p.writing)
+	}
+	return lag
 }

@@ -2,16 +2,45 @@ package world
 
 import (
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/queue"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
 )
 
 // The queues that a real server has outside its replica, with the same rules: see package backpressure.
 
 // intake is a server's inbox: the calls that wait for its next flush.
 type intake struct {
-	requests [pb.Classes][]replica.Request
-	weight   [pb.Classes]int
+	classes [pb.Classes][]arrival
+	weight  [pb.Classes]int
 }
+
+// An arrival is a caller's request, or else an envelope of relayed calls and replies.
+type arrival struct {
+	replica.Request
+	relayed *wire.Envelope
+	weight  int
+}
+
+func (in *intake) add(class pb.Class, a arrival) {
+	in.classes[class] = append(in.classes[class], a)
+	in.weight[class] += a.weight
+}
+
+// take returns about so much of each class, the more urgent first, so calls that were sent together change places.
+func (in *intake) take(enough [pb.Classes]int) (taken []arrival) {
+	for class := range in.classes {
+		waiting := &in.classes[class]
+		for left := in.weight[class] - enough[class]; len(*waiting) > 0 && in.weight[class] > left; {
+			a := queue.Shift(waiting)
+			taken = append(taken, a)
+			in.weight[class] -= a.weight
+		}
+	}
+	return taken
+}
+
+func (in *intake) empty() bool { return in.weight == [pb.Classes]int{} }
 
 // enqueue puts a call in the inbox, or refuses it.
 func (h *host) enqueue(req replica.Request) *pb.Refusal {
@@ -19,19 +48,26 @@ func (h *host) enqueue(req replica.Request) *pb.Refusal {
 	if refusal := h.policy.AtInbox(h.intake.weight[kind.Class]); refusal != nil {
 		return refusal
 	}
-	h.intake.requests[kind.Class] = append(h.intake.requests[kind.Class], req)
-	h.intake.weight[kind.Class] += kind.Weight
+	req.Arrived = h.Clock()
+	h.intake.add(kind.Class, arrival{Request: req, weight: kind.Weight})
 	return nil
 }
 
-// takeIn gives the replica the more urgent classes first, so calls that were sent together change places.
-func (h *host) takeIn() {
-	for _, requests := range h.intake.requests {
-		for _, req := range requests {
-			h.replica.Submit(h.Clock(), req)
+func (h *host) takeIn() { h.hand(h.intake.take(h.intake.weight)) }
+
+func (h *host) hand(arrivals []arrival) {
+	lag := h.lag()
+	for _, a := range arrivals {
+		lag = max(lag, h.Clock().Sub(a.Arrived))
+		if a.relayed == nil {
+			h.replica.Submit(h.Clock(), a.Request)
+		} else {
+			h.replica.Receive(h.Clock(), a.relayed)
 		}
 	}
-	h.intake = intake{}
+	if len(arrivals) > 0 {
+		h.replica.Lagging(lag)
+	}
 }
 
 // read takes a frame of calls off the session's socket.
@@ -41,25 +77,17 @@ func (c *session) read(calls *pb.Calls) {
 		h.poller.arrive(c, calls)
 		return
 	}
-	c.take(calls, h.w.Chance(h.w.Saturation))
+	c.take(calls)
 	h.stir()
 }
 
-func (c *session) take(calls *pb.Calls, saturated bool) {
+func (c *session) take(calls *pb.Calls) {
 	h := c.server.host
 	for _, call := range calls.Calls {
 		kind := call.Kind()
 		send := h.w.checked(call, func(a *pb.Answer) { c.push(replica.Reply{Kind: kind, Answer: a}) })
 		answer := func(a *pb.Answer) { send(h.policy.AtOutbox(kind, a, c.unsentBytes)) }
-		var refusal *pb.Refusal
-		if saturated {
-			refusal = h.policy.AtSocket(h.Clock(), call, &c.exemption)
-		}
-		if refusal != nil {
-			answer(refusalTo(call, refusal))
-		} else {
-			h.submit(replica.Request{Session: c.id, Call: call}, answer, func() {})
-		}
+		h.submit(replica.Request{Session: c.id, Call: call}, answer, func() {})
 	}
 }
 
@@ -94,6 +122,9 @@ func (c *session) write(d *pb.Delivery, bytes int) {
 }
 
 func (c *session) carry(d *pb.Delivery, bytes int) {
+	if h := c.server.host; h != nil {
+		d.Credit = h.replica.Credit()
+	}
 	c.down.send(func() {
 		c.unsentBytes -= bytes
 		c.delivered(d)

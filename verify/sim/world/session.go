@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/backpressure"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
 )
@@ -117,7 +116,6 @@ type session struct {
 	up, down pipe
 	closed   bool // At the server's end.
 
-	exemption   backpressure.Exemption
 	unsentBytes int
 	socket
 

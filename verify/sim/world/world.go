@@ -55,8 +55,8 @@ type Physics struct {
 	Loss, Duplication, Straggling float64
 	Straggle                      Range
 
-	// The chance that a frame of calls finds its server behind with reading its sockets.
-	Saturation float64
+	// How far behind with its sockets a server without Hardware says that it is, so that its sessions get less credit.
+	Lag time.Duration
 
 	Batching Range // How long events gather before a replica is flushed.
 	Sync     Range // A write to the log.

@@ -43,7 +43,7 @@ func (b *retryBudget) age(now mono.Instant) {
 }
 
 // needsBudget reports whether the next copy of an Op must be paid for. Vital calls are few, and a node that
-// saved on them would lose its leases in an election. After OVERLOADED the aimdWindow sets the pace.
+// saved on them would lose its leases in an election. After OVERLOADED the hint sets the pace.
 func (op *Op) needsBudget() bool {
-	return op.Copies > 0 && classOf(op.Call) != Vital && !op.turnedAway
+	return op.Copies > 0 && !op.class.Vital() && !op.turnedAway
 }

@@ -1,14 +1,15 @@
 // Package calls sends a request, in as many copies as it takes, until one gets a final answer. Request
 // ids make the copies take effect once.
 //
-//	Start ──▶ (the write window, or the line of stands) ──▶ ready ──▶ a Stream ──▶ Answer ──▶ finished
-//	                                                          ▲──── Hedge, CloseStream, a transient refusal
+//	Start ──▶ (a gate, or the line of stands) ──▶ ready ──▶ a Stream ──▶ Answer ──▶ finished
+//	                                                ▲──── Hedge, CloseStream, a transient refusal
 //
 // It does not know what an answer means, nor which stream is best. A method that finishes an Op of the
 // node's own gives that Op back, for the caller to take to whichever part has its Purpose.
 //
 // Every copy is made by copyFor, and only resend queues an Op for a second one, which then waits for the
-// retryBudget.
+// retryBudget. Nothing here answers slowness with more calls: renewals merge (renewals.go), and reads and writes wait
+// for credit (credit.go).
 package calls
 
 import (
@@ -21,6 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // ErrNoAnswer ends a call that got no final answer in time.
@@ -47,7 +49,8 @@ type Config struct {
 	// Timeout is how long a call about leases is tried for, unless it is persistent. CallerTimeout is the same
 	// for reads and writes, which are still of use after a short ttl.
 	Timeout, CallerTimeout time.Duration
-	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else.
+	// RenewBatch, if set, is the most renewals in one message, which then carries nothing else. Those that have
+	// had to wait share one all the same.
 	RenewBatch int
 }
 
@@ -76,14 +79,18 @@ type Table struct {
 	immortal   []*Op
 	unfinished int // Apart from renewals, which never run out.
 
+	credit     *pb.Credit // Of the stream that last carried reads and writes.
+	gates      [classes - reading]gate
+	admittedAt mono.Instant
+	renewedAt  mono.Instant // When renewals last left.
+
 	writes writeWindow
 	stands queue[*Op] // Only the first is under way, so they apply in order.
 
-	ready   [classes]queue[*Op]
-	windows [classes]aimdWindow
-	budgets [classes]retryBudget
-	streams streamSet    // Those that are open...
-	owed    [classes]int // ...and how many answers they owe between them.
+	ready     [classes]queue[*Op]
+	heldUntil [classes]mono.Instant // By a retry hint.
+	budgets   [classes]retryBudget
+	streams   streamSet // Those that are open.
 }
 
 // New returns a Table that notes in out what it does.
@@ -114,9 +121,8 @@ func (t *Table) Refusal(now mono.Instant, op *Op) *pb.Refusal {
 	case op.Call == nil:
 		return nil
 	case op.Shed:
-		c := classOf(op.Call)
-		if pause := t.windows[c].delay(now, t.ready[c].len()); pause > 0 {
-			return pb.Refuse(pb.Reason_OVERLOADED, "the cluster has asked for a pause").After(pause)
+		if refusal := t.refuseShed(now, classOf(op)); refusal != nil {
+			return refusal
 		}
 	}
 	return op.Call.Validate()
@@ -131,7 +137,8 @@ func (t *Table) Reject(now mono.Instant, op *Op, why error) {
 // Start takes an Op up. A write is given its request id.
 func (t *Table) Start(now mono.Instant, op *Op) {
 	t.announce(now, op)
-	if op.purpose != ToRenew {
+	op.class = classOf(op)
+	if !op.purpose.routine() {
 		t.unfinished++
 	}
 	switch {
@@ -151,8 +158,9 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 		if t.stands.len() == 1 {
 			t.enqueue(op)
 		}
-	case classOf(op.Call) == writing:
-		t.writes.waiting.push(op)
+	case !op.class.AboutLeases():
+		op.weight = op.Call.Kind().Weight
+		t.gateOf(op.class).enter(op)
 	default:
 		t.enqueue(op)
 	}
@@ -169,7 +177,7 @@ func (t *Table) announce(now mono.Instant, op *Op) {
 func (t *Table) enqueue(op *Op) {
 	if !op.done && !op.queued {
 		op.queued = true
-		t.ready[classOf(op.Call)].push(op)
+		t.ready[op.class].push(op)
 	}
 }
 
@@ -178,27 +186,6 @@ func (t *Table) resend(op *Op) {
 	if op.purpose != ToProbe {
 		t.enqueue(op)
 	}
-}
-
-// Overtake has op sent in the place of an unfinished Op that asks for the same. See FinishOvertaken.
-func (t *Table) Overtake(old, op *Op) {
-	old.overtaken = true
-	op.overtook = old
-}
-
-// FinishOvertaken gives the answer of a finished Op to the one that it overtook, and returns that one if
-// it has thereby finished.
-func (t *Table) FinishOvertaken(now mono.Instant, op *Op) *Op {
-	old := op.overtook
-	op.overtook = nil
-	if old == nil || old.done || op.Answer == nil {
-		return nil
-	}
-	old.FirstSent = cmp.Or(old.FirstSent, op.FirstSent)
-	old.Sent = op.Sent
-	old.Answer = op.Answer
-	t.finish(now, old, op.Err)
-	return old
 }
 
 // An Outcome is what an answer did to its Op.
@@ -210,9 +197,8 @@ const (
 	Late                   // It had finished already.
 )
 
-// Answer takes the answer to a copy.
-func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
-	op := c.Op
+// Answer takes the answer to a copy, for one of its Ops.
+func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outcome {
 	refusal := answer.GetRefusal()
 	t.seenRevision = max(t.seenRevision, revision(answer.Revision))
 	if !refusal.GetReason().Transient() {
@@ -225,12 +211,12 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 		return Late
 	}
 
-	overloaded := refusal.GetReason() == pb.Reason_OVERLOADED
-	if overloaded {
-		op.turnedAway = true
-		t.backOff(now, classOf(op.Call), refusal)
+	op.turnedAway = refusal.GetReason() == pb.Reason_OVERLOADED
+	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
+	if op.turnedAway {
+		t.hold(now, op.class, refusal)
 	}
-	if refusal.GetReason().Transient() && !(overloaded && op.Shed) {
+	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
 		t.retry(now, op, refusal)
 		return Pending
 	}
@@ -246,14 +232,12 @@ func (t *Table) Answer(now mono.Instant, c Copy, answer *pb.Answer) Outcome {
 
 // served takes an answer that is no reason to ask again, as news of how much may be sent.
 func (t *Table) served(now mono.Instant, op *Op) {
-	c := classOf(op.Call)
-	t.windows[c].served(now)
-	switch {
-	case c == Vital:
+	switch c := op.class; {
+	case op.purpose == ToProbe:
+	case c.Vital():
 		for i := range t.budgets {
 			t.budgets[i].age(now)
 		}
-	case op.purpose == ToProbe:
 	case !op.done:
 		t.budgets[c].answered(op.Copies)
 	case op.Answer != nil: // Two copies were served, so the one that was given back was not needed.
@@ -261,23 +245,29 @@ func (t *Table) served(now mono.Instant, op *Op) {
 	}
 }
 
-// backOff obeys the hint of an overloaded server, and fails the writes that would rather not wait.
-func (t *Table) backOff(now mono.Instant, c Class, refusal *pb.Refusal) {
-	t.windows[c].overloaded(now, Hint(refusal), t.owed[c])
-	if c == writing {
-		for _, op := range t.writes.shed() {
-			t.finish(now, op, refusal)
-		}
+// outOfPatience reports whether a transient refusal is for the caller to hear, and not a reason to ask again. A write that
+// may not be shed is asked again for as long as a copy is in doubt: nothing else can tell its caller what became of that. A read
+// is always asked again, since it is usually refused only because its node's earlier answers are still on their way.
+func (op *Op) outOfPatience(now mono.Instant) bool {
+	heldBack := now.Sub(op.Started) >= timing.HeldBack
+	switch {
+	case op.Shed:
+		return op.turnedAway || heldBack
+	case op.class != writing, op.Unaccounted, op.on != 0:
+		return false
 	}
+	return op.turnedAway && heldBack
+}
+
+// hold obeys a retry hint.
+func (t *Table) hold(now mono.Instant, c Class, refusal *pb.Refusal) {
+	t.heldUntil[c] = max(t.heldUntil[c], now.Add(Hint(refusal)))
 }
 
 func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
-	if refusal.Reason == pb.Reason_OUTCOME_UNKNOWN {
-		op.Unaccounted = true
-		// The first is usually a change of leader that is over already.
-		if op.refusal != nil {
-			t.windows[classOf(op.Call)].hold(now, Hint(refusal))
-		}
+	// The first is usually a change of leader that is over already.
+	if refusal.Reason == pb.Reason_OUTCOME_UNKNOWN && op.refusal != nil {
+		t.hold(now, op.class, refusal)
 	}
 	op.refusal = refusal
 	t.resend(op)
@@ -301,9 +291,7 @@ func (t *Table) Abandon(now mono.Instant, op *Op, why error) bool {
 // Expire finishes and returns an Op that has had its time, or returns nil if there is none.
 func (t *Table) Expire(now mono.Instant) *Op {
 	for _, q := range []*queue[*Op]{&t.mortal, &t.callers} {
-		for q.len() > 0 && q.first().done {
-			q.pop()
-		}
+		dropFinished(q)
 		if q.len() > 0 && t.alarm.Due(now, q.first().giveUpAt) {
 			op := q.pop()
 			t.finish(now, op, op.explain(ErrNoAnswer))
@@ -331,8 +319,11 @@ func (t *Table) FailAll(now mono.Instant, err error) iter.Seq[*Op] {
 // finish ends an Op that was started.
 func (t *Table) finish(now mono.Instant, op *Op, err error) {
 	t.Report(now, op, err)
-	if op.purpose != ToRenew {
+	if !op.purpose.routine() {
 		t.unfinished--
+	}
+	if !op.class.AboutLeases() {
+		t.gateOf(op.class).finished(op)
 	}
 	if op.purpose.persistent() {
 		i := slices.Index(t.immortal, op)

@@ -24,6 +24,7 @@ type Op struct {
 
 	Started   mono.Instant // When the node took it up.
 	Copies    int          // How many were sent.
+	Merged    bool         // One of them was shared with other renewals.
 	FirstSent mono.Instant // Of the first copy.
 	Sent      mono.Instant // Of the copy that Answer answers; for an accept, of the first.
 	Ended     mono.Instant
@@ -35,14 +36,15 @@ type Op struct {
 	Token uint64
 
 	purpose    Purpose
+	class      Class
+	weight     int
 	giveUpAt   mono.Instant
 	on         streamSet // Where a copy awaits its answer.
+	admitted   bool      // It has passed its gate.
 	queued     bool
 	done       bool
 	refusal    *pb.Refusal // The last transient one.
 	turnedAway bool        // The last copy was refused as OVERLOADED.
-	overtaken  bool        // A later Op is sent in its place...
-	overtook   *Op         // ...and points back to it.
 }
 
 // NewOp returns an Op that the node makes for itself.
@@ -73,7 +75,8 @@ type Purpose uint8
 const (
 	ForCaller Purpose = iota
 	ToRegister
-	ToRenew
+	ToRenew // Any one does for another that names no other tokens, so they may be merged.
+	ToList
 	ToAcquire
 	ToAccept
 	ToRelease
@@ -90,24 +93,33 @@ func (p Purpose) persistent() bool {
 	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToStand
 }
 
+// routine calls never run out, so a node is idle whatever becomes of them.
+func (p Purpose) routine() bool { return p == ToRenew || p == ToList }
+
 // A Class is a queue of calls. Classes are sent in this order, and a retry hint holds back only its own.
 type Class int
 
 const (
-	Vital Class = iota
+	Renewing Class = iota
+	enabling       // What else a node needs in order to keep its leases.
 	granting
 	reading
 	writing
 	classes
 )
 
-// AboutLeases reports whether the class's calls win, keep or give up leases. The others read and write.
-func (c Class) AboutLeases() bool { return c == Vital || c == granting }
+// Vital reports whether a node that held back the class's calls could lose its leases.
+func (c Class) Vital() bool { return c <= enabling }
 
-func classOf(c *pb.Call) Class {
-	switch kind := c.Kind(); {
-	case kind.Class == pb.Renewals, c.GetRegister() != nil: // Without an incarnation nothing can be renewed.
-		return Vital
+// AboutLeases reports whether the class's calls win, keep or give up leases. The others read and write.
+func (c Class) AboutLeases() bool { return c <= granting }
+
+func classOf(op *Op) Class {
+	switch kind := op.Call.Kind(); {
+	case op.purpose == ToRenew:
+		return Renewing
+	case kind.Class == pb.Renewals, op.Call.GetRegister() != nil: // Without an incarnation nothing can be renewed.
+		return enabling
 	case kind.Is(pb.ReadOnly):
 		return reading
 	case kind.Is(pb.Write):

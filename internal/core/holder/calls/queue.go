@@ -1,5 +1,7 @@
 package calls
 
+import "slices"
+
 // A queue is first in, first out. It allocates nothing once it has grown to its working size.
 type queue[T any] struct {
 	items []T
@@ -23,4 +25,9 @@ func (q *queue[T]) pop() T {
 		q.head = 0
 	}
 	return v
+}
+
+func (q *queue[T]) deleteFunc(unwanted func(T) bool) {
+	kept := slices.DeleteFunc(q.all(), unwanted)
+	q.items = q.items[:q.head+len(kept)]
 }

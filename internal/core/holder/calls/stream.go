@@ -3,6 +3,7 @@ package calls
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,8 +31,21 @@ type Send struct {
 
 // A Copy is one sending of an Op.
 type Copy struct {
-	Op   *Op
-	Sent mono.Instant
+	Op     *Op
+	Sent   mono.Instant
+	merged []*Op // Other renewals, for which it stands too.
+}
+
+// Ops yields every Op that the copy stands for: none, once it has been answered.
+func (c Copy) Ops(yield func(*Op) bool) {
+	if c.Op == nil || !yield(c.Op) {
+		return
+	}
+	for _, op := range c.merged {
+		if !yield(op) {
+			return
+		}
+	}
 }
 
 // A Stream is the account of one session's copies: which answers it owes, and since when.
@@ -40,12 +54,13 @@ type Stream struct {
 	bit     streamSet
 
 	// The copies from the oldest unanswered one, which has the id retired+1. An answered one has no Op.
-	copies  queue[Copy]
-	retired uint64
-	latest  uint64 // The highest id that has been answered.
-	owed    [classes]int
+	copies   queue[Copy]
+	retired  uint64
+	latest   uint64         // The highest id that has been answered.
+	renewals []mono.Instant // When each unanswered copy of a renewal was sent, in order.
 
 	quietSince mono.Instant
+	credit     *pb.Credit
 }
 
 // Idle reports whether the stream owes nothing.
@@ -53,6 +68,14 @@ func (s *Stream) Idle() bool { return s.copies.len() == 0 }
 
 // OwedSince is when the oldest unanswered copy was sent. The stream must not be idle.
 func (s *Stream) OwedSince() mono.Instant { return s.copies.first().Sent }
+
+// OwesRenewal returns when the oldest unanswered renewal was sent, if there is one.
+func (s *Stream) OwesRenewal() (since mono.Instant, owes bool) {
+	if len(s.renewals) == 0 {
+		return 0, false
+	}
+	return s.renewals[0], true
+}
 
 // Unheard is when the first copy was sent that is later than every answered one, if there is one. A call that takes
 // long, and has been passed by others, says nothing about the way to the leader.
@@ -70,6 +93,12 @@ func (s *Stream) QuietSince() mono.Instant { return s.quietSince }
 // Heard ends the stream's silence.
 func (s *Stream) Heard(now mono.Instant) { s.quietSince = now }
 
+// Credited takes the credit in a delivery.
+func (s *Stream) Credited(credit *pb.Credit) { s.credit = credit }
+
+// Credit is the latest.
+func (s *Stream) Credit() *pb.Credit { return s.credit }
+
 // OpenStream begins the account of a session.
 func (t *Table) OpenStream(session SessionID) *Stream {
 	bit := streamSet(1) << bits.TrailingZeros32(^uint32(t.streams))
@@ -83,17 +112,15 @@ func (t *Table) OpenStream(session SessionID) *Stream {
 // CloseStream gives up on the answers that a stream owes. Those copies may take effect all the same.
 func (t *Table) CloseStream(s *Stream) {
 	for _, c := range s.copies.all() {
-		if c.Op != nil {
-			t.writeOff(s, c.Op)
-			if !c.Op.done { // One that is done is its caller's, who reads it without a lock.
-				c.Op.Unaccounted = true
+		for op := range c.Ops {
+			op.on &^= s.bit
+			if !op.done { // A finished one is its caller's to read.
+				op.Unaccounted = true
+				t.resend(op)
 			}
-			t.resend(c.Op)
 		}
 	}
-	if s.owed != [classes]int{} {
-		panic(fmt.Sprintf("session %d still owes %v answers, with no copies", s.session, s.owed))
-	}
+	s.renewals = nil
 	s.copies = queue[Copy]{}
 	t.streams &^= s.bit
 }
@@ -101,8 +128,8 @@ func (t *Table) CloseStream(s *Stream) {
 // Hedge has everything that a stream owes sent again, unless its class is next sent to the same stream.
 func (t *Table) Hedge(s *Stream) {
 	for _, c := range s.copies.all() {
-		if c.Op != nil {
-			t.resend(c.Op)
+		for op := range c.Ops {
+			t.resend(op)
 		}
 	}
 }
@@ -115,9 +142,15 @@ func (t *Table) Match(s *Stream, id uint64) (Copy, bool) {
 		return Copy{}, false
 	}
 	c := copies[i]
-	copies[i].Op = nil
+	copies[i] = Copy{}
 	s.latest = max(s.latest, id)
-	t.writeOff(s, c.Op)
+	for op := range c.Ops {
+		op.on &^= s.bit
+	}
+	if c.Op.class == Renewing {
+		at := slices.Index(s.renewals, c.Sent)
+		s.renewals = slices.Delete(s.renewals, at, at+1)
+	}
 	for !s.Idle() && s.copies.first().Op == nil {
 		s.copies.pop()
 		s.retired++
@@ -125,83 +158,94 @@ func (t *Table) Match(s *Stream, id uint64) (Copy, bool) {
 	return c, true
 }
 
-func (t *Table) writeOff(s *Stream, op *Op) {
-	class := classOf(op.Call)
-	op.on &^= s.bit
-	s.owed[class]--
-	t.owed[class]--
-}
-
 // Waiting reports whether any call of a class waits to be sent.
 func (t *Table) Waiting(c Class) bool { return t.ready[c].len() > 0 }
 
 // Send puts the calls that are ready on the stream that streamFor gives for their class, for as long as it gives one.
 func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
-	t.writes.slide()
-	for op := t.writes.admit(); op != nil; op = t.writes.admit() {
-		t.enqueue(op)
+	if s := streamFor(writing); s != nil {
+		t.credit = s.credit
 	}
+	t.admit(now)
+	t.refuseHeld(now)
 	var p parcel
 	for c := range classes {
-		for q := &t.ready[c]; q.len() > 0; {
-			op := q.first()
-			wanted := !op.done && !op.overtaken
-			s := streamFor(c)
-			if wanted && !(s != nil && t.windowAllows(now, s, c) && t.budgetAllows(s, op)) {
-				break
-			}
-			q.pop()
-			op.queued = false
-			if wanted && op.on&s.bit == 0 {
-				t.pack(&p, s, t.copyFor(now, s, op))
-			}
+		if !t.Waiting(c) || !t.alarm.Due(now, t.heldUntil[c]) {
+			continue
+		}
+		if c != Renewing {
+			t.sendReady(now, c, streamFor, &p)
+		} else if s := streamFor(c); s != nil {
+			t.sendRenewals(now, s, &p)
+		} else {
+			dropFinished(&t.ready[c])
 		}
 	}
 }
 
-func (t *Table) windowAllows(now mono.Instant, s *Stream, c Class) bool {
-	window := &t.windows[c]
-	return t.alarm.Due(now, window.heldUntil) && (c == Vital || window.allows(s.owed[c]))
+func (t *Table) sendReady(now mono.Instant, c Class, streamFor func(Class) *Stream, p *parcel) {
+	q := &t.ready[c]
+	for dropFinished(q); q.len() > 0; dropFinished(q) {
+		op, s := q.first(), streamFor(c)
+		if s == nil || !t.budgetAllows(s, op) {
+			return
+		}
+		q.pop()
+		op.queued = false
+		if op.on&s.bit == 0 {
+			t.pack(p, s, t.copyFor(now, s, op))
+		}
+	}
 }
 
 func (t *Table) budgetAllows(s *Stream, op *Op) bool {
-	return op.on&s.bit != 0 || !op.needsBudget() || t.budgets[classOf(op.Call)].allows()
+	return op.on&s.bit != 0 || !op.needsBudget() || t.budgets[op.class].allows()
 }
 
-// SendAlone puts a copy of an Op on a stream at once, in a message of its own.
-func (t *Table) SendAlone(now mono.Instant, s *Stream, op *Op) {
-	t.pack(&parcel{}, s, t.copyFor(now, s, op))
+// Probe puts a call on a stream at once, in a message of its own. Only the stream's account hears of its answer.
+func (t *Table) Probe(now mono.Instant, s *Stream, call *pb.Call) {
+	t.pack(&parcel{}, s, t.copyFor(now, s, &Op{Call: call, purpose: ToProbe, class: reading}))
 }
 
-// copyFor returns the next copy of op, and notes when it was sent and that s owes its answer.
-func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op) *pb.Call {
-	if op.done || op.on&s.bit != 0 {
-		panic(fmt.Sprintf("%v is copied to session %d, but has finished (%v) or is there already", op.Call, s.session, op.done))
-	}
+// copyFor returns the next copy of op and of any renewals that are merged with it, and notes when it was sent and that s
+// owes its answer.
+func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.Call {
 	if s.Idle() {
 		s.quietSince = now
 	}
-	class := classOf(op.Call)
-	if op.needsBudget() {
-		t.budgets[class].spend()
+	c := Copy{op, now, slices.Clone(merged)}
+	s.copies.push(c)
+	if op.class == Renewing {
+		s.renewals = append(s.renewals, now)
 	}
-	op.turnedAway = false
-	op.on |= s.bit
-	s.owed[class]++
-	t.owed[class]++
-	s.copies.push(Copy{op, now})
+	for op := range c.Ops {
+		t.countCopy(now, s, op)
+	}
 
 	call := op.Call
-	op.Copies++
-	if op.Copies == 1 {
-		op.FirstSent = now
-	} else {
+	if len(merged) > 0 {
+		call = merge(c)
+	} else if op.Copies > 1 {
 		call = &pb.Call{Request: call.Request} // The first may still be waiting to be encoded.
 	}
 	call.Id = s.retired + uint64(s.copies.len())
 	call.SeenRevision = uint64(t.seenRevision)
-	call.Shed = op.Shed
 	return call
+}
+
+func (t *Table) countCopy(now mono.Instant, s *Stream, op *Op) {
+	if op.done || op.on&s.bit != 0 {
+		panic(fmt.Sprintf("%v is copied to session %d, but has finished (%v) or is there already", op.Call, s.session, op.done))
+	}
+	if op.needsBudget() {
+		t.budgets[op.class].spend()
+	}
+	op.turnedAway = false
+	op.on |= s.bit
+	op.Copies++
+	if op.Copies == 1 {
+		op.FirstSent = now
+	}
 }
 
 // A parcel is the message that is being filled.

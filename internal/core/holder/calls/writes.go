@@ -9,10 +9,8 @@ const MaxWriteBytes = pb.MaxValueBytes
 // A writeWindow gives writes their request ids. The server remembers the outcomes of just the window's
 // span, so it can always tell a second copy from a first.
 //
-// A write waits until there is room, and then stays in numbered until it and all before it have finished.
-// The first in numbered has the id retired+1.
+// A write stays in numbered until it and all before it have finished. The first has the id retired+1.
 type writeWindow struct {
-	waiting  queue[*Op]
 	numbered queue[*Op]
 	retired  uint64
 	bytes    int // Of the values in numbered.
@@ -26,15 +24,11 @@ func (w *writeWindow) slide() {
 	}
 }
 
-// admit numbers and returns the next write, or returns nil if there is none or no room.
-func (w *writeWindow) admit() *Op {
-	for w.waiting.len() > 0 && w.waiting.first().done {
-		w.waiting.pop()
-	}
-	if w.waiting.len() == 0 || w.numbered.len() >= pb.WriteWindow || w.bytes >= MaxWriteBytes {
-		return nil
-	}
-	op := w.waiting.pop()
+func (w *writeWindow) hasRoom() bool {
+	return w.numbered.len() < pb.WriteWindow && w.bytes < MaxWriteBytes
+}
+
+func (w *writeWindow) number(op *Op) {
 	w.numbered.push(op)
 	id := w.retired + uint64(w.numbered.len())
 	switch r := op.Call.Request.(type) {
@@ -46,20 +40,4 @@ func (w *writeWindow) admit() *Op {
 		r.Delete.RequestId = id
 		r.Delete.SettledBelow = w.retired + 1
 	}
-	return op
-}
-
-// shed takes out the waiting writes that would rather fail than wait.
-func (w *writeWindow) shed() (hasty []*Op) {
-	for range w.waiting.len() {
-		op := w.waiting.pop()
-		switch {
-		case op.done:
-		case op.Shed:
-			hasty = append(hasty, op)
-		default:
-			w.waiting.push(op)
-		}
-	}
-	return hasty
 }

@@ -1,7 +1,7 @@
 // Package heartbeats says when a node sends a heartbeat, and which tokens it carries. What an answer does
 // for those tokens is for package leases to say.
 //
-// Heartbeats fall due on a fixed schedule, whether or not earlier ones have been answered. By default each keeps all
+// Heartbeats fall due on a fixed schedule, whether or not earlier ones have been answered; package calls merges those that must wait. By default each keeps all
 // of the node's leases and names none, and a list of tokens is sent only to settle a doubt (lists.go). Otherwise each
 // lease is renewed by a heartbeat that names it, on a schedule of its own.
 package heartbeats
@@ -33,8 +33,6 @@ type Sender struct {
 	book  *leases.Book
 
 	next mono.Instant // Never, until Start.
-	// The latest unfinished heartbeat, by its first token. Zero stands for none.
-	latest map[leases.Token]*calls.Op
 
 	openLists int
 	sums      comparison
@@ -43,7 +41,7 @@ type Sender struct {
 // New returns a Sender that sends nothing until Start.
 func New(cfg Config, alarm *mono.Alarm, table *calls.Table, book *leases.Book) *Sender {
 	cfg.RenewBatch = min(cmp.Or(cfg.RenewBatch, pb.MaxRenewals), pb.MaxRenewals)
-	return &Sender{cfg: cfg, alarm: alarm, calls: table, book: book, next: mono.Never, latest: map[leases.Token]*calls.Op{}}
+	return &Sender{cfg: cfg, alarm: alarm, calls: table, book: book, next: mono.Never}
 }
 
 // Start sends a heartbeat at once, which gives notices a way to the node. The next comes at a random
@@ -56,12 +54,12 @@ func (s *Sender) Start(now mono.Instant, rng *rand.Rand) {
 // Next is when the next heartbeat is due.
 func (s *Sender) Next() mono.Instant { return s.next }
 
-// Beat starts a heartbeat out of turn. It returns nil if the node has yet to register.
-func (s *Sender) Beat(now mono.Instant) *calls.Op {
-	if s.next == mono.Never {
-		return nil
+// Beat starts a heartbeat out of turn, and reports whether it did: not if the node has yet to register.
+func (s *Sender) Beat(now mono.Instant) bool {
+	if s.next != mono.Never {
+		s.beat(now, now, nil)
 	}
-	return s.beat(now, now, nil)
+	return s.next != mono.Never
 }
 
 // Tick starts the heartbeats and renewals that have fallen due.
@@ -87,38 +85,27 @@ func (s *Sender) following(now, last mono.Instant, every time.Duration) mono.Ins
 	return last.Add((skipped + 1) * every)
 }
 
-// beat starts a heartbeat. If the last one with the same tokens is still open, this one overtakes
-// it and will answer for both, so an outage leaves a backlog of one renewal a lease however long
-// it lasts.
-func (s *Sender) beat(now, due mono.Instant, tokens []uint64) *calls.Op {
-	op := s.newOp(now, &pb.HeartbeatRequest{Tokens: tokens, KeepAll: s.cfg.KeepAll})
+func (s *Sender) beat(now, due mono.Instant, tokens []uint64) {
+	op := s.newOp(calls.ToRenew, now, &pb.HeartbeatRequest{Tokens: tokens, KeepAll: s.cfg.KeepAll})
 	if tokens == nil {
 		op.Call.GetHeartbeat().UsedPercent = s.book.TakeUsed()
 	}
 	op.Due = due
-	if old := s.latest[firstToken(op)]; old != nil && slices.Equal(old.Call.GetHeartbeat().Tokens, tokens) {
-		s.calls.Overtake(old, op)
-	}
-	s.latest[firstToken(op)] = op
 	s.calls.Start(now, op)
-	return op
 }
 
-func (s *Sender) newOp(now mono.Instant, r *pb.HeartbeatRequest) *calls.Op {
+func (s *Sender) newOp(purpose calls.Purpose, now mono.Instant, r *pb.HeartbeatRequest) *calls.Op {
 	r.Late = s.book.Late(now)
 	r.Node = s.calls.Node()
 	r.Incarnation = uint64(s.calls.Incarnation())
-	return calls.NewOp(calls.ToRenew, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}})
+	return calls.NewOp(purpose, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}})
 }
 
 // Finished takes a heartbeat that has finished. It returns the leases that it has made resume, and those that the
 // cluster keeps for this node by mistake, which must be released.
 func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []leases.Lease) {
 	beat := op.Call.GetHeartbeat()
-	if s.latest[firstToken(op)] == op {
-		delete(s.latest, firstToken(op))
-	}
-	if s.isList(beat) {
+	if calls.PurposeOf(op) == calls.ToList {
 		s.openLists--
 	}
 	if op.Err != nil {
@@ -130,11 +117,4 @@ func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []le
 		s.reconcile(now, op.Sent, response)
 	}
 	return resumed, s.orphans(response)
-}
-
-func firstToken(op *calls.Op) leases.Token {
-	if tokens := op.Call.GetHeartbeat().Tokens; len(tokens) > 0 {
-		return leases.Token(tokens[0])
-	}
-	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/holder/leases"
 	"tenure/internal/core/mono"
 )
@@ -13,8 +14,6 @@ import (
 // to renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as
 // its own. A list costs the leader a step for each lease, so a node has only one open at a time, and a slow
 // leader is sent fewer.
-
-func (s *Sender) isList(beat *pb.HeartbeatRequest) bool { return s.cfg.KeepAll && !beat.KeepAll }
 
 func (s *Sender) listLapsed(now mono.Instant) {
 	if !s.cfg.KeepAll || s.openLists > 0 {
@@ -56,7 +55,7 @@ func (s *Sender) list(now mono.Instant, tokens []uint64, complete bool) {
 		}
 		first = last + 1
 		s.openLists++
-		s.calls.Start(now, s.newOp(now, r))
+		s.calls.Start(now, s.newOp(calls.ToList, now, r))
 	}
 }
 
@@ -82,7 +81,7 @@ type comparison struct {
 
 func (c *comparison) add(sent mono.Instant, difference uint64) {
 	if c.at != 0 && sent <= c.at {
-		return // It is late, or was answered by the heartbeat that overtook it.
+		return // It is late, or was merged with the last.
 	}
 	c.repeated = difference == c.difference
 	c.difference = difference

@@ -11,8 +11,8 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A fleet's handshakes cost a server seconds, so a node dials in a hurry only when it has no healthy
-// session. Any other dial waits for a random time, and is dropped if the need has passed by then.
+// A fleet's handshakes cost a server seconds, so a node dials in a hurry only when no session
+// answers. Any other dial waits for a random time, and is dropped if the need has passed by then.
 const (
 	// In a hurry, the next address is tried this long after the last, which goes on trying.
 	stagger = 100 * time.Millisecond
@@ -71,9 +71,9 @@ type need int
 
 const (
 	needNothing need = iota
-	needAny          // No session is healthy.
+	needAny          // No session is answering.
 	needRefuge       // Every session is to a server that is leaving.
-	needBetter       // There is only one healthy session, or none to a server that should carry calls.
+	needBetter       // There is only one that is answering, or none to a server that should carry calls.
 )
 
 // listPlaces merges the addresses from all sources, and keeps what is known about each.
@@ -149,7 +149,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 		return false
 	}
 	if first || view.Serving != s.serving() {
-		s.suspected = false
+		s.acquit()
 		s.probeAt = r.nextProbe(now)
 	}
 	for _, other := range r.open {
@@ -205,7 +205,7 @@ func (r *Router) Reached(now mono.Instant, id calls.SessionID) {
 
 // stays reports whether the session's server will outlast the change in flight.
 func (s *session) stays() bool {
-	return s.member != nil && !s.member.Leaving && (s.healthy() || s.member.Joining && !s.serving())
+	return s.member != nil && !s.member.Leaving && (s.answering() || s.member.Joining && !s.serving())
 }
 
 // lacks reports whether a server should carry a route's calls, and there is no session to it.
@@ -215,12 +215,12 @@ func (r *Router) lacks(server *pb.Server) bool {
 }
 
 func (r *Router) needs() need {
-	switch healthy := r.count((*session).healthy); {
-	case healthy == 0:
+	switch answering := r.count((*session).answering); {
+	case answering == 0:
 		return needAny
 	case r.count((*session).stays) == 0:
 		return needRefuge
-	case healthy == 1, slices.ContainsFunc(r.config.Servers, r.lacks):
+	case answering == 1, slices.ContainsFunc(r.config.Servers, r.lacks):
 		return needBetter
 	}
 	return needNothing
@@ -269,7 +269,7 @@ func (r *Router) dialGap() time.Duration {
 	case needRefuge:
 		return r.between(stagger, maxRefugeDelay)
 	}
-	return r.between(minJitter, maxJitter)
+	return r.between(minJitter, maxJitter) + 2*r.slowest()
 }
 
 // pickPlace returns the most promising address that is free to be dialed. Chance decides between
@@ -304,7 +304,7 @@ func (r *Router) suits(p *place) bool {
 	case needRefuge:
 		return p.member != nil && !p.member.Leaving
 	}
-	return p.member != nil && (r.lacks(p.member) || r.count((*session).healthy) == 1)
+	return p.member != nil && (r.lacks(p.member) || r.count((*session).answering) == 1)
 }
 
 func (r *Router) prefers(p, q *place) bool {

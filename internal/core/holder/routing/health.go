@@ -12,14 +12,14 @@ import (
 
 // A late answer does not show whose fault it is. An election or a busy leader delays every session alike, and
 // sending everything twice would then only add to the load. So a late answer starts a trial, in which every healthy
-// session is sent the same heartbeat, and a session is suspected if another answers well before it does.
+// session comes to owe a heartbeat, and a session is suspected if another answers well before it does.
 const (
 	// An answer is late after a time drawn from this range, plus two of its session's round trips.
 	minPatience, maxPatience = 50 * time.Millisecond, 75 * time.Millisecond
 	// The time drawn is at most this part of the ttl. The round trips are never cut short: once they had passed a fixed
 	// limit, every heartbeat would start a trial, and a cluster that was slow would be sent three times as much.
 	patiencesPerTTL = 8
-	// No one answer counts for more than this in the round trip, so an outage is soon forgotten.
+	// No one answer counts for more than this in the average round trip, so an outage is soon forgotten.
 	maxRoundTrip = 400 * time.Millisecond
 	// If nobody answers, a session may be holding our calls through an election, of up to 300 ms, and perhaps a
 	// second one. Suspecting it makes the whole fleet dial, so a trial may go unanswered for this long.
@@ -27,7 +27,7 @@ const (
 	electionAllowance = 600 * time.Millisecond
 
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
-	// If answers have been slow, it is more likely saturated, and gets up to 12 x 400 ms on top.
+	// If answers have been slow, it is more likely saturated, and gets this many round trips on top.
 	deadSilence    = 2500 * time.Millisecond
 	deadRoundTrips = 12
 	// A server that talks but leaves a call unanswered for this long is broken too.
@@ -35,20 +35,43 @@ const (
 
 	// An idle session is probed this often on average: at most 800 reads a second from 4,000 nodes.
 	probeEvery = 5 * time.Second
-	// A suspected one is probed as often as its hints allow, or this.
+	// A suspected one is probed as often as its hints allow, or this and two round trips.
 	probeSuspected = 200 * time.Millisecond
 )
 
 var errSilent = errors.New("it does not answer")
 
-// A session's trial is open until it answers any call that was sent since the trial began.
+// A session's trial is open until it answers any call that was sent since it was asked.
 type trial struct {
 	open   bool
 	began  mono.Instant
+	asked  mono.Instant // When its heartbeat was sent, which may be earlier.
 	lostAt mono.Instant // Never, until another session has answered.
 }
 
-func (r *Router) patience(s *session) time.Duration { return r.basePatience + 2*s.roundTrip }
+// roundTrips follows how long a session's answers take. Slowness that lasts is believed after two answers, so that it is
+// not taken for a fault, and is forgotten as soon.
+type roundTrips struct{ average, last, beforeLast time.Duration }
+
+func (t *roundTrips) add(took time.Duration) {
+	t.average += (min(took, maxRoundTrip) - t.average) / 8
+	t.last, t.beforeLast = took, t.last
+}
+
+func (s *session) roundTrip() time.Duration {
+	return max(s.roundTrips.average, min(s.roundTrips.last, s.roundTrips.beforeLast))
+}
+
+// slowest is the longest that an answer may be expected to take, by any session's round trips or its server's own word.
+// What slows one server often slows all, and a session that is seldom used is the last to learn of it.
+func (r *Router) slowest() (longest time.Duration) {
+	for _, s := range r.open {
+		longest = max(longest, s.roundTrip(), s.stream.Credit().Gap())
+	}
+	return longest
+}
+
+func (r *Router) patience(s *session) time.Duration { return r.basePatience + 2*s.roundTrip() }
 
 // tryAt, suspectAt and deadAt are when each will befall a session, unless it answers first.
 
@@ -59,14 +82,18 @@ func (r *Router) tryAt(s *session) mono.Instant {
 	if sent, ok := s.stream.Unheard(); ok {
 		return sent.Add(r.patience(s))
 	}
-	return s.stream.QuietSince().Add(electionAllowance)
+	return s.stream.QuietSince().Add(electionAllowance + 2*s.roundTrip())
 }
 
 func (r *Router) suspectAt(s *session) mono.Instant {
-	if !s.healthy() || !s.trial.open {
-		return mono.Never
+	allowance := electionAllowance + 2*r.slowest()
+	switch {
+	case s.healthy() && s.trial.open:
+		return min(s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(allowance))
+	case s.slow && !s.idle():
+		return s.stream.QuietSince().Add(allowance)
 	}
-	return min(s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(electionAllowance+2*s.roundTrip))
+	return mono.Never
 }
 
 func (s *session) deadAt() mono.Instant {
@@ -76,7 +103,7 @@ func (s *session) deadAt() mono.Instant {
 	case s.idle():
 		return mono.Never
 	}
-	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*s.roundTrip), s.stream.OwedSince().Add(deadCall))
+	return min(s.stream.QuietSince().Add(deadSilence+deadRoundTrips*s.roundTrip()), s.stream.OwedSince().Add(deadCall))
 }
 
 // judgeWaits acts on the answers that have not come. A trial comes last, since a session that is hung up may be sent nothing.
@@ -94,25 +121,29 @@ func (r *Router) judgeWaits(now mono.Instant) {
 }
 
 // beginTrial uses a heartbeat, which waits for no disk and is never shed, and which renews by whichever way it arrives.
+// A session that owes one already is sent no other.
 func (r *Router) beginTrial(now mono.Instant) {
-	op := r.heart.Beat(now)
-	if op == nil {
-		op = r.newProbe()
-	}
+	beating := false
 	for _, s := range r.open {
-		if !s.healthy() {
+		if !s.healthy() || s.trial.open {
 			continue
 		}
-		r.calls.SendAlone(now, s.stream, op)
-		if !s.trial.open {
-			s.trial = trial{open: true, began: now, lostAt: mono.Never}
+		s.trial = trial{open: true, began: now, asked: now, lostAt: mono.Never}
+		if since, owes := s.stream.OwesRenewal(); owes {
+			s.trial.asked = since
+			continue
+		}
+		if beating = beating || r.heart.Beat(now); beating {
+			r.calls.Renew(now, s.stream)
+		} else {
+			r.probe(now, s)
 		}
 	}
 }
 
 // judge learns from an answer whether the session reaches a leader, and how soon.
 func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.Refusal) {
-	if s.trial.open && c.Sent >= s.trial.began {
+	if s.trial.open && c.Sent >= s.trial.asked {
 		s.trial = trial{}
 	}
 	switch refusal.GetReason() {
@@ -124,17 +155,18 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		return
 	}
 	took := now.Sub(c.Sent)
-	s.roundTrip += (min(took, maxRoundTrip) - s.roundTrip) / 8
+	s.roundTrips.add(took)
 	s.place.failures = 0
+	s.slow = s.suspected
 	if s.suspected && r.acquits(took) {
-		s.suspected = false
+		s.acquit()
 		s.trial = trial{}
 	}
 	if refusal != nil { // A follower can refuse without asking the leader.
 		return
 	}
 	for _, other := range r.open {
-		if other.trial.open && c.Sent >= other.trial.began {
+		if other.trial.open && c.Sent >= other.trial.asked {
 			other.trial.lostAt = min(other.trial.lostAt, now.Add(r.patience(s)/2))
 		}
 	}
@@ -147,7 +179,10 @@ func (r *Router) acquits(took time.Duration) bool {
 	return rival == nil || !rival.healthy() || took <= r.patience(rival)
 }
 
+func (s *session) acquit() { s.suspected, s.slow = false, false }
+
 func (r *Router) suspect(s *session) {
+	s.slow = false
 	if s.serving() && !s.suspected {
 		s.suspected = true
 		r.calls.Hedge(s.stream)
@@ -162,16 +197,16 @@ func (r *Router) probeIdle(now mono.Instant) {
 			at = s.retryAt
 		}
 		if s != r.carrier[direct] && s.view != nil && s.idle() && r.alarm.Due(now, at) {
-			r.calls.SendAlone(now, s.stream, r.newProbe())
+			r.probe(now, s)
 			s.probeAt = r.nextProbe(now)
-			s.retryAt = now.Add(probeSuspected)
+			s.retryAt = now.Add(probeSuspected + 2*s.roundTrip())
 		}
 	}
 }
 
-// newProbe returns a read that goes all the way to the leader. A heartbeat would draw the leader's notices after it.
-func (r *Router) newProbe() *calls.Op {
-	return calls.NewOp(calls.ToProbe, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
+// probe sends a read that goes all the way to the leader. A heartbeat would draw the leader's notices after it.
+func (r *Router) probe(now mono.Instant, s *session) {
+	r.calls.Probe(now, s.stream, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
 }
 
 func (r *Router) nextProbe(now mono.Instant) mono.Instant {

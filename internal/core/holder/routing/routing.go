@@ -1,5 +1,5 @@
 // Package routing says which server a node's calls go to. A node keeps two sessions. Calls about its leases go
-// straight to the leader while it is quick, so that a follower's failure does not delay them.
+// straight to the leader, so that a follower's failure does not delay them.
 // Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
 // Either session carries everything when the other is suspected (health.go). Sessions are opened as they are needed
 // (dialing.go).
@@ -41,8 +41,8 @@ type Orders struct {
 
 // A Heart gives a Router heartbeats, with which to try a session.
 type Heart interface {
-	// Beat starts one, or returns nil if the node has yet to register.
-	Beat(now mono.Instant) *calls.Op
+	// Beat starts one, unless the node has yet to register.
+	Beat(now mono.Instant) (started bool)
 }
 
 // A route is the way that some classes of call should take to the leader.
@@ -76,7 +76,6 @@ type Router struct {
 	leader, term uint64 // From the view with the highest term.
 	follower     uint64 // The one that should relay for this node, or zero.
 	basePatience time.Duration
-	turn         route // Which carrier has the next vital calls, if they take turns.
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -110,9 +109,6 @@ func (r *Router) Route(now mono.Instant) {
 	r.prune()
 	r.probeIdle(now)
 	r.tendDials(now)
-	if r.calls.Waiting(calls.Vital) {
-		r.turn = (r.turn + 1) % routes
-	}
 	r.calls.Send(now, func(c calls.Class) *calls.Stream { return r.streamFor(now, c) })
 	for _, s := range r.open {
 		r.alarm.Set(min(r.tryAt(s), r.suspectAt(s), s.deadAt()))
@@ -165,7 +161,7 @@ func (r *Router) chooseCarriers(now mono.Instant) {
 		for _, s := range r.open {
 			r.calls.Hedge(s.stream)
 		}
-		if way == direct && best != nil && !r.calls.Waiting(calls.Vital) {
+		if way == direct && best != nil && !r.calls.Waiting(calls.Renewing) {
 			r.heart.Beat(now) // The leader's notices follow the latest heartbeat.
 		}
 	}
@@ -187,22 +183,13 @@ func (r *Router) best(way route) (best *session) {
 // want of a healthy one gets vital calls alone, one at a time: a cluster in trouble is spared the backlog.
 func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
 	s := r.carrier[routeOf(c)]
-	if c == calls.Vital && r.leaderCrowded() {
-		s = r.carrier[r.turn]
-	}
-	if s == nil || s.suspected && !(c == calls.Vital && s.idle() && r.alarm.Due(now, s.retryAt)) {
+	switch {
+	case s == nil:
 		return nil
+	case !s.suspected, c.Vital() && s.idle() && r.alarm.Due(now, s.retryAt):
+		return s.stream
 	}
-	return s.stream
-}
-
-// leaderCrowded reports whether answers straight from the leader take long enough to have stood in a queue. Renewals
-// alone can be too many packets for it, if they name leases one by one or the ttl is short, so every other one then
-// goes by the follower. Each node has its own threshold, of 17 to 25 ms, so only as many turn aside as need to.
-// None does if its follower is much slower still, as when one is left to relay for the whole fleet.
-func (r *Router) leaderCrowded() bool {
-	leader, follower := r.carrier[direct], r.carrier[relayed]
-	return leader != nil && leader.roundTrip > r.basePatience/3 && follower.roundTrip < 2*leader.roundTrip
+	return nil
 }
 
 // HangUpAll ends every session.

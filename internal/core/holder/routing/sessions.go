@@ -2,7 +2,6 @@ package routing
 
 import (
 	"slices"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
@@ -19,11 +18,12 @@ type session struct {
 	view       *pb.View   // Nil until it is established.
 	member     *pb.Server // Its server in the newest configuration, if it is there.
 
-	suspected bool          // See health.go.
-	roundTrip time.Duration // A moving average.
-	trial     trial
-	retryAt   mono.Instant // While suspected, it is sent nothing before this.
-	probeAt   mono.Instant
+	suspected  bool // See health.go.
+	slow       bool // It has answered since it was suspected, but too late to be trusted again.
+	roundTrips roundTrips
+	trial      trial
+	retryAt    mono.Instant // While suspected, it is sent nothing before this.
+	probeAt    mono.Instant
 }
 
 func (s *session) dial() Dial {
@@ -36,6 +36,10 @@ func (s *session) dial() Dial {
 func (s *session) serving() bool { return s.view.GetServing() }
 func (s *session) healthy() bool { return s.serving() && s.member != nil && !s.suspected }
 func (s *session) idle() bool    { return s.stream.Idle() }
+
+// answering reports whether the session reaches a leader, however slowly. Another would cost a busy cluster a handshake,
+// and be no quicker.
+func (s *session) answering() bool { return s.healthy() || s.slow && s.member != nil }
 
 // lostQuorum reports whether the session's server says that most of the voters are silent.
 func (s *session) lostQuorum() bool {
@@ -77,6 +81,7 @@ func (r *Router) Delivered(now mono.Instant, id calls.SessionID, d *pb.Delivery)
 	if s.view == nil {
 		return false
 	}
+	s.stream.Credited(d.Credit)
 	if led {
 		s.stream.Heard(now)
 	}

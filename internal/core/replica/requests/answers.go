@@ -10,10 +10,17 @@ import (
 
 // Answer ends a call, unless that has ended.
 func (t *Table) Answer(c *Call, a *pb.Answer) {
+	refusal := a.GetRefusal()
 	if c.Answered() {
+		if refusal == nil {
+			t.load.TooLate++
+		}
 		return
 	}
-	refusal := a.GetRefusal()
+	if refusal == nil {
+		t.load.servedAt = t.env.Now
+		t.took(c)
+	}
 	cameFromState := refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID
 	switch {
 	case refusal != nil && c.resent:
@@ -50,11 +57,14 @@ func (t *Table) WhoLeads() *pb.Answer {
 	return &pb.Answer{Response: &pb.Answer_Transfer{Transfer: &pb.TransferResponse{Leader: t.peers.Name(t.role.Leader)}}}
 }
 
+// giveUp tells a busy cluster from a broken one, since only the second is a reason for the caller to go elsewhere.
 func (t *Table) giveUp(c *Call) {
 	switch {
 	case c.Answered():
 	case c.InDoubt:
 		t.Refuse(c, t.outcomeUnknown())
+	case t.serving(c):
+		t.Refuse(c, t.Policy.Overdue())
 	default:
 		t.Refuse(c, pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has answered in time").After(t.Policy.RetryHint()))
 	}
@@ -81,4 +91,5 @@ func (t *Table) Notify(to Origin, n *pb.Notice) {
 	}
 	e := t.peers.Envelope(to.via, wire.Relay, reply.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: to.boot, Session: to.session, Notice: n})
+	e.Window = t.load.Credit.GetWindow()
 }

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,9 @@ type relay struct {
 	calls   map[uint64]*Call // By ticket.
 	term    uint64           // All of them went to the leader of this term.
 	retryAt mono.Instant
+	// How far the leader's clock is ahead of ours, less the time that its last heartbeat took to come.
+	ahead   time.Duration
+	aheadIn uint64 // The term in which that was found.
 
 	ledTerm uint64                  // The last term that this replica has led.
 	served  map[ticketSource]uint64 // The last ticket taken in that term.
@@ -50,7 +54,11 @@ func (t *Table) forward(c *Call) {
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
 	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.Kind.Weight<<10)
-	e.Calls = append(e.Calls, &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term})
+	relayed := &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term}
+	if t.relay.aheadIn == t.role.Term {
+		relayed.Arrived = int64(c.Arrived.Add(t.relay.ahead))
+	}
+	e.Calls = append(e.Calls, relayed)
 }
 
 // recall takes back the calls that are with the leader of an earlier term, oldest first.
@@ -72,6 +80,20 @@ func (t *Table) tickRelay() {
 	}
 }
 
+// Hear takes what an envelope says of the leader's clock and credit. With the clock, the leader can tell how long a call has
+// been on its way, and serves none that we have given up.
+func (t *Table) Hear(e *wire.Envelope) {
+	switch {
+	case e.From != t.role.Leader:
+	case wire.Lane(e.Lane) == wire.Control:
+		t.relay.ahead = mono.Instant(e.Clock).Sub(t.env.Now)
+		t.relay.aheadIn = t.role.Term
+	case len(e.Replies) > 0:
+		t.load.leadersWindow = e.Window
+		t.load.windowAt = t.env.Now
+	}
+}
+
 // TakeRelayed takes a call that another server has passed on.
 func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall) {
 	if relayed.Call == nil {
@@ -89,7 +111,10 @@ func (t *Table) TakeRelayed(p *peers.Peer, relayed *wire.RelayedCall) {
 		t.relayBack(c, t.notLeader().Answer())
 		return
 	}
-	t.admit(c)
+	arrived := cmp.Or(mono.Instant(relayed.Arrived), t.env.Now)
+	t.load.Relayed[c.Kind.Class]++
+	t.load.RelayWait[c.Kind.Class] += max(0, t.env.Since(arrived))
+	t.admit(c, arrived)
 }
 
 // TakeReply takes the leader's answer to a call that we passed on, or its notice for one of our sessions.
@@ -99,7 +124,11 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 	case reply.Boot != t.env.Boot: // For a session or a ticket of an earlier replica.
 	case reply.Notice != nil:
 		t.Notify(Origin{session: reply.Session}, reply.Notice)
-	case c == nil || reply.Answer == nil:
+	case reply.Answer == nil:
+	case c == nil:
+		if reason == pb.Reason_REASON_UNSPECIFIED {
+			t.load.TooLate++
+		}
 	case reason == pb.Reason_NOT_LEADER, reason == pb.Reason_OUTCOME_UNKNOWN && c.mayResend():
 		// The leader has stepped down, and we shall hear of the next one soon.
 		delete(t.relay.calls, c.ticket)
@@ -114,4 +143,5 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 func (t *Table) relayBack(c *Call, a *pb.Answer) {
 	e := t.peers.Envelope(c.from.via, laneOf(c.Kind.Class), effects.Reply{Answer: a}.Size())
 	e.Replies = append(e.Replies, &wire.RelayedReply{Boot: c.from.boot, Ticket: c.id, Answer: a})
+	e.Window = t.load.Credit.GetWindow()
 }

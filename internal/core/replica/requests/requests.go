@@ -3,6 +3,7 @@
 package requests
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,6 +27,7 @@ import (
 type Request struct {
 	Session uint64 // Any number that the host likes; it comes back in the Reply.
 	Call    *pb.Call
+	Arrived mono.Instant // When the host read it. Zero means now.
 	// A unary call is redirected, where a session's would be relayed.
 	Unary bool
 	// For a reshape: who asks, and what answered at each address.
@@ -97,6 +99,7 @@ type Table struct {
 	queries map[uint64]*Call // With the store, by ticket.
 	writes  [][]*Call        // Likewise, for each update on its way.
 	relay   relay
+	load    load
 }
 
 func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *latency.Gauge, state *applier.Applier, name string, bounds *backpressure.Bounds) *Table {
@@ -116,11 +119,11 @@ func (t *Table) Submit(req Request) {
 	if c.GetReshape() != nil {
 		c.Reshape = new(req)
 	}
-	t.admit(c)
+	t.admit(c, cmp.Or(req.Arrived, t.env.Now))
 }
 
-func (t *Table) admit(c *Call) {
-	c.Arrived = t.env.Now
+func (t *Table) admit(c *Call, arrived mono.Instant) {
+	c.Arrived = min(arrived, t.env.Now)
 	c.Kind = c.Call.Kind()
 	refusal := t.refuseEntry(c)
 	t.open[c.Kind.Class] += c.Kind.Weight // Until it is answered, even with a refusal.
@@ -139,8 +142,12 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 		return refusal
 	case !c.Unary && c.Kind.Is(pb.AboutCluster):
 		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
+	case t.overdue(c): // Nobody is waiting for the answer any more.
+		t.load.Expired++
+		t.took(c)
+		return t.Policy.Overdue()
 	}
-	return t.Policy.AtReplica(c.Kind.Class, c.Shed, t.open[c.Kind.Class])
+	return t.Policy.AtReplica(c.Kind.Class, t.open[c.Kind.Class])
 }
 
 // route sends a call on its way, at first and again whenever the leader changes under it.
@@ -218,12 +225,17 @@ func (t *Table) overdue(c *Call) bool {
 // Tick refuses the calls that have waited for too long.
 func (t *Table) Tick() {
 	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.overdue(t.byAge[0])) {
-		t.giveUp(queue.Shift(&t.byAge))
+		if c := queue.Shift(&t.byAge); !c.Answered() {
+			t.load.Expired++
+			t.took(c)
+			t.giveUp(c)
+		}
 	}
 	for len(t.parked) > 0 && t.parked[0].Answered() {
 		queue.Shift(&t.parked)
 	}
 	t.tickRelay()
+	t.tickLoad()
 }
 
 // RefuseAll is for a server that will not serve again.

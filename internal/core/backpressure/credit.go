@@ -1,0 +1,128 @@
+package backpressure
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// A Governor says how much a server's sessions may send, from how long their calls have been waiting.
+//
+// As in CoDel it heeds only the *least* delay in each interval. A burst, a pause or an election leaves a queue that
+// drains, and some call soon afterwards is quick again. Only a queue that stands says that more comes in than goes out.
+// It has two answers to that, and the cheaper comes first:
+//
+//   - A server that is behind with its sockets or its inbox asks for a gap between messages. A message costs it more than the call
+//     inside, so this saves most of its work and refuses nothing.
+//   - If calls are slow all the same, it narrows the window of reads and writes that each node may have open. The window
+//     is the same for all, so it holds back the busiest nodes first, and never the only write of a quiet one.
+type Governor struct {
+	gap    time.Duration
+	window float64 // Zero means no limit.
+	credit *pb.Credit
+
+	began  mono.Instant // The interval.
+	lag    leastDelay
+	delays [works]leastDelay
+}
+
+const (
+	interval = 100 * time.Millisecond
+
+	// A pass over the sockets takes a millisecond or two while the server keeps up.
+	lagTarget = 10 * time.Millisecond
+	// A gap of the most is gone again within two seconds.
+	minGap, maxGap     = 20 * time.Millisecond, pb.MaxGap
+	gapRises, gapFalls = 1.5, 0.8
+
+	// The first window is what the busiest of 4,000 nodes has open when a write takes its target. Beyond twice that there
+	// is no limit but the pb.WriteWindow.
+	firstWindow = pb.WriteWindow / 2
+	// It is cut by at most this factor in an interval, and grows by at most this one: from 1 to no limit in two seconds.
+	windowFalls, windowRises = 0.25, 1.5
+)
+
+// A work is a kind of call that waits in queues of its own.
+type work int
+
+const (
+	renewing work = iota
+	reading
+	writing
+	works
+)
+
+// The standing delays at which the window narrows. A renewal's leaves a lease of one second most of its time.
+// The others' leave room, within timing.CallTimeout, for the queue to go on growing while the window shuts.
+var targets = [works]time.Duration{renewing: 200 * time.Millisecond, reading: 400 * time.Millisecond, writing: 400 * time.Millisecond}
+
+// A leastDelay is the least of an interval's. It is zero if there were none, since a stall is not an overload.
+type leastDelay struct {
+	time.Duration
+	seen bool
+}
+
+func (l *leastDelay) add(d time.Duration) {
+	if !l.seen || d < l.Duration {
+		*l = leastDelay{d, true}
+	}
+}
+
+// Lagging takes how long calls are waiting outside the replica.
+func (g *Governor) Lagging(by time.Duration) { g.lag.add(by) }
+
+// Took takes how long a leader had a call, from its arrival at any server.
+func (g *Governor) Took(kind pb.Kind, waited time.Duration) {
+	switch {
+	case kind.Class == pb.Renewals:
+		g.delays[renewing].add(waited)
+	case kind.Is(pb.Write):
+		g.delays[writing].add(waited)
+	case kind.Is(pb.NeedsStore):
+		g.delays[reading].add(waited)
+	}
+}
+
+// Tick lets time pass. A call may wait for two of the disks' usual commits, which no less load would shorten.
+func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
+	if now.Sub(g.began) < interval {
+		return
+	}
+	g.adjustGap()
+	g.adjustWindow(usualCommit)
+	*g = Governor{gap: g.gap, window: g.window, credit: pb.NewCredit(int(g.window), g.gap), began: now}
+}
+
+func (g *Governor) adjustGap() {
+	if g.lag.Duration > lagTarget {
+		g.gap = min(max(scale(g.gap, gapRises), minGap), maxGap)
+	} else if g.gap = scale(g.gap, gapFalls); g.gap < minGap/2 {
+		g.gap = 0
+	}
+}
+
+func (g *Governor) adjustWindow(usualCommit time.Duration) {
+	load := 0.0 // One is just enough.
+	for w, target := range targets {
+		if work(w) != renewing {
+			target += 2 * usualCommit
+		}
+		load = max(load, float64(g.lag.Duration+g.delays[w].Duration)/float64(target))
+	}
+	switch {
+	case load > 1 && g.window == 0:
+		g.window = firstWindow
+	case load > 1:
+		g.window = max(1, g.window*max(windowFalls, 1/(load*load)))
+	case g.window > pb.WriteWindow:
+		g.window = 0
+	default:
+		g.window *= windowRises - (windowRises-1)*load
+	}
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// Credit is nil while there is no limit. It is never changed afterwards.
+func (g *Governor) Credit() *pb.Credit { return g.credit }

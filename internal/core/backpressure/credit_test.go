@@ -1,0 +1,55 @@
+package backpressure
+
+import (
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+var (
+	heartbeat = pb.CallOf(&pb.HeartbeatRequest{}).Kind()
+	write     = pb.CallOf(&pb.PutRequest{}).Kind()
+)
+
+// A bench shows a Governor the same in each interval.
+type bench struct {
+	Governor
+	now    mono.Instant
+	commit time.Duration
+}
+
+func (b *bench) run(lasts time.Duration, show func()) *pb.Credit {
+	for range lasts / interval {
+		show()
+		b.now = b.now.Add(interval)
+		b.Tick(b.now, b.commit)
+	}
+	return b.Credit()
+}
+
+func TestOnlyAQueueThatStandsCostsCredit(t *testing.T) {
+	for name, c := range map[string]struct {
+		show        func(*bench)
+		commit      time.Duration
+		window, gap bool
+	}{
+		"a stall":                {show: func(*bench) {}},
+		"bursts that drain":      {show: func(b *bench) { b.Lagging(time.Second); b.Lagging(0); b.Took(write, time.Second); b.Took(write, 0) }},
+		"slow disks":             {show: func(b *bench) { b.Took(write, 2*time.Second) }, commit: time.Second},
+		"many messages":          {show: func(b *bench) { b.Lagging(50 * time.Millisecond) }, gap: true},
+		"far too many messages":  {show: func(b *bench) { b.Lagging(300 * time.Millisecond) }, gap: true, window: true},
+		"too many writes":        {show: func(b *bench) { b.Took(write, time.Second); b.Took(heartbeat, 0) }, window: true},
+		"renewals that are late": {show: func(b *bench) { b.Took(heartbeat, 300*time.Millisecond) }, commit: time.Second, window: true},
+	} {
+		b := &bench{commit: c.commit}
+		credit := b.run(2*time.Second, func() { c.show(b) })
+		if (credit.GetWindow() == 1) != c.window || (credit.Gap() == pb.MaxGap) != c.gap || (credit != nil) != (c.window || c.gap) {
+			t.Errorf("%s: the credit is {%v}", name, credit)
+		}
+		if credit := b.run(2*time.Second, func() { b.Lagging(time.Millisecond) }); credit != nil {
+			t.Errorf("%s: two seconds after, the credit is {%v}", name, credit)
+		}
+	}
+}

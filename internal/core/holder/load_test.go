@@ -1,0 +1,81 @@
+package holder
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// traffic is what a node with 30 leases, each renewed by name every 3 s, has done in some time.
+type traffic struct {
+	messages, dials  int
+	renewed, merged  int
+	lapsed, mostOwed int
+}
+
+// underDelay has every server answer after so long, and with that credit, for a minute.
+func underDelay(t *testing.T, seed uint64, delay time.Duration, credit *pb.Credit) (seen traffic) {
+	w := warmedUp(t, seed, Config{RenewBatch: 1, RenewInterval: 3 * time.Second, RenewPhase: func(shard string) time.Duration {
+		return time.Duration(len(shard)) * 100 * time.Millisecond
+	}})
+	for i := range 30 {
+		w.hold(fmt.Sprintf("%0*d", i+1, i), uint64(i+1))
+	}
+	w.states["s1"], w.states["s2"], w.states["s3"] = holding, holding, holding
+	w.credit = credit
+	w.tap = func(out *Effects) {
+		seen.messages += len(out.Sends)
+		seen.dials += len(out.Dials)
+		for _, op := range out.Finished {
+			if op.Err == nil && len(op.Call.GetHeartbeat().GetTokens()) > 0 {
+				seen.renewed++
+			}
+			if op.Merged {
+				seen.merged++
+			}
+		}
+		for _, e := range out.Leases {
+			if e.Change == Lapsed {
+				seen.lapsed++
+			}
+		}
+	}
+	arrived := map[*pb.Call]mono.Instant{}
+	const step = 5 * time.Millisecond
+	for range time.Minute / step {
+		w.advance(step)
+		for _, l := range w.links {
+			seen.mostOwed = max(seen.mostOwed, len(l.pending))
+			w.answerLate(l.Address, delay, arrived)
+		}
+	}
+	return seen
+}
+
+func TestSlowerAnswersMeanFewerRenewalsAndNoLapse(t *testing.T) {
+	for seed := range uint64(5) {
+		last := underDelay(t, seed, 5*time.Millisecond, nil)
+		if last.merged > 0 || last.renewed < 590 {
+			t.Errorf("seed %d: with prompt answers, %+v", seed, last)
+		}
+		for _, delay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second} {
+			seen := underDelay(t, seed, delay, nil)
+			// Until it has had an answer, a node cannot tell a server that has become this slow from a dead one.
+			allowedDials := int(delay / time.Second)
+			if seen.messages >= last.messages || seen.mostOwed > 3 || seen.dials > allowedDials || seen.lapsed > 0 || seen.renewed < 550 {
+				t.Errorf("seed %d: with answers after %v, %+v; with quicker ones, %+v", seed, delay, seen, last)
+			}
+			last = seen
+		}
+	}
+}
+
+func TestAGapLeavesOnlyTheHeartbeats(t *testing.T) {
+	seen := underDelay(t, 1, 5*time.Millisecond, pb.NewCredit(1, pb.MaxGap))
+	if seen.messages > 140 || seen.renewed < 590 || seen.lapsed > 0 { // 120 heartbeats, and a dozen probes.
+		t.Errorf("%+v", seen)
+	}
+}

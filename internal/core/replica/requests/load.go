@@ -1,0 +1,58 @@
+package requests
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
+)
+
+// Load is what a server has seen of overload since it started, for the metrics.
+type Load struct {
+	Credit *pb.Credit
+	// Expired counts the calls that waited out their time, and TooLate the answers that were ready only after that.
+	Expired, TooLate uint64
+	// Relayed counts the calls that other servers have passed on, and RelayWait is their total time on the way.
+	Relayed   [pb.Classes]uint64
+	RelayWait [pb.Classes]time.Duration
+}
+
+// load follows how long calls take, and so what credit this server's sessions have.
+type load struct {
+	Load
+	governor backpressure.Governor
+	servedAt mono.Instant // When a call last succeeded.
+
+	leadersWindow uint32
+	windowAt      mono.Instant // When the leader last told us of it.
+}
+
+// Lagging takes how long calls are waiting in the host.
+func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
+
+// took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
+// how long its disks take and is one round trip nearer.
+func (t *Table) took(c *Call) {
+	if t.local != nil {
+		t.load.governor.Took(c.Kind, t.env.Since(c.Arrived))
+	}
+}
+
+func (t *Table) tickLoad() {
+	l := &t.load
+	l.governor.Tick(t.env.Now, t.disks.UsualCommit())
+	if t.env.Since(l.windowAt) > timing.CallTimeout {
+		l.leadersWindow = 0
+	}
+	l.Credit = l.governor.Credit().Within(l.leadersWindow)
+}
+
+// Load has the credit that every delivery should carry.
+func (t *Table) Load() Load { return t.load.Load }
+
+// serving reports whether calls have been succeeding while this one waited, and were still towards the end.
+func (t *Table) serving(c *Call) bool {
+	return t.load.servedAt > c.Arrived.Add(t.env.Since(c.Arrived)/2)
+}

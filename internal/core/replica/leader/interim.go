@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
@@ -16,9 +17,14 @@ import (
 	"tenure/internal/core/timing"
 )
 
-// A flush reads this much of the log, which is a few milliseconds' work. Decoding is quicker than applying, so it is done
-// before a leader that has much to apply could have taken office.
-const maxForeseenBytes = 512 << 10
+const (
+	// A flush reads this much of the log, which is a few milliseconds' work. Decoding is quicker than applying, so it is
+	// done before a leader that has much to apply could have taken office.
+	maxForeseenBytes = 512 << 10
+	// A healthy majority commits the first entry in far less than this. Until then other calls wait, and afterwards they are
+	// refused at once. Left to time out, they would make a node doubt the very sessions on which its renewals are answered.
+	briefInterim = 500 * time.Millisecond
+)
 
 // An interim serves from the election until the leader takes office. It keeps the two rules of a lease.Interim, and
 // parks every call that that does not answer.
@@ -28,6 +34,7 @@ type interim struct {
 	state    *applier.Applier
 	requests *requests.Table
 
+	began    mono.Instant
 	leases   *lease.Interim
 	foreseen uint64 // The last entry that it has been shown.
 
@@ -43,7 +50,7 @@ type poll struct {
 }
 
 func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, open *requests.Table) *interim {
-	return &interim{env: env, raft: raft, state: state, requests: open, routes: map[string]requests.Origin{}}
+	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, routes: map[string]requests.Origin{}}
 }
 
 func (i *interim) serve(c *requests.Call) {
@@ -62,6 +69,16 @@ func (i *interim) flush() {
 		}
 	}
 	i.poll()
+	if i.env.Since(i.began) > briefInterim {
+		i.refuseParked()
+	}
+}
+
+func (i *interim) refuseParked() {
+	for _, c := range i.requests.TakeParked() {
+		refusal := pb.Refuse(pb.Reason_OVERLOADED, "the new leader only renews leases, until a majority has caught up with its log")
+		i.requests.Refuse(c, refusal.After(i.requests.Policy.RetryHint()))
+	}
 }
 
 // foresee reads on in the log, and reports whether it has come to our own entry, which is the last.

@@ -320,3 +320,29 @@ func TestANodeJoinsAnotherClusterOnlyWhenToldItsID(t *testing.T) {
 	way.Servers = nil
 	ours.join(t, client.Config{Name: "a", Cluster: way})
 }
+
+// finishes is an Observer that passes on each read that has finished.
+type finishes chan *client.Op
+
+func (finishes) Started(*client.Op)      {}
+func (finishes) Lease(client.LeaseEvent) {}
+
+func (f finishes) Finished(op *client.Op) {
+	if op.Call.GetGetLease() != nil {
+		f <- op
+	}
+}
+
+// The race detector fails this if the node writes to an Op that it has handed back, as it closes the session that
+// still owes the answer.
+func TestAFinishedOpBelongsToItsCaller(t *testing.T) {
+	c := newCluster(t)
+	finished := make(finishes, 1)
+	node := c.join(t, client.Config{Name: "a", Tuning: client.Tuning{CallTimeout: 20 * time.Millisecond, Observer: finished}})
+	c.silence(c.founders...)
+	node.Submit(&client.Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: "s"})})
+	if op := receive(t, finished); op.Err == nil || op.Sent != 0 && !op.Unaccounted {
+		t.Errorf("it ended with %v, and its copy is accounted for", op.Err)
+	}
+	time.Sleep(5 * time.Second)
+}

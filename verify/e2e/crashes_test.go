@@ -35,6 +35,12 @@ func runDatabase(args []string) {
 	flags.StringVar(&cfg.Cluster.StateFile, "state-file", "", "")
 	flags.DurationVar(&cfg.Margin, "margin", client.NoMargin, "")
 	flags.IntVar((*int)(&cfg.Work), "work", int(client.DiesWithinMargin), "")
+	flags.BoolFunc("never-demote", "", func(string) error {
+		cfg.TTL, cfg.Margin = 4*time.Second, time.Second
+		cfg.OnLease = func(*client.Lease) { fmt.Println("leading"); select {} }
+		cfg.OnOverrun = client.Die
+		return nil
+	})
 	flags.Parse(args)
 	cfg.Cluster.Servers = strings.Split(*servers, ",")
 	node := must(client.Join(context.Background(), cfg))
@@ -50,6 +56,8 @@ func runDatabase(args []string) {
 			closePipes()
 		case "drop":
 			node.Drop()
+		case "stand":
+			must(0, node.Stand(context.Background(), client.Candidacy{Shard: "carts"}))
 		case "drop and exit":
 			node.Drop()
 			os.Exit(1)
@@ -233,6 +241,18 @@ func TestLeasesRunOutIfThatWasPromised(t *testing.T) {
 
 	fmt.Fprintln(c.embedder("-shard=users").orders, "drop and exit")
 	c.staysHeld("users")
+}
+
+func TestANodeThatCannotDemoteInTimeMayChooseToDie(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.embedder("-never-demote", workFlag(client.MayOutliveProcess))
+	db.order("stand")
+	db.prints("leading")
+	for _, m := range c.servers {
+		m.freeze()
+	}
+	db.fails()
+	equal(t, db.Wait().String(), "signal: killed")
 }
 
 // A program that is upgraded in place keeps its children and its descriptors, and forgets them.

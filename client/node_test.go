@@ -341,7 +341,7 @@ func TestAFinishedOpBelongsToItsCaller(t *testing.T) {
 	node := c.join(t, client.Config{Name: "a", Tuning: client.Tuning{CallTimeout: 20 * time.Millisecond, Observer: finished}})
 	c.silence(c.founders...)
 	node.Submit(&client.Op{Call: pb.CallOf(&pb.GetLeaseRequest{Shard: "s"})})
-	if op := receive(t, finished); op.Err == nil || op.Sent != 0 && !op.Unaccounted {
+	if op := receive(t, finished); op.Err == nil || op.Copies > 0 && !op.Unaccounted {
 		t.Errorf("it ended with %v, and its copy is accounted for", op.Err)
 	}
 	time.Sleep(5 * time.Second)

@@ -135,7 +135,7 @@ func (o *Operator) describe(ctx context.Context, addresses []string, within time
 	return found
 }
 
-// callAt makes a call that one server answers for itself.
+// callAt makes a call that one server answers for itself. It must be safe to repeat, as it is while that server's disk is slow.
 func callAt[Request, Response any](ctx context.Context, o *Operator, address string,
 	method func(pb.ClusterServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (*Response, error) {
@@ -145,11 +145,16 @@ func callAt[Request, Response any](ctx context.Context, o *Operator, address str
 	}
 	ctx, cancel := o.withPatience(ctx)
 	defer cancel()
-	response, err := method(pb.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
-	if refusal := pb.RefusalOf(err); refusal != nil {
-		return nil, refusal
+	for {
+		response, err := method(pb.NewClusterServiceClient(server), ctx, request, grpc.WaitForReady(true))
+		refusal := pb.RefusalOf(err)
+		if refusal == nil {
+			return response, err
+		}
+		if refusal.Reason != pb.Reason_OUTCOME_UNKNOWN || Pause(ctx, refusal.RetryAfter.AsDuration()) != nil {
+			return nil, refusal
+		}
 	}
-	return response, err
 }
 
 // Addresses returns each address of the servers once. Two share one while the first is being repaired.

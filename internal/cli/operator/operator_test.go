@@ -1,13 +1,19 @@
 package operator
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 // server returns the nth server, named sn, at the address 10.0.0.n:7400.
@@ -103,5 +109,39 @@ func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	edit.Add = []string{server(5).Address}
 	if got, _, err := edit.apply(history(nil, before, servers(2, 3, 4))); err == nil {
 		t.Errorf("replacing s1 a second time, with another server, came to %v", got)
+	}
+}
+
+// A slowFounder's disk finishes while it is being asked for the third time.
+type slowFounder struct {
+	pb.UnimplementedClusterServiceServer
+	asked int
+}
+
+func (f *slowFounder) Found(context.Context, *pb.FoundRequest) (*pb.FoundResponse, error) {
+	f.asked++
+	if f.asked < 3 {
+		return nil, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the server's disk has not finished; ask again").After(time.Millisecond)
+	}
+	return &pb.FoundResponse{}, nil
+}
+
+func TestAFounderWithASlowDiskIsAskedAgain(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	founder := grpc.NewServer()
+	pb.RegisterClusterServiceServer(founder, &slowFounder{})
+	go founder.Serve(listener)
+	defer founder.Stop()
+	address := listener.Addr().String()
+	o, err := Dial(client.Cluster{Servers: []string{address}}, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer o.Close()
+	if _, err := callAt(t.Context(), o, address, pb.ClusterServiceClient.Found, &pb.FoundRequest{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -85,6 +85,3 @@ func (o *Office) Recall(call *pb.Call) *pb.Answer {
 	}
 	return &pb.Answer{Response: &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: tokens}}}
 }
-
-// LastShard is the highest id that a shard has had.
-func (t *Table) LastShard() ShardID { return t.lastID }

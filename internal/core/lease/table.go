@@ -5,9 +5,9 @@
 // candidacies. An Office is the leader's half: it renews leases in memory, and proposes the suspicions
 // and expiries that the passing of time calls for.
 //
-// Two nodes never hold a shard at once because a shard is granted only while vacant, and falls vacant
+// Two nodes never hold a shard at once because a shard is granted only while vacant (grant.go), and falls vacant
 // in only two ways. A release comes from a holder that has already stopped, or from whoever has proof that
-// it is dead (deregister.go). An expiry comes from a leader whose deadline has passed, and that deadline is
+// it is dead (incarnations.go). An expiry comes from a leader whose deadline has passed, and that deadline is
 // later than the holder's own:
 //
 //   - a lease lasts for its ttl after the last request that covered it: its grant, a renewal that names it,
@@ -26,12 +26,9 @@
 package lease
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -104,9 +101,6 @@ type Candidate struct {
 	slot int32 // The shard's place in the node's Stands.
 }
 
-// Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
-const shardsInBlock = 256
-
 // A Table is the replicated state of nodes and shards. Between commands:
 //
 //   - a shard has a token just if it has a holder, and is then in tokens and in that node's Held;
@@ -116,23 +110,16 @@ type Table struct {
 	revision Revision
 	restored restoration
 
-	nodes    []*Node
-	byName   []*Node
-	shards   []*[shardsInBlock]Shard
-	lastID   ShardID
-	free     []ShardID
-	nodeIDs  map[string]NodeID
-	shardIDs map[string]ShardID
-	tokens   map[Token]ShardID
+	nodeIndex
+	shardIndex
+	tokens map[Token]ShardID
 
 	candidacies int
 	revoked     int // Of the leases.
 	limits      limits
 
 	office     *Office // Nil unless this server leads.
-	dirtyNodes []NodeID
 	dirtyPages []page
-	touched    []ShardID
 	changes    Changes
 }
 
@@ -167,23 +154,13 @@ func (c HolderChange) Lease() *pb.Lease {
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
-		revision: Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
-		restored: restorationOf(head),
-		nodes:    make([]*Node, 1),
-		shards:   []*[shardsInBlock]Shard{{}},
-		nodeIDs:  map[string]NodeID{},
-		shardIDs: map[string]ShardID{},
-		tokens:   map[Token]ShardID{},
-		limits:   limits{maxNodes, maxShards, maxCandidacies},
+		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
+		restored:   restorationOf(head),
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
+		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, shardIDs: map[string]ShardID{}},
+		tokens:     map[Token]ShardID{},
+		limits:     limits{maxNodes, maxShards, maxCandidacies},
 	}
-}
-
-func (t *Table) LoadNode(record *wire.Node) *Node {
-	n := &Node{Node: record, ID: NodeID(len(t.nodes)), horizon: noHorizon}
-	t.nodes = append(t.nodes, n)
-	t.nodeIDs[n.Name] = n.ID
-	t.byName = slices.Insert(t.byName, t.placeOf(n.Name), n)
-	return n
 }
 
 // LoadShard reports false if the record names a node that the table lacks, or a lease that it has already.
@@ -225,33 +202,6 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
 }
-
-// NodesFrom returns the nodes in the order of their names, from the first whose name is not below the one given.
-func (t *Table) NodesFrom(name string) []*Node { return t.byName[t.placeOf(name):] }
-
-func (t *Table) placeOf(name string) int {
-	place, _ := slices.BinarySearchFunc(t.byName, name, func(n *Node, name string) int { return strings.Compare(n.Name, name) })
-	return place
-}
-
-// Nodes returns every node, in the order of their ids.
-func (t *Table) Nodes() []*Node              { return t.nodes[1:] }
-func (t *Table) Node(id NodeID) *Node        { return t.nodes[id] }
-func (t *Table) NodeNamed(name string) *Node { return t.nodes[t.nodeIDs[name]] }
-
-// ShardIDs yields the id of every shard.
-func (t *Table) ShardIDs(yield func(ShardID) bool) {
-	for id := range t.lastID + 1 {
-		if t.Shard(id).Name != "" && !yield(id) {
-			return
-		}
-	}
-}
-
-// Shard is good until the next command. The shard with id zero is vacant and has no candidates.
-func (t *Table) Shard(id ShardID) *Shard { return &t.shards[id/shardsInBlock][id%shardsInBlock] }
-
-func (t *Table) ShardNamed(name string) ShardID { return t.shardIDs[name] }
 
 // Lease describes a shard to a caller.
 func (t *Table) Lease(shard string) *pb.Lease {
@@ -320,64 +270,19 @@ func (s *Shard) grantedTo(n *Node) bool {
 	return s.Holder == n.ID && s.incarnation == n.newest() && !n.Deregistered
 }
 
-// enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.
-func (t *Table) enrol(n *Node, s *Shard) {
-	if s.heldBy(n) {
-		n.tokenSum += uint64(s.Token)
-	}
-	t.include(n, s)
-}
-
-// disown takes from the node's sum a lease that is about to end or be revoked.
-func (n *Node) disown(s *Shard) {
-	if s.heldBy(n) {
-		n.tokenSum -= uint64(s.Token)
-	}
-}
-
-// extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
-func (s *Shard) extend(now mono.Instant) {
-	s.ownDeadline = max(s.ownDeadline, now.Add(mono.AtLeast(s.ttl)))
-}
-
-// deadline is when a lease may be ended without its holder's word. It is right on the leader, and for an
-// unrenewable lease on every server.
-func (t *Table) deadline(s *Shard) mono.Instant {
-	if t.unrenewable(s) {
-		return s.ownDeadline
-	}
-	return max(s.ownDeadline, t.nodes[s.Holder].kept.Add(mono.AtLeast(s.ttl)))
-}
-
 func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
-
-// suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
-// nothing until the log has cleared it.
-func (n *Node) suspected() bool { return n.SuspectRemainingNs != 0 }
-
-// unrenewable reports whether the log itself rules out renewing the lease, so that every server can count
-// down its time, and elections do not keep a dead node's leases alive.
-func (t *Table) unrenewable(s *Shard) bool {
-	n := t.nodes[s.Holder]
-	return n.suspected() || !s.heldBy(n)
-}
 
 // TakeChanges returns what has changed since the last call, as values that the caller may keep.
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	c.Shards = make([]*wire.Shard, 0, len(t.touched))
-	for _, id := range t.dirtyNodes {
-		t.nodes[id].dirty = false
-		c.Nodes = append(c.Nodes, proto.CloneOf(t.nodes[id].Node))
-	}
+	c.Nodes = t.takeNodes()
 	for _, id := range t.touched {
 		s := t.Shard(id)
 		switch {
 		case s.unused():
 			c.Removed = append(c.Removed, s.Name)
-			t.free = append(t.free, id)
-			delete(t.shardIDs, s.Name)
-			*s = Shard{}
+			t.removeShard(id)
 		case s.dirty:
 			c.Shards = append(c.Shards, t.record(s))
 		}
@@ -387,7 +292,6 @@ func (t *Table) TakeChanges() Changes {
 	c.Pages = t.takePages()
 	c.Touched = slices.Clone(t.touched)
 	t.changes = Changes{}
-	t.dirtyNodes = t.dirtyNodes[:0]
 	t.touched = t.touched[:0]
 	return c
 }
@@ -397,90 +301,4 @@ func (t *Table) record(s *Shard) *wire.Shard {
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
 	}
-}
-
-func (t *Table) name(id NodeID) string {
-	if id == 0 {
-		return ""
-	}
-	return t.nodes[id].Name
-}
-
-func (t *Table) addShard(name string) ShardID {
-	id := t.shardIDs[name]
-	if id == 0 {
-		id = t.freeID()
-		t.Shard(id).Name = name
-		t.shardIDs[name] = id
-	}
-	return id
-}
-
-func (t *Table) freeID() ShardID {
-	if last := len(t.free) - 1; last >= 0 {
-		id := t.free[last]
-		t.free = t.free[:last]
-		return id
-	}
-	t.lastID++
-	if t.lastID%shardsInBlock == 0 {
-		t.shards = append(t.shards, new([shardsInBlock]Shard))
-	}
-	return t.lastID
-}
-
-// hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
-func (t *Table) hold(id ShardID, n *Node, token Token) {
-	s := t.Shard(id)
-	if s.Token != 0 || t.tokens[token] != 0 {
-		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens[token]).Name))
-	}
-	s.Token = token
-	s.Holder = n.ID
-	s.slot = int32(len(n.Held))
-	n.Held = append(n.Held, id)
-	t.tokens[token] = id
-}
-
-func (t *Table) drop(id ShardID) {
-	s := t.Shard(id)
-	n := t.nodes[s.Holder]
-	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
-		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
-	}
-	n.disown(s)
-	if s.revoked {
-		n.revoked--
-		t.revoked--
-	}
-	last := n.Held[len(n.Held)-1]
-	t.Shard(last).slot = s.slot
-	n.Held[s.slot] = last
-	n.Held = n.Held[:len(n.Held)-1]
-	delete(t.tokens, s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
-}
-
-// editShard and editNode are the way to anything that a command changes, so that it gets stored.
-func (t *Table) editShard(id ShardID) *Shard {
-	s := t.touch(id)
-	s.dirty = true
-	return s
-}
-
-func (t *Table) touch(id ShardID) *Shard {
-	s := t.Shard(id)
-	if !s.touched {
-		s.touched = true
-		t.touched = append(t.touched, id)
-	}
-	return s
-}
-
-func (t *Table) editNode(n *Node) *Node {
-	if !n.dirty {
-		n.dirty = true
-		t.dirtyNodes = append(t.dirtyNodes, n.ID)
-	}
-	return n
 }

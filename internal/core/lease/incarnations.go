@@ -6,7 +6,41 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
 )
+
+// A copy of a Register that is older than this many others supersedes the live process. That stops
+// a node, but cannot make two holders.
+const rememberedRegistrations = 16
+
+// register begins an incarnation. The leases of the one before run out.
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
+	n := t.NodeNamed(r.Node)
+	if n == nil {
+		n = t.LoadNode(&wire.Node{Name: r.Node})
+	}
+	for _, earlier := range n.Registrations {
+		if earlier.RequestId == r.RequestId {
+			return Incarnation(earlier.Incarnation)
+		}
+	}
+	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
+	t.withdrawAll(n)
+
+	registrations := n.Registrations
+	if r.RequestId != 0 {
+		registrations = append(registrations, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: t.Revision()})
+	}
+	t.editNode(n).Node = &wire.Node{
+		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained,
+		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
+		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
+	}
+	n.tokenSum = 0
+	n.heard = now
+	t.survey(n)
+	return n.newest()
+}
 
 // deregister ends an incarnation, and releases the leases that the caller vouches for.
 //

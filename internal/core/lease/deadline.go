@@ -1,0 +1,98 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+// This file says when a lease may be ended without its holder's word, and has the commands that bear on that.
+
+// extend counts the lease's ttl from now, which is after the holder sent whatever asked for it.
+func (s *Shard) extend(now mono.Instant) {
+	s.ownDeadline = max(s.ownDeadline, now.Add(mono.AtLeast(s.ttl)))
+}
+
+// deadline is when a lease may be ended without its holder's word. It is right on the leader, and for an
+// unrenewable lease on every server.
+func (t *Table) deadline(s *Shard) mono.Instant {
+	if t.unrenewable(s) {
+		return s.ownDeadline
+	}
+	return max(s.ownDeadline, t.nodes[s.Holder].kept.Add(mono.AtLeast(s.ttl)))
+}
+
+// suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
+// nothing until the log has cleared it.
+func (n *Node) suspected() bool { return n.SuspectRemainingNs != 0 }
+
+// unrenewable reports whether the log itself rules out renewing the lease, so that every server can count
+// down its time, and elections do not keep a dead node's leases alive.
+func (t *Table) unrenewable(s *Shard) bool {
+	n := t.nodes[s.Holder]
+	return n.suspected() || !s.heldBy(n)
+}
+
+// startCountdown sets this server's deadlines for the node's leases, which are about to become unrenewable.
+// The leader keeps the deadlines that it has: they are exact.
+func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duration) {
+	for _, id := range n.Held {
+		t.countDown(now, t.Shard(id), remaining)
+	}
+}
+
+func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
+	switch {
+	case t.unrenewable(s):
+	case t.office != nil:
+		s.ownDeadline = t.deadline(s)
+	default:
+		s.ownDeadline = now.Add(s.timeLeft(remaining))
+	}
+}
+
+// timeLeft is how long a lease can last that will not be renewed, given how long the longest of its node's can.
+func (s *Shard) timeLeft(longest time.Duration) time.Duration {
+	return min(longest, mono.AtLeast(s.ttl))
+}
+
+func (t *Table) warn(m *wire.Warn) {
+	if n := t.NodeNamed(m.Node); n != nil {
+		t.editNode(n).Warned = true
+		n.visit.lookedAt = 0 // The last look was put off for this.
+		t.reschedule(n)
+	}
+}
+
+func (t *Table) clear(m *wire.Clear) {
+	if n := t.NodeNamed(m.Node); n != nil {
+		t.editNode(n).Warned = false
+		n.SuspectRemainingNs = 0
+		t.survey(n)
+	}
+}
+
+func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
+	n, refusal := t.Current(m.Node, m.Incarnation)
+	// A grant that was on its way when the suspicion was decided is not covered by its remaining time.
+	uncovered := func(id ShardID) bool { return t.Shard(id).Token > Token(m.AsOf) }
+	if refusal != nil || n.suspected() || slices.ContainsFunc(n.Held, uncovered) {
+		return
+	}
+	t.startCountdown(now, n, time.Duration(m.RemainingNs))
+	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
+	t.survey(n)
+}
+
+func (t *Table) expire(m *wire.Expire) {
+	for i, token := range m.Tokens {
+		if i > 0 {
+			t.revision++ // A watcher may resume between any two changes.
+		}
+		if id := t.tokens[Token(token)]; id != 0 {
+			t.vacate(id, 0)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package lease
+
+import (
+	"fmt"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// This file has the only ways by which a shard gets a holder or loses one.
+
+func granted(token Token) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Acquire{Acquire: &pb.AcquireResponse{Token: uint64(token)}}}
+}
+
+// refuseAcquire gives the reasons for which a node can neither be granted a shard nor renew it.
+func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refusal {
+	switch {
+	case s.heldBy(n) && s.ttl != r.Ttl.AsDuration():
+		return pb.Refuse(pb.Reason_INVALID, "the lease was granted with a ttl of %v; release it to change that", s.ttl)
+	case s.heldBy(n):
+		return nil
+	case s.revoked:
+		return pb.Refuse(pb.Reason_RESERVED, "the lease of shard %s has been revoked, and is being waited out", r.Shard)
+	case s.Token != 0:
+		return pb.Refuse(pb.Reason_HELD, "shard %s is held by node %s", r.Shard, t.name(s.Holder))
+	case r.RequestId != 0 && r.RequestId <= n.SpentAcquire:
+		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
+	case t.Embargoed():
+		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
+	case n.Drained && !t.LastResort(n, s):
+		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
+	case s.unused():
+		return t.roomForShards(1)
+	}
+	return nil
+}
+
+// Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
+// must go through the log before it is answered, or a late copy could win the shard again after a release.
+func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
+	n, _ := t.Current(r.Node, r.Incarnation)
+	s := t.Shard(t.shardIDs[r.Shard])
+	return n != nil && s.heldBy(n) && r.RequestId > s.request
+}
+
+func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	s := t.Shard(t.shardIDs[r.Shard])
+	if t.Unrecorded(r) {
+		t.editShard(t.shardIDs[r.Shard]).request = r.RequestId
+	}
+	if refusal := t.refuseAcquire(n, s, r); refusal != nil {
+		return refusal.Answer()
+	}
+	if s.heldBy(n) || n.suspected() {
+		return nil // The Office renews the lease, or clears the node and proposes this again.
+	}
+	return granted(t.grant(now, t.addShard(r.Shard), n, r))
+}
+
+// grant gives a vacant shard to a node, under the present revision.
+func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
+	t.hold(id, n, Token(t.revision))
+	s := t.editShard(id)
+	s.incarnation = n.newest()
+	s.ttl = r.Ttl.AsDuration()
+	s.address = n.Address
+	s.request = r.RequestId
+	s.Successor = 0
+	s.extend(now)
+	t.enrol(n, s)
+	t.reschedule(n)
+	t.announce(s)
+	return s.Token
+}
+
+// accept grants those of the shards that an acquire would win, if they have candidates. It renews
+// nothing: a holder counts from the first copy that it sent, which was before any copy was granted.
+func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
+	n, refusal := t.Current(r.Node, r.Incarnation)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	tokens := make([]uint64, len(r.Shards))
+	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
+	for i, name := range r.Shards {
+		id := t.shardIDs[name]
+		switch s := t.Shard(id); {
+		case s.wonBy(n, r):
+			tokens[i] = uint64(s.Token)
+		case s.Token == 0 && !s.unused() && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
+			t.revision++
+			tokens[i] = uint64(t.grant(now, id, n, terms))
+		}
+	}
+	return &pb.Answer{Response: &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: tokens}}}
+}
+
+// wonBy reports whether a copy of the accept has been granted the shard.
+func (s *Shard) wonBy(n *Node, r *pb.AcceptRequest) bool {
+	return s.heldBy(n) && s.request == r.RequestId && s.ttl == r.Ttl.AsDuration()
+}
+
+func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
+	if refusal := t.Fence(r); refusal != nil {
+		return refusal
+	}
+	id := t.shardIDs[r.Shard]
+	t.vacate(id, t.Shard(id).Holder)
+	return nil
+}
+
+func (t *Table) vacate(id ShardID, releaser NodeID) {
+	if t.changes.Vacated == nil {
+		t.changes.Vacated = map[ShardID]NodeID{}
+	}
+	s := t.editShard(id)
+	n := t.nodes[s.Holder]
+	if s.revoked {
+		releaser = n.ID // It too should come last in the choice of a successor.
+	}
+	t.changes.Vacated[id] = releaser
+	if s.grantedTo(n) && s.request > n.SpentAcquire {
+		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
+		t.editNode(n).SpentAcquire = s.request
+	}
+	t.drop(id)
+	t.announce(s)
+}
+
+func (t *Table) announce(s *Shard) {
+	t.changes.Holders = append(t.changes.Holders, HolderChange{
+		Revision: t.Revision(), Token: uint64(s.Token), TTL: s.ttl, Shard: s.Name, Holder: t.name(s.Holder), Address: s.address,
+	})
+}
+
+// hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
+func (t *Table) hold(id ShardID, n *Node, token Token) {
+	s := t.Shard(id)
+	if s.Token != 0 || t.tokens[token] != 0 {
+		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens[token]).Name))
+	}
+	s.Token = token
+	s.Holder = n.ID
+	s.slot = int32(len(n.Held))
+	n.Held = append(n.Held, id)
+	t.tokens[token] = id
+}
+
+func (t *Table) drop(id ShardID) {
+	s := t.Shard(id)
+	n := t.nodes[s.Holder]
+	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
+		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
+	}
+	n.disown(s)
+	if s.revoked {
+		n.revoked--
+		t.revoked--
+	}
+	last := n.Held[len(n.Held)-1]
+	t.Shard(last).slot = s.slot
+	n.Held[s.slot] = last
+	n.Held = n.Held[:len(n.Held)-1]
+	delete(t.tokens, s.Token)
+	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
+}
+
+// enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.
+func (t *Table) enrol(n *Node, s *Shard) {
+	if s.heldBy(n) {
+		n.tokenSum += uint64(s.Token)
+	}
+	t.include(n, s)
+}
+
+// disown takes from the node's sum a lease that is about to end or be revoked.
+func (n *Node) disown(s *Shard) {
+	if s.heldBy(n) {
+		n.tokenSum -= uint64(s.Token)
+	}
+}

@@ -1,0 +1,141 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/wire"
+)
+
+// The indexes find nodes and shards, and note which have changed. They know nothing of leases.
+
+type nodeIndex struct {
+	nodes      []*Node
+	byName     []*Node
+	nodeIDs    map[string]NodeID
+	dirtyNodes []NodeID
+}
+
+func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
+	n := &Node{Node: record, ID: NodeID(len(x.nodes)), horizon: noHorizon}
+	x.nodes = append(x.nodes, n)
+	x.nodeIDs[n.Name] = n.ID
+	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
+	return n
+}
+
+// NodesFrom returns the nodes in the order of their names, from the first whose name is not below the one given.
+func (x *nodeIndex) NodesFrom(name string) []*Node { return x.byName[x.placeOf(name):] }
+
+func (x *nodeIndex) placeOf(name string) int {
+	place, _ := slices.BinarySearchFunc(x.byName, name, func(n *Node, name string) int { return strings.Compare(n.Name, name) })
+	return place
+}
+
+// Nodes returns every node, in the order of their ids.
+func (x *nodeIndex) Nodes() []*Node { return x.nodes[1:] }
+
+func (x *nodeIndex) Node(id NodeID) *Node { return x.nodes[id] }
+
+func (x *nodeIndex) NodeNamed(name string) *Node { return x.nodes[x.nodeIDs[name]] }
+
+func (x *nodeIndex) name(id NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	return x.nodes[id].Name
+}
+
+// editNode is the way to a node that a command changes, so that it gets stored.
+func (x *nodeIndex) editNode(n *Node) *Node {
+	if !n.dirty {
+		n.dirty = true
+		x.dirtyNodes = append(x.dirtyNodes, n.ID)
+	}
+	return n
+}
+
+// takeNodes returns the records that have changed.
+func (x *nodeIndex) takeNodes() (records []*wire.Node) {
+	for _, id := range x.dirtyNodes {
+		x.nodes[id].dirty = false
+		records = append(records, proto.CloneOf(x.nodes[id].Node))
+	}
+	x.dirtyNodes = x.dirtyNodes[:0]
+	return records
+}
+
+// Shards are kept in blocks. Growing one slice of 120,000 stopped the leader for 77 ms.
+const shardsInBlock = 256
+
+type shardIndex struct {
+	shards   []*[shardsInBlock]Shard
+	lastID   ShardID
+	free     []ShardID
+	shardIDs map[string]ShardID
+	touched  []ShardID
+}
+
+// ShardIDs yields the id of every shard.
+func (x *shardIndex) ShardIDs(yield func(ShardID) bool) {
+	for id := range x.lastID + 1 {
+		if x.Shard(id).Name != "" && !yield(id) {
+			return
+		}
+	}
+}
+
+// Shard is good until the next command. The shard with id zero is vacant and has no candidates.
+func (x *shardIndex) Shard(id ShardID) *Shard { return &x.shards[id/shardsInBlock][id%shardsInBlock] }
+
+func (x *shardIndex) ShardNamed(name string) ShardID { return x.shardIDs[name] }
+
+// LastShard is the highest id that a shard has had.
+func (x *shardIndex) LastShard() ShardID { return x.lastID }
+
+func (x *shardIndex) addShard(name string) ShardID {
+	id := x.shardIDs[name]
+	if id == 0 {
+		id = x.freeID()
+		x.Shard(id).Name = name
+		x.shardIDs[name] = id
+	}
+	return id
+}
+
+func (x *shardIndex) freeID() ShardID {
+	if last := len(x.free) - 1; last >= 0 {
+		id := x.free[last]
+		x.free = x.free[:last]
+		return id
+	}
+	x.lastID++
+	if x.lastID%shardsInBlock == 0 {
+		x.shards = append(x.shards, new([shardsInBlock]Shard))
+	}
+	return x.lastID
+}
+
+// editShard is the way to a shard that a command changes, so that it gets stored.
+func (x *shardIndex) editShard(id ShardID) *Shard {
+	s := x.touch(id)
+	s.dirty = true
+	return s
+}
+
+func (x *shardIndex) touch(id ShardID) *Shard {
+	s := x.Shard(id)
+	if !s.touched {
+		s.touched = true
+		x.touched = append(x.touched, id)
+	}
+	return s
+}
+
+func (x *shardIndex) removeShard(id ShardID) {
+	x.free = append(x.free, id)
+	delete(x.shardIDs, x.Shard(id).Name)
+	*x.Shard(id) = Shard{}
+}

@@ -298,8 +298,8 @@ type HeartbeatRequest struct {
 	Complete *TokenRange `protobuf:"bytes,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Optional, for the metrics: how much of its time the node had used up when it was last renewed. At 100 it lapses.
 	UsedPercent uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
-	// For as long as a lease lasts, the node has had no answer to a heartbeat in time to use it. A node that goes on saying so
-	// for 2 s, while the cluster is serving, cannot lead: its leases are revoked, and it is given no more until it stops.
+	// Within the last second, a lease of the node's has lapsed for want of an answer, or would have. A node that goes on saying so
+	// for 3 s, while the cluster is serving, cannot lead: its leases are revoked, and it is given no more until it stops.
 	Late bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	// Optional, with keep_all: the sum of the tokens that the caller has, modulo 2^64. Unless the cluster's is the same,
 	// nothing is kept but what is named. So a lease that the caller does not know of runs out, and needs no release.

@@ -71,11 +71,11 @@ func (o *Office) proposeRevoke(n *Node, tokens []uint64) {
 // The rest of this file decides only when to revoke, and does not bear on safety.
 //
 // A node that has had no answer in time cannot tell a fault of its own from an outage, after which it should resume. So it
-// only says that it is late. The Clock stands still in an outage, and one good answer ends the lateness.
+// only says that it is late. The Clock stands still in an outage, and a second of good answers ends the lateness.
 
 const (
-	// A cluster that is serving answers within 2 s. A node that is still late after that long is on a bad path.
-	lateGrace = 2 * time.Second
+	// A cluster that is serving answers within 2 s, and a node is late for a second after that. One that still is has a bad path.
+	lateGrace = 3 * time.Second
 	// If a whole fleet is late, the leader is slow, and a storm of grants would make it slower. So it revokes the leases of
 	// one node at a time: a rack of 40 takes 10 s, and an overload of 15 s costs 60 nodes of 4,000 their tokens.
 	revokeEvery = 250 * time.Millisecond

@@ -69,7 +69,7 @@ type Book struct {
 	alone     []*lease     // The others, and some that have been forgotten.
 	nextLapse mono.Instant // None of those lapses before this.
 	used      uint32       // See TakeUsed.
-	waiting   mono.Instant // See Late.
+	lateness  lateness
 
 	// The highest token of each shard that is spent and may still be live.
 	spent map[string]Token
@@ -104,7 +104,7 @@ type lease struct {
 // New returns an empty Book, which appends to events what the application must be told.
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
-		terms: terms, events: events, kept: longAgo, waiting: mono.Never,
+		terms: terms, events: events, kept: longAgo,
 		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
 		spent: map[string]Token{}, sought: map[string]Token{}, releasing: map[Token]int{},
 	}
@@ -222,7 +222,7 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 		}
 	}
 	until := deadline(sent, b.terms.TTL)
-	b.noteAnswer(now, until)
+	b.lateness.answered(now, sent, b.stopAt(until))
 	for _, token := range beat.Tokens {
 		l := b.byToken[Token(token)]
 		if l == nil {

@@ -78,21 +78,6 @@ func (b *Book) Orphaned(l Lease) bool {
 	return b.byToken[l.Token] == nil && !sought && b.releasing[l.Token] == 0
 }
 
-// Late is asked for each heartbeat that is made. It reports whether the node has been asking for as long as a lease
-// lasts, and has had no answer in time. It cannot lead so, and yet its heartbeats may be arriving and keeping its leases.
-// Only the leader can tell that from an outage, so the node tells it, and it decides.
-func (b *Book) Late(now mono.Instant) bool {
-	b.waiting = min(b.waiting, now)
-	return now >= b.stopAt(deadline(b.waiting, b.terms.TTL))
-}
-
-// noteAnswer takes the deadline that an answer gives. It is in time if that would last until the next answer.
-func (b *Book) noteAnswer(now, until mono.Instant) {
-	if now.Add(b.terms.RenewInterval) < b.stopAt(until) {
-		b.waiting = mono.Never
-	}
-}
-
 // noteUsed takes a deadline that is about to be moved on.
 func (b *Book) noteUsed(now, old mono.Instant) {
 	if old != longAgo {

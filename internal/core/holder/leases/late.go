@@ -1,0 +1,46 @@
+package leases
+
+import (
+	"time"
+
+	"tenure/internal/core/mono"
+)
+
+// A node whose answers come too late cannot lead, and yet its heartbeats may be arriving and keeping its leases. Only the
+// leader can tell that from an outage, so the node says that it is late, and the leader decides. None of this bears on safety.
+
+// A node is late until it has gone this long without a lapse, so that one which lapses again and again never ceases to be.
+// It is a third of the leader's patience, which the end of an outage must not use up.
+const lateFor = time.Second
+
+// lateness follows a lease that every answered heartbeat renews, whether or not the node has one.
+type lateness struct {
+	lapsesAt  mono.Instant
+	askedAt   mono.Instant // When the last heartbeat was made.
+	awaiting  bool         // It has not been answered.
+	lateUntil mono.Instant
+}
+
+// Late is called for each heartbeat that is made, and returns what it should say.
+func (b *Book) Late(now mono.Instant) bool {
+	l := &b.lateness
+	if !l.awaiting && now >= l.lapsesAt { // The node has not been asking, which is no fault of its answers.
+		l.lapsesAt = b.stopAt(deadline(now, b.terms.TTL))
+	}
+	l.askedAt = now
+	l.awaiting = true
+	l.noteLapse(now)
+	return now < l.lateUntil
+}
+
+func (l *lateness) answered(now, sent, lapsesAt mono.Instant) {
+	l.noteLapse(now)
+	l.lapsesAt = max(l.lapsesAt, lapsesAt)
+	l.awaiting = l.awaiting && sent < l.askedAt
+}
+
+func (l *lateness) noteLapse(now mono.Instant) {
+	if l.awaiting && now >= l.lapsesAt {
+		l.lateUntil = now.Add(lateFor)
+	}
+}

@@ -139,3 +139,19 @@ func TestALaggardBeyondTheLogLimitFetchesASnapshotAtItsRate(t *testing.T) {
 		}
 	}
 }
+
+// Its connections close, which is better evidence than silence.
+func TestFollowersDoNotWaitOutTheTimeoutForALeaderThatHasDied(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the first election waits for half the timeout")
+	}
+	c := newCluster(t)
+	c.env = []string{"TENURE_ELECTION_TIMEOUT=10s"}
+	c.founded().settles(c.servers...)
+	leader, _ := c.roles()
+	began := time.Now()
+	leader.kill()
+	if c.status(); time.Since(began) > 8*time.Second {
+		t.Errorf("there was no leader for %v", time.Since(began))
+	}
+}

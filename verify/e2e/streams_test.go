@@ -1,0 +1,64 @@
+//go:build linux
+
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// Streams and probes do not pass through the replica as calls do, so each must ask for itself whether the server leads.
+func TestOnlyAConfirmedLeaderServesAStream(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	c.settles(c.servers...)
+	leader, others := c.roles()
+	refusesStreams := func(m *member) {
+		for name, method := range everyMethod() {
+			if method.IsStreamingServer() && !refusalOf(t, m.dial(nil), method).Transient() {
+				t.Errorf("%s serves %s", m.name, name)
+			}
+		}
+	}
+	refusesStreams(others[0])
+
+	watch := must(pb.NewLeaseServiceClient(leader.dial(nil)).Watch(within(t, patience), &pb.WatchRequest{}))
+	_, err := watch.Recv()
+	check(t, err)
+	for _, m := range others {
+		m.freeze()
+	}
+	refusesStreams(leader)
+	for err == nil { // A watch that went on would be saying that nothing has changed.
+		_, err = watch.Recv()
+	}
+	if !pb.RefusalOf(err).GetReason().Transient() {
+		t.Errorf("the watch ends with %v", err)
+	}
+	eventually(t, "a server with no leader to be unready", func() bool {
+		return must(curl{t, nil}.try(leader, http.MethodGet, "/readyz", "")).status == http.StatusServiceUnavailable
+	})
+}
+
+func TestAWatchOpensWithEveryHolderAndNoVacancy(t *testing.T) {
+	const shards = 2*pb.MaxPage + 1
+	c := newCluster(t).steady().founded()
+	candidacies := []client.Candidacy{{Shard: "in/vacant", Unfit: true}, {Shard: "out"}}
+	for i := range shards {
+		candidacies = append(candidacies, client.Candidacy{Shard: fmt.Sprint("in/", i)})
+	}
+	node := c.join(client.Config{Name: "n", TTL: time.Minute, OnLease: func(l *client.Lease) { <-l.Context().Done() }})
+	check(t, node.Stand(within(t, patience), candidacies...))
+	eventually(t, "every grant", func() bool { return c.status().Leases == shards+1 })
+
+	opened := errors.New("opened")
+	equal(t, c.operator().Conn.Watch(within(t, patience), "in/", 0, func(first *pb.WatchResponse) error {
+		equal(t, len(first.Holders), shards)
+		return opened
+	}), opened)
+}

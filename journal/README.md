@@ -22,6 +22,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [leases](leases.md) | ownership is logged, and time is kept by the leader | stands; extended by heartbeats |  |
 | [renewals](renewals.md) | renewals stay out of the log | stands | logged renewals, `f7d84e9` |
 | [heartbeats](heartbeats.md) | one heartbeat keeps all of a node's leases | stands | tokens in each heartbeat, `ad15999` |
+| [revoke](revoke.md) | the leader revokes the leases of a holder that is late or will not yield, and waits them out | stands | one good answer ends lateness, `1f8c28a` |
+| [other-languages](other-languages.md) | a simple client releases no orphans, and gets its notices with its heartbeats | stands |  |
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |

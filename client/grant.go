@@ -91,9 +91,10 @@ func (n *Node) changeLease(e LeaseEvent) {
 	case Lapsed:
 		g.endCurrent(ErrLapsed)
 	case Released:
-		n.voidGrant(token, ErrReleased)
-	case Lost:
-		n.voidGrant(token, ErrStaleToken)
+		n.voidGrant(token)
+	case Lost: // If it has time left it has been revoked, and is waited out. So its holder may have the margin.
+		g.retire(ErrStaleToken)
+		n.forgetGrant(token)
 	case Dropped: // Nothing is released, so each Lease keeps its deadline.
 		g.endCurrent(n.core.Err())
 		n.forgetGrant(token)
@@ -165,13 +166,13 @@ func (n *Node) resumeStrays(kept LeaseEvent) {
 }
 
 // voidGrant takes all their time from the Leases of a token whose shard may go to another node.
-func (n *Node) voidGrant(token holder.Token, cause error) {
+func (n *Node) voidGrant(token holder.Token) {
 	g := n.grants[token]
 	if g.current != nil {
-		g.current.void(cause)
+		g.current.void(ErrReleased)
 	}
 	for _, l := range g.stopping {
-		l.void(cause)
+		l.void(ErrReleased)
 	}
 	n.forgetGrant(token)
 }

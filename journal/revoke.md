@@ -51,6 +51,9 @@ late copy cannot strike the next holder.
 
 We first had an acquire of such a shard refused as `HELD`. The judge's model has no lease that is both stale and held, and a caller is no better served by one, so it is `RESERVED`.
 
+The Go client took all the time from a lease that it was told was stale, since that had only ever meant an expiry. For a revoked lease that raised the alarm for an overrun,
+on which a node may choose to die. It now has its margin.
+
 ## What else relied on leases running out
 
 | | now |

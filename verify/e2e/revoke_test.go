@@ -38,3 +38,16 @@ func TestARevokedLeaseIsWaitedOutAndItsNodeKeepsTheOthers(t *testing.T) {
 	}
 	stillHeld(t, other)
 }
+
+func TestARevokedHolderHasItsMarginToStop(t *testing.T) {
+	const margin = 10 * time.Second
+	c := newCluster(t).founded()
+	node := c.join(client.Config{Name: "a", TTL: 3 * margin, Margin: margin})
+	lease, err := node.Acquire(within(t, patience), "a")
+	check(t, err)
+	c.tenure("lease", "revoke", "a", "--no-wait").succeeds(`a \(revoked\)`)
+	await(t, "the lease to end", lease.Context().Done())
+	if left := lease.Remaining(); !errors.Is(lease.Err(), client.ErrStaleToken) || left == 0 || left > margin {
+		t.Errorf("the lease has ended with %v, and has %v left", lease.Err(), left)
+	}
+}

@@ -31,6 +31,8 @@ var (
 		"log/slog":     {"Level", "LevelDebug", "LevelInfo", "LevelWarn", "LevelError"},
 		"log":          {"New"},
 		"io":           {"Discard"},
+		// The exception: it draws, as every Go map does, for a hash table whose order nothing can see.
+		"hash/maphash": {"Seed", "MakeSeed", "String"},
 	}
 
 	product = []string{"tenure/cmd/tenure", "tenure/client"}

@@ -95,7 +95,7 @@ func (t *Table) LastResort(n *Node, s *Shard) bool {
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
-	id := t.shardIDs[r.Shard]
+	id := t.ShardNamed(r.Shard)
 	n := t.NodeNamed(r.Node)
 	switch s := t.Shard(id); {
 	case s.unused():

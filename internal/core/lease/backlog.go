@@ -61,7 +61,7 @@ func (o *Office) Repeats(call *pb.Call) bool {
 	case o.backlog.bulk[id] > 0:
 		return true
 	case len(shards) > 0:
-		return o.Shard(o.shardIDs[shards[0]]).wonBy(n, call.GetAccept())
+		return o.Shard(o.ShardNamed(shards[0])).wonBy(n, call.GetAccept())
 	}
 	return id.stand != 0 && id.stand == n.LastStand
 }
@@ -79,7 +79,7 @@ func (o *Office) Recall(call *pb.Call) *pb.Answer {
 	n := o.NodeNamed(r.Node)
 	tokens := make([]uint64, len(r.Shards))
 	for i, name := range r.Shards {
-		if s := o.Shard(o.shardIDs[name]); s.wonBy(n, r) {
+		if s := o.Shard(o.ShardNamed(name)); s.wonBy(n, r) {
 			tokens[i] = uint64(s.Token)
 		}
 	}

@@ -43,7 +43,7 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
 	for _, name := range r.Withdrawn {
-		if id := t.shardIDs[name]; t.Shard(id).Candidate(n.ID) != nil {
+		if id := t.ShardNamed(name); t.Shard(id).Candidate(n.ID) != nil {
 			t.withdraw(n, id)
 		}
 	}
@@ -141,7 +141,7 @@ func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
 		return false
 	}
 	for _, c := range record.Candidacies {
-		id := t.shardIDs[c.Shard]
+		id := t.ShardNamed(c.Shard)
 		if id == 0 {
 			return false
 		}

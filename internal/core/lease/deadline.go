@@ -87,11 +87,12 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 }
 
 func (t *Table) expire(m *wire.Expire) {
+	t.prefetchLeases(m.Tokens)
 	for i, token := range m.Tokens {
 		if i > 0 {
 			t.revision++ // A watcher may resume between any two changes.
 		}
-		if id := t.tokens[Token(token)]; id != 0 {
+		if id := t.tokens.shard(Token(token)); id != 0 {
 			t.vacate(id, 0)
 		}
 	}

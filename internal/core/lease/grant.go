@@ -41,7 +41,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 // must go through the log before it is answered, or a late copy could win the shard again after a release.
 func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	n, _ := t.Current(r.Node, r.Incarnation)
-	s := t.Shard(t.shardIDs[r.Shard])
+	s := t.Shard(t.ShardNamed(r.Shard))
 	return n != nil && s.heldBy(n) && r.RequestId > s.request
 }
 
@@ -50,9 +50,9 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if refusal != nil {
 		return refusal.Answer()
 	}
-	s := t.Shard(t.shardIDs[r.Shard])
+	s := t.Shard(t.ShardNamed(r.Shard))
 	if t.Unrecorded(r) {
-		t.editShard(t.shardIDs[r.Shard]).request = r.RequestId
+		t.editShard(t.ShardNamed(r.Shard)).request = r.RequestId
 	}
 	if refusal := t.refuseAcquire(n, s, r); refusal != nil {
 		return refusal.Answer()
@@ -88,8 +88,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 	}
 	tokens := make([]uint64, len(r.Shards))
 	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
-	for i, name := range r.Shards {
-		id := t.shardIDs[name]
+	for i, id := range t.ShardsNamed(r.Shards) {
 		switch s := t.Shard(id); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)
@@ -110,7 +109,7 @@ func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
 	if refusal := t.Fence(r); refusal != nil {
 		return refusal
 	}
-	id := t.shardIDs[r.Shard]
+	id := t.ShardNamed(r.Shard)
 	t.vacate(id, t.Shard(id).Holder)
 	return nil
 }
@@ -142,20 +141,20 @@ func (t *Table) announce(s *Shard) {
 // hold is the only way in which a shard gets a holder, and drop the only way in which it loses one.
 func (t *Table) hold(id ShardID, n *Node, token Token) {
 	s := t.Shard(id)
-	if s.Token != 0 || t.tokens[token] != 0 {
-		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens[token]).Name))
+	if s.Token != 0 || t.tokens.shard(token) != 0 {
+		panic(fmt.Sprintf("shard %s has token %d, and is given token %d, which is that of %q", s.Name, s.Token, token, t.Shard(t.tokens.shard(token)).Name))
 	}
 	s.Token = token
 	s.Holder = n.ID
 	s.slot = int32(len(n.Held))
 	n.Held = append(n.Held, id)
-	t.tokens[token] = id
+	t.tokens.add(token, id)
 }
 
 func (t *Table) drop(id ShardID) {
 	s := t.Shard(id)
 	n := t.nodes[s.Holder]
-	if s.Token == 0 || t.tokens[s.Token] != id || n.Held[s.slot] != id {
+	if s.Token == 0 || t.tokens.shard(s.Token) != id || n.Held[s.slot] != id {
 		panic(fmt.Sprintf("shard %s loses token %d, which node %d does not have", s.Name, s.Token, s.Holder))
 	}
 	n.disown(s)
@@ -167,7 +166,7 @@ func (t *Table) drop(id ShardID) {
 	t.Shard(last).slot = s.slot
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
-	delete(t.tokens, s.Token)
+	t.tokens.remove(s.Token)
 	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
 }
 

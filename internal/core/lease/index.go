@@ -71,11 +71,13 @@ func (x *nodeIndex) takeNodes() (records []*wire.Node) {
 const shardsInBlock = 256
 
 type shardIndex struct {
-	shards   []*[shardsInBlock]Shard
-	lastID   ShardID
-	free     []ShardID
-	shardIDs map[string]ShardID
-	touched  []ShardID
+	shards  []*[shardsInBlock]Shard
+	lastID  ShardID
+	free    []ShardID
+	names   *names
+	touched []ShardID
+
+	prefetched int // Never read. Without it the compiler would drop what prefetch does.
 }
 
 // ShardIDs yields the id of every shard.
@@ -90,17 +92,15 @@ func (x *shardIndex) ShardIDs(yield func(ShardID) bool) {
 // Shard is good until the next command. The shard with id zero is vacant and has no candidates.
 func (x *shardIndex) Shard(id ShardID) *Shard { return &x.shards[id/shardsInBlock][id%shardsInBlock] }
 
-func (x *shardIndex) ShardNamed(name string) ShardID { return x.shardIDs[name] }
-
 // LastShard is the highest id that a shard has had.
 func (x *shardIndex) LastShard() ShardID { return x.lastID }
 
 func (x *shardIndex) addShard(name string) ShardID {
-	id := x.shardIDs[name]
+	id := x.ShardNamed(name)
 	if id == 0 {
 		id = x.freeID()
 		x.Shard(id).Name = name
-		x.shardIDs[name] = id
+		x.names.add(name, id)
 	}
 	return id
 }
@@ -136,6 +136,6 @@ func (x *shardIndex) touch(id ShardID) *Shard {
 
 func (x *shardIndex) removeShard(id ShardID) {
 	x.free = append(x.free, id)
-	delete(x.shardIDs, x.Shard(id).Name)
+	x.names.remove(x.Shard(id).Name, id)
 	*x.Shard(id) = Shard{}
 }

@@ -126,7 +126,7 @@ func (i *Interim) renewsFor(c *pb.Call) *Node {
 }
 
 func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
-	doubtful := func(token uint64) bool { return !i.live(n, i.table.tokens[Token(token)], Token(token)) }
+	doubtful := func(token uint64) bool { return !i.live(n, i.table.tokens.shard(Token(token)), Token(token)) }
 	switch {
 	case r.Complete != nil, slices.ContainsFunc(r.Tokens, doubtful):
 		return nil
@@ -137,7 +137,7 @@ func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 }
 
 func (i *Interim) renewByName(n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {
-	doubtful := func(l *pb.RenewRequest_Held) bool { return !i.live(n, i.table.shardIDs[l.Shard], Token(l.Token)) }
+	doubtful := func(l *pb.RenewRequest_Held) bool { return !i.live(n, i.table.ShardNamed(l.Shard), Token(l.Token)) }
 	if slices.ContainsFunc(leases, doubtful) {
 		return nil
 	}

@@ -25,7 +25,7 @@ func (t *Table) roomForNode(name string) *pb.Refusal {
 }
 
 func (t *Table) roomForShards(added int) *pb.Refusal {
-	excess := len(t.shardIDs) + added - t.limits.shards
+	excess := t.names.count + added - t.limits.shards
 	// An unused shard stays until TakeChanges, which servers call at different points in the log. It must not count.
 	for i := 0; excess > 0 && i < len(t.touched); i++ {
 		if t.Shard(t.touched[i]).unused() {
@@ -41,12 +41,16 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 // roomForCandidacies always has room for those that the node has already.
 func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
 	var added, shards int
-	for _, c := range candidacies {
-		switch s := t.Shard(t.shardIDs[c.Shard]); {
+	names := make([]string, len(candidacies))
+	for i, c := range candidacies {
+		names[i] = c.Shard
+	}
+	for _, id := range t.ShardsNamed(names) {
+		switch s := t.Shard(id); {
 		case s.Candidate(n.ID) != nil:
 			continue
 		case len(s.Candidates) >= maxCandidates:
-			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", c.Shard, maxCandidates)
+			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", s.Name, maxCandidates)
 		case s.unused():
 			shards++
 		}

@@ -197,7 +197,7 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 		if o.ending[Token(token)] > 0 {
 			return nil
 		}
-		if !o.Shard(o.tokens[Token(token)]).renew(now, n, Token(token)) {
+		if !o.Shard(o.tokens.shard(Token(token))).renew(now, n, Token(token)) {
 			stale = append(stale, token)
 		}
 	}
@@ -239,7 +239,7 @@ func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewReques
 		if o.ending[Token(l.Token)] > 0 {
 			return nil
 		}
-		if !o.Shard(o.shardIDs[l.Shard]).renew(now, n, Token(l.Token)) {
+		if !o.Shard(o.ShardNamed(l.Shard)).renew(now, n, Token(l.Token)) {
 			stale = append(stale, l.Shard)
 		}
 	}
@@ -258,7 +258,7 @@ func (s *Shard) renew(now mono.Instant, n *Node, token Token) bool {
 // Grantable reports whether the acquire would be granted as things stand. If so it may be proposed
 // without a ReadIndex, since the log will judge it again.
 func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
-	s := o.Shard(o.shardIDs[r.Shard])
+	s := o.Shard(o.ShardNamed(r.Shard))
 	n, _ := o.hear(now, r.Node, r.Incarnation)
 	return n != nil && s.Token == 0 && o.refuseAcquire(n, s, r) == nil
 }
@@ -266,7 +266,7 @@ func (o *Office) Grantable(now mono.Instant, r *pb.AcquireRequest) bool {
 // Acquire answers an acquire that is not Grantable: a renewal if the node holds the shard, and
 // otherwise a refusal. It returns nil if the call must wait for a proposal.
 func (o *Office) Acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
-	s := o.Shard(o.shardIDs[r.Shard])
+	s := o.Shard(o.ShardNamed(r.Shard))
 	n, refusal := o.hear(now, r.Node, r.Incarnation)
 	if n == nil || o.ending[s.Token] > 0 {
 		return refused(refusal)
@@ -287,8 +287,7 @@ func (o *Office) Narrow(now mono.Instant, r *pb.AcceptRequest, permitted func(Sh
 	o.hear(now, r.Node, r.Incarnation) // If that proposes to clear the node, that goes ahead of the accept.
 	narrowed := &pb.AcceptRequest{Node: r.Node, Incarnation: r.Incarnation, Ttl: r.Ttl, RequestId: r.RequestId, Shards: slices.Clone(r.Shards)}
 	n := o.NodeNamed(r.Node)
-	for i, name := range r.Shards {
-		id := o.shardIDs[name]
+	for i, id := range o.ShardsNamed(r.Shards) {
 		if s := o.Shard(id); n == nil || !s.wonBy(n, r) && (s.Token != 0 || !permitted(id, n.ID)) {
 			narrowed.Shards[i] = ""
 		}

@@ -21,7 +21,7 @@ import (
 func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 	n := t.NodeNamed(m.Node)
 	for _, token := range m.Tokens {
-		id := t.tokens[Token(token)]
+		id := t.tokens.shard(Token(token))
 		if id == 0 || t.Shard(id).revoked {
 			continue
 		}

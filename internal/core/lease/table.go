@@ -112,7 +112,7 @@ type Table struct {
 
 	nodeIndex
 	shardIndex
-	tokens map[Token]ShardID
+	tokens liveTokens
 
 	candidacies int
 	revoked     int // Of the leases.
@@ -157,8 +157,8 @@ func NewTable(head *wire.Head) *Table {
 		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
 		restored:   restorationOf(head),
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
-		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, shardIDs: map[string]ShardID{}},
-		tokens:     map[Token]ShardID{},
+		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
+		tokens:     newLiveTokens(),
 		limits:     limits{maxNodes, maxShards, maxCandidacies},
 	}
 }
@@ -172,7 +172,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 		return true
 	}
 	n := t.NodeNamed(record.Holder)
-	if n == nil || s.Token != 0 || t.tokens[Token(record.Token)] != 0 {
+	if n == nil || s.Token != 0 || t.tokens.shard(Token(record.Token)) != 0 {
 		return false
 	}
 	t.hold(id, n, Token(record.Token))
@@ -193,7 +193,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 }
 
 func (t *Table) Revision() uint64 { return uint64(t.revision) }
-func (t *Table) Leases() int      { return len(t.tokens) }
+func (t *Table) Leases() int      { return t.tokens.count }
 
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
@@ -205,7 +205,7 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 
 // Lease describes a shard to a caller.
 func (t *Table) Lease(shard string) *pb.Lease {
-	record := t.record(t.Shard(t.shardIDs[shard]))
+	record := t.record(t.Shard(t.ShardNamed(shard)))
 	record.Name = shard
 	return Describe(record)
 }
@@ -221,7 +221,7 @@ func Describe(s *wire.Shard) *pb.Lease {
 
 // Check refuses every token but the shard's live one.
 func (t *Table) Check(shard string, token Token) *pb.Refusal {
-	if s := t.Shard(t.shardIDs[shard]); token == 0 || s.Token != token || s.revoked {
+	if s := t.Shard(t.ShardNamed(shard)); token == 0 || s.Token != token || s.revoked {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "%d is not the live token of shard %s", token, shard)
 	}
 	return nil
@@ -255,7 +255,7 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if s := t.Shard(t.shardIDs[c.GetShard()]); s.Token != Token(c.GetToken()) || !s.heldBy(n) {
+	if s := t.Shard(t.ShardNamed(c.GetShard())); s.Token != Token(c.GetToken()) || !s.heldBy(n) {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "node %s does not hold shard %s under token %d", n.Name, c.GetShard(), c.GetToken())
 	}
 	return nil

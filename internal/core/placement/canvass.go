@@ -118,11 +118,11 @@ func (c *Chooser) endGatherings(now mono.Instant) {
 
 // Bid takes a node's answers to canvasses, and its refusals of invitations.
 func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid) {
-	shards := make([]lease.ShardID, len(bids))
+	names := make([]string, len(bids))
 	for i, answer := range bids {
-		shards[i] = c.office.ShardNamed(answer.Shard)
+		names[i] = answer.Shard
 	}
-	for i, v := range c.bidFor(shards, n.ID) {
+	for i, v := range c.bidFor(c.office.ShardsNamed(names), n.ID) {
 		answer := bids[i]
 		b := v.bid(n.ID)
 		if b == nil || !answer.Decline && b.stage != asked {

@@ -1,0 +1,58 @@
+package lease
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tenure/internal/core/wire"
+)
+
+func TestShardsAreFoundByNameAsTheyComeAndGo(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	rng := rand.New(rand.NewPCG(1, 1))
+	want := map[string]ShardID{}
+	all := make([]string, 5000)
+	for i := range all {
+		all[i] = fmt.Sprint("shard-", i)
+	}
+	for round := range 40 {
+		for range 1 + round*50 {
+			name := all[rng.IntN(len(all))]
+			if id := want[name]; id != 0 {
+				table.touch(id) // It is unused, so this removes it.
+				table.TakeChanges()
+				delete(want, name)
+			} else {
+				want[name] = table.addShard(name)
+			}
+		}
+		for i, id := range table.ShardsNamed(all) {
+			if name := all[i]; id != want[name] || table.ShardNamed(name) != id {
+				t.Fatalf("%s is shard %d, but is found as %d and as %d", name, want[name], id, table.ShardNamed(name))
+			}
+		}
+		if table.names.count != len(want) {
+			t.Fatalf("%d shards are counted as %d", len(want), table.names.count)
+		}
+	}
+}
+
+func TestNamesWithOneHashAreToldApart(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	byHash := map[uint32]string{}
+	var first, second string
+	for i := 0; first == ""; i++ {
+		second = fmt.Sprint("shard-", i)
+		first = byHash[table.names.hash(second)]
+		byHash[table.names.hash(second)] = second
+	}
+	a := table.addShard(first)
+	if got := table.ShardsNamed([]string{first, second}); got[0] != a || got[1] != 0 {
+		t.Fatalf("with only shard %d there, the two names find %v", a, got)
+	}
+	b := table.addShard(second)
+	if got := table.ShardsNamed([]string{first, second}); got[0] != a || got[1] != b || a == b {
+		t.Fatalf("the two names are of shards %d and %d, and find %v", a, b, got)
+	}
+}

@@ -239,6 +239,7 @@ func (h *host) takeIn() (more bool) {
 func (h *host) tick(stoppingSince mono.Instant) {
 	now := h.now()
 	h.replica.Downloading(h.download.progress())
+	h.links.TakePulses(h.replica.Pulsed)
 	h.replica.Tick(now)
 	h.sessions.credit.Store(h.replica.Credit())
 	if now.Sub(h.publishedAt) >= publishEvery {

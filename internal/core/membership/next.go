@@ -31,6 +31,8 @@ type Health struct {
 	Spare *pb.Server
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
+	// The voters, old and new, with which it has no link that works both ways.
+	CutFrom []*pb.Server
 }
 
 func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
@@ -38,6 +40,11 @@ func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
 // MayVote reports whether a learner has kept up for long enough to be counted on.
 func (h Health) MayVote(now mono.Instant) bool {
 	return h.KeepingUp() && now.Sub(h.KeepingUpSince) >= max(ProbationTime, 2*h.MaxLag)
+}
+
+// Reaches reports whether a server has links to a majority of every set, and so could lead them.
+func (h Health) Reaches(sets ...[]*pb.Server) bool {
+	return Margin(func(id uint64) bool { return !contains(h.CutFrom, id) }, sets...) >= 0
 }
 
 // Next returns the step that the leader should propose now, or nil. If instead it reports handOver,
@@ -74,9 +81,10 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 }
 
 // mayEnter is the health check before the point of no return. The joint configuration commits on the
-// old majority alone, and if the new one is not there, nothing ever commits again.
+// old majority alone, and if the new one is not there, nothing ever commits again. That the leader
+// reaches the newcomers is not enough, since they will have to do without it.
 func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
-	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) }
+	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !health(s.Id).Reaches(from, to) }
 	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
 	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from, to) >= 0
 }

@@ -35,9 +35,9 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if known := r.peers.Known(); r.life.Ended() || known == nil || e.ClusterId != known.ClusterId || e.From == r.env.ID || e.From == raft.None {
 		return
 	}
-	p, restarted := r.peers.Hear(e, r.raft.Role().Leader)
-	if restarted && r.election != nil {
-		r.election.PeerRestarted()
+	p, restarted := r.peers.Hear(e)
+	if restarted {
+		r.life.PeerRestarted()
 	}
 	if e.Gossip != nil {
 		r.hearGossip(p, e)
@@ -65,7 +65,8 @@ func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
 	if r.life.Ended() || r.life.Stage() == pb.Description_RETIRED {
 		r.standDown()
 	} else if r.life.Member() {
-		r.election.HearClaim(p)
+		r.election.Hear(e.Gossip)
+		r.reconsider = true
 	}
 }
 
@@ -83,12 +84,12 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 		r.standDown()
 		return
 	}
-	if !r.life.Screen(m) || !r.raft.Takes(m) || r.election.Ignores(m) {
+	if !r.life.Screen(m) || !r.raft.Takes(m) {
 		return
 	}
 	r.life.NoteSynced(m)
 	r.raft.Step(m)
-	if fromLeader := r.election.Heard(m); fromLeader {
+	if r.raft.FromLeader(m) {
 		r.state.Served()
 	}
 }
@@ -105,10 +106,11 @@ func (r *Replica) standDown() {
 func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 	r.env.Now = now
 	r.peers.HungUp(id)
-	if r.life.Member() {
-		r.election.Lose(id)
-	}
+	r.reconsider = true
 }
+
+// Pulsed notes that a server's links have given a sign of life. The host tells of it before each Tick.
+func (r *Replica) Pulsed(id uint64) { r.peers.Pulsed(id) }
 
 // Unreachable notes that entries for a server were dropped.
 func (r *Replica) Unreachable(id uint64) {

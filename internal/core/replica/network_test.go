@@ -36,6 +36,7 @@ type part struct {
 // A rule applies its verb to the parts that pass its FILTER, which is any of:
 //
 //	from=SERVER,... to=SERVER,... kind=KIND,...
+//	kind=candidacy  in drop: the sender's word that it could be elected, and the pre-votes that it is given
 //	entry=STEP    appends that carry that configuration entry
 //	over=BYTES    Raft messages larger than that
 //	after=STEP    appends that carry a later entry
@@ -133,6 +134,9 @@ func (s *script) noteSteps(entries []*raftpb.Entry) {
 
 func (s *script) passes(p part) bool {
 	for _, r := range s.rules {
+		if r.options["kind"] == "candidacy" && p.kind == "gossip" {
+			s.bar(r, p)
+		}
 		if !s.matches(r, p) {
 			continue
 		}
@@ -152,6 +156,21 @@ func (s *script) passes(p part) bool {
 		}
 	}
 	return true
+}
+
+// bar keeps servers from being elected, and leaves the rest of the gossip as it is.
+func (s *script) bar(r *rule, p part) {
+	if r.until != 0 && s.Now() >= r.until {
+		return
+	}
+	barred, g := strings.Split(r.options["from"], ","), proto.CloneOf(p.envelope.Gossip)
+	if slices.Contains(barred, p.from.Name) && g.Claim == wire.Gossip_ELECTABLE {
+		g.Claim = wire.Gossip_CLAIM_UNSPECIFIED
+	}
+	if slices.Contains(barred, p.to.Name) {
+		g.PreVote = 0
+	}
+	p.envelope.Gossip = g
 }
 
 func (s *script) matches(r *rule, p part) bool {

@@ -10,7 +10,7 @@
 //	applier     the state in memory, and its way to the store
 //	latency     how slow each server's disk is
 //	lifecycle   may this disk take part, and whom may it vote for?
-//	election    when to campaign
+//	election    whom to back, and when to campaign
 //	requests    open calls: admit, forward, and answer exactly once
 //	leader      one term as leader: ReadIndex batches, proposals, reshapes and transfers
 //
@@ -56,10 +56,12 @@ type Replica struct {
 	// Nil until a state is installed, and at a server that has started retired.
 	raft     *consensus.Node
 	state    *applier.Applier
-	election *election.Timer
+	election *election.Elector
 
 	lead    *leader.Term // Nil unless Raft calls this server leader.
 	leaders leaderCount
+	// Something that bears on the election has happened since it was last decided.
+	reconsider bool
 }
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
@@ -75,14 +77,14 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.raft = consensus.Start(env, r.peers, disk.Log, disk.State.Applied, opts.LogCache)
 		r.state = applier.New(env, disk.State)
 	}
-	r.life = lifecycle.New(env, r.peers, r.raft, r.state, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: opts.Strict, Trust: disk.Trust})
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: opts.Strict, Trust: disk.Trust})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
 	if r.raft != nil {
-		r.election = election.New(env, r.peers, r.raft, r.life, r.disks, timeout)
+		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
 	}
 	r.post = &leader.Post{
-		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Requests: r.requests,
+		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
 		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger,
 	}
 	return r
@@ -106,21 +108,19 @@ func (r *Replica) Tick(now mono.Instant) {
 	}
 	gossipDue := r.peers.Tick(r.life.Stage() == pb.Description_RETIRED)
 	if gossipDue && r.life.Member() {
-		r.election.RepeatBallots()
+		r.election.Tick()
 	}
 	r.life.Tick()
 }
 
 func (r *Replica) tickRaft(gap time.Duration) {
-	r.disks.Tick(gap)
-	steppedDown := r.election.Tick(gap)
+	r.disks.Tick(gap, r.lead.Wait())
+	r.reconsider = true
 	if !r.life.Member() {
 		r.life.Verify()
 	}
-	if r.lead != nil && !steppedDown {
-		r.raft.Tick()
-	}
 	if r.stillLeads() {
+		r.raft.Tick()
 		r.lead.Tick()
 	}
 }
@@ -157,8 +157,17 @@ func (r *Replica) flushRaft() {
 			r.raft.UseCommitHint(r.peers.Hint())
 		}
 		r.life.CheckCaughtUp(r.lead.InOffice())
+		r.elect()
 	}
 	r.env.Out.More = r.state.Tired()
+}
+
+// elect comes last, when the log in memory is the one that Raft has.
+func (r *Replica) elect() {
+	if r.reconsider && r.life.Member() && !r.raft.HasReady() {
+		r.reconsider = false
+		r.election.Decide(r.lead.Wait())
+	}
 }
 
 func (r *Replica) flushLeader() {
@@ -194,7 +203,8 @@ func (r *Replica) observeRole() {
 	if role == was {
 		return
 	}
-	r.election.RoleChanged(was)
+	r.reconsider = true
+	r.peers.GossipNow()
 	var unserved []*requests.Call
 	if r.lead != nil {
 		unserved = r.lead.End()
@@ -207,7 +217,7 @@ func (r *Replica) observeRole() {
 	}
 	if role.Leader != raft.None {
 		r.post.Led(role.Leader)
-		r.leaders.note(role.Term)
+		r.leaders.note(role)
 		r.requests.Reroute()
 	}
 }
@@ -247,9 +257,6 @@ func (r *Replica) reconfigure(before *pb.Configuration) {
 	}
 	r.raft.Reconfigure(before, config)
 	r.life.Learn(config)
-	if leader := r.raft.Role().Leader; before.Server(leader) != nil && r.peers.Known().Server(leader) == nil {
-		r.election.Lose(leader) // It was elected just in time to commit its own removal.
-	}
 	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
 }
 

@@ -99,6 +99,12 @@ func (s *script) play(c command) {
 		for _, change := range s.Changes() {
 			s.say("%s", describeChange(change))
 		}
+	case "unready": // What `cluster status` says of each server that is not ready.
+		for _, p := range s.Leader().Status().Cluster.Progress {
+			if !p.Ready {
+				s.say("%s: %s", p.Name, p.Reason)
+			}
+		}
 	case "downloads":
 		for line := range strings.Lines(s.trace.String()) {
 			if words := strings.Fields(line); strings.Contains(line, "fetches a snapshot") {
@@ -157,6 +163,8 @@ func (s *script) befall(server *world.Server, c command) {
 		server.SlowSyncs(world.Range{Min: by, Max: by})
 	case "throttle": // runs=DURATION frozen=DURATION
 		server.Throttle(s.duration(c.options["runs"]), s.duration(c.options["frozen"]))
+	case "busy": // for=DURATION: its loop takes one turn of that length, and its links run on.
+		server.Busy(s.duration(c.options["for"]))
 	case "free":
 		server.Free()
 	case "wipe":

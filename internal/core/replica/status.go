@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/timing"
 )
 
@@ -32,13 +33,16 @@ type Counts struct {
 	Ahead   uint64 // Calls refused for having seen a revision that the cluster lacks.
 }
 
-type leaderCount struct{ terms, lastTerm uint64 }
+type leaderCount struct {
+	terms uint64
+	last  consensus.Role // The last that had a leader.
+}
 
-func (c *leaderCount) note(term uint64) {
-	if term != c.lastTerm {
-		c.lastTerm = term
+func (c *leaderCount) note(role consensus.Role) {
+	if role.Term != c.last.Term {
 		c.terms++
 	}
+	c.last = role
 }
 
 // InOffice returns the term in which this server is serving as leader, or zero.
@@ -85,11 +89,11 @@ func (r *Replica) describe() *pb.Description {
 
 func (r *Replica) view() *pb.View {
 	view := &pb.View{
-		Configuration: r.peers.Known(), Server: r.env.ID, Leader: r.life.Leader(), Term: r.leaders.lastTerm,
+		Configuration: r.peers.Known(), Server: r.env.ID, Leader: r.life.Leader(), Term: r.leaders.last.Term,
 		Serving: r.life.Applying() && !r.disks.Stopping(),
 	}
-	if view.Leader == raft.None && r.election != nil {
-		view.Leader = r.election.LastLeader()
+	if view.Leader == raft.None {
+		view.Leader = r.leaders.last.Leader
 	}
 	for _, s := range r.peers.Known().GetServers() {
 		if r.peers.Get(s.Id).Heard && !r.peers.Live(s.Id) {

@@ -13,6 +13,8 @@ const (
 	Tick = 5 * time.Millisecond
 	// RaftHeartbeat is how often a leader tells its followers that it is there.
 	RaftHeartbeat = 3 * Tick
+	// Pulse is how often a server's links say that its process runs, whatever its loop is doing.
+	Pulse = 20 * time.Millisecond
 	// Gossip is how often every server tells every other how it stands.
 	Gossip = 50 * time.Millisecond
 	// IdleReadIndex is how often a leader with nothing to confirm confirms its majority all the same.
@@ -23,12 +25,10 @@ const (
 const (
 	// ElectionTimeout is the default for how long a leader may be silent; see journal/elections.md.
 	ElectionTimeout = 100 * time.Millisecond
-	// MaxStretchAtOnce is how many times as long one hiccup can make that.
-	MaxStretchAtOnce = 5
 	// QuorumGrace is how much longer a leader waits for a majority than its followers do for it. They are the
 	// better judges, and it need step down only if they hear it and it does not hear them.
 	QuorumGrace = 250 * time.Millisecond
-	// Stall is how long a leader's disk may keep it waiting, if others' would not.
+	// Stall is how long a leader or candidate may finish nothing, beyond what the disks of a majority explain.
 	Stall = 500 * time.Millisecond
 	// Live is the least time for which a silent server counts as there.
 	Live = 500 * time.Millisecond

@@ -7,9 +7,10 @@ import (
 
 func TestTheDurationsFitTogether(t *testing.T) {
 	const (
-		stretched = MaxStretchAtOnce * ElectionTimeout
-		// The last of seven voters' turns, and then a pre-vote, a vote and an entry between nearby zones.
-		election = 7*ElectionTimeout/10 + 100*time.Millisecond
+		// The limits on silence and on idleness, once a successor has done no better.
+		silent, idle = 2 * ElectionTimeout, 2 * Stall
+		// Three crossings of gossip, a vote and an entry between nearby zones.
+		election = 150 * time.Millisecond
 		// For the network and the queues on a call's way in and out.
 		travel = 250 * time.Millisecond
 	)
@@ -20,13 +21,14 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{"a refused call can be sent again within the promise", CallTimeout + MinRetryHint + RetrySpread + travel, Promise},
 		{"a unary call is refused within the promise, whatever the loop does", CallTimeout + LoopGrace, Promise},
 		{"a client gives a server the time to refuse", Promise + travel, ClientAttempt},
-		{"a call outlasts the loss of a leader, just after a hiccup", stretched + election, CallTimeout},
-		{"a call outlasts a leader that has gone deaf", stretched + QuorumGrace + election, CallTimeout},
-		{"a call outlasts a stalled leader that cannot hand over", Stall*3/2 + stretched + election, CallTimeout},
+		{"a call outlasts the loss of a leader, just after another", silent + election, CallTimeout},
+		{"a call outlasts a leader that has gone deaf", silent + Gossip + 2*QuorumGrace + election, CallTimeout},
+		{"a call outlasts a leader that gets nothing done", Gossip + idle + election, CallTimeout},
 		{"a call outlasts a transfer that fails, and the next", Stall + ElectionTimeout + TransferBackoff + TransferDrain + election, CallTimeout},
 		{"a call outlasts a power cut, and a server that is waited for in vain", RestartGrace + Live + election, CallTimeout},
 
 		{"a leader is not deposed for a few lost heartbeats", 6 * RaftHeartbeat, ElectionTimeout},
+		{"a busy leader is not deposed for a few late pulses", 5 * Pulse, ElectionTimeout},
 		{"a server stays in touch from one round of gossip to the next", Gossip * 3 / 2, ElectionTimeout},
 		{"a restarted server is answered in spite of some lost gossip", 8 * Gossip, RestartGrace},
 		{"what a server says of its disk is fresh enough to compare", 8 * Gossip, Stall},

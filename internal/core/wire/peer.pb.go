@@ -22,29 +22,34 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What it claims to be, if anything, and how long a write would wait for disks if it led.
+// What it claims to be, if anything.
 type Gossip_Claim int32
 
 const (
 	Gossip_CLAIM_UNSPECIFIED Gossip_Claim = 0
-	Gossip_PRE_CANDIDATE     Gossip_Claim = 1
-	Gossip_CANDIDATE         Gossip_Claim = 2
-	Gossip_LEADER            Gossip_Claim = 3
+	// It is content with a leader.
+	Gossip_FOLLOWER Gossip_Claim = 1
+	// It is in touch with a majority that could vote for it.
+	Gossip_ELECTABLE Gossip_Claim = 2
+	Gossip_CANDIDATE Gossip_Claim = 3
+	Gossip_LEADER    Gossip_Claim = 4
 )
 
 // Enum value maps for Gossip_Claim.
 var (
 	Gossip_Claim_name = map[int32]string{
 		0: "CLAIM_UNSPECIFIED",
-		1: "PRE_CANDIDATE",
-		2: "CANDIDATE",
-		3: "LEADER",
+		1: "FOLLOWER",
+		2: "ELECTABLE",
+		3: "CANDIDATE",
+		4: "LEADER",
 	}
 	Gossip_Claim_value = map[string]int32{
 		"CLAIM_UNSPECIFIED": 0,
-		"PRE_CANDIDATE":     1,
-		"CANDIDATE":         2,
-		"LEADER":            3,
+		"FOLLOWER":          1,
+		"ELECTABLE":         2,
+		"CANDIDATE":         3,
+		"LEADER":            4,
 	}
 )
 
@@ -244,29 +249,29 @@ type Gossip struct {
 	// What the receiver's disk has held, as of hearing from its replica heard_boot.
 	Yours     *HighWater `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
-	// The sender has lately heard from the receiver.
-	Hears bool `protobuf:"varint,17,opt,name=hears,proto3" json:"hears,omitempty"`
+	// The servers that the sender has lately heard from.
+	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// How long its disk keeps it waiting at present, and how long a sync usually takes.
 	DelayNanos int64 `protobuf:"varint,18,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
 	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
-	// A write to its log has taken far longer than is usual for it.
-	Stuck bool `protobuf:"varint,20,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// If it runs in slices, how long it is frozen between them.
+	PauseNanos int64 `protobuf:"varint,41,opt,name=pause_nanos,json=pauseNanos,proto3" json:"pause_nanos,omitempty"`
 	// Where it stands in Raft, synced or not.
 	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
-	Vote   uint64   `protobuf:"fixed64,22,opt,name=vote,proto3" json:"vote,omitempty"`
-	Leader uint64   `protobuf:"fixed64,23,opt,name=leader,proto3" json:"leader,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
-	// It would leave that leader, if a majority did.
-	Restless bool `protobuf:"varint,33,opt,name=restless,proto3" json:"restless,omitempty"`
-	// It would not vote for the receiver.
+	// Its disk would not let it vote for the receiver, even if that had the longer log.
 	Refuses bool `protobuf:"varint,25,opt,name=refuses,proto3" json:"refuses,omitempty"`
 	// It has restarted, and not yet caught up with a leader.
 	Recovering bool `protobuf:"varint,32,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
-	OutOfReach  bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
-	Claim       Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
-	CommitNanos int64        `protobuf:"varint,28,opt,name=commit_nanos,json=commitNanos,proto3" json:"commit_nanos,omitempty"`
-	// The rest comes only from a leader. How long a write usually takes under it:
+	OutOfReach bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
+	Claim      Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
+	// The term in which it would vote for the receiver, if that is the server that it backs.
+	PreVote uint64 `protobuf:"varint,42,opt,name=pre_vote,json=preVote,proto3" json:"pre_vote,omitempty"`
+	// The order in which servers are backed, the lowest first. One that has never been accused is left out.
+	Turns map[uint64]uint64 `protobuf:"bytes,43,rep,name=turns,proto3" json:"turns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The rest comes only from a leader. How long its oldest work has waited, and how long a write usually takes:
+	WaitNanos        int64 `protobuf:"varint,44,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
 	// Its term, once it is in office.
 	LeaderTerm uint64 `protobuf:"varint,13,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
@@ -394,11 +399,11 @@ func (x *Gossip) GetHeardBoot() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetHears() bool {
+func (x *Gossip) GetHears() []uint64 {
 	if x != nil {
 		return x.Hears
 	}
-	return false
+	return nil
 }
 
 func (x *Gossip) GetDelayNanos() int64 {
@@ -415,11 +420,11 @@ func (x *Gossip) GetSyncNanos() int64 {
 	return 0
 }
 
-func (x *Gossip) GetStuck() bool {
+func (x *Gossip) GetPauseNanos() int64 {
 	if x != nil {
-		return x.Stuck
+		return x.PauseNanos
 	}
-	return false
+	return 0
 }
 
 func (x *Gossip) GetTerm() uint64 {
@@ -429,32 +434,11 @@ func (x *Gossip) GetTerm() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetVote() uint64 {
-	if x != nil {
-		return x.Vote
-	}
-	return 0
-}
-
-func (x *Gossip) GetLeader() uint64 {
-	if x != nil {
-		return x.Leader
-	}
-	return 0
-}
-
 func (x *Gossip) GetLogEnd() *EntryID {
 	if x != nil {
 		return x.LogEnd
 	}
 	return nil
-}
-
-func (x *Gossip) GetRestless() bool {
-	if x != nil {
-		return x.Restless
-	}
-	return false
 }
 
 func (x *Gossip) GetRefuses() bool {
@@ -485,9 +469,23 @@ func (x *Gossip) GetClaim() Gossip_Claim {
 	return Gossip_CLAIM_UNSPECIFIED
 }
 
-func (x *Gossip) GetCommitNanos() int64 {
+func (x *Gossip) GetPreVote() uint64 {
 	if x != nil {
-		return x.CommitNanos
+		return x.PreVote
+	}
+	return 0
+}
+
+func (x *Gossip) GetTurns() map[uint64]uint64 {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
+func (x *Gossip) GetWaitNanos() int64 {
+	if x != nil {
+		return x.WaitNanos
 	}
 	return 0
 }
@@ -843,7 +841,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xc1\t\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xb9\n" +
+	"\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -859,38 +858,44 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x14\n" +
-	"\x05hears\x18\x11 \x01(\bR\x05hears\x12\x1f\n" +
+	"\x05hears\x18( \x03(\x06R\x05hears\x12\x1f\n" +
 	"\vdelay_nanos\x18\x12 \x01(\x03R\n" +
 	"delayNanos\x12\x1d\n" +
 	"\n" +
-	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x14\n" +
-	"\x05stuck\x18\x14 \x01(\bR\x05stuck\x12\x12\n" +
-	"\x04term\x18\x15 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04vote\x18\x16 \x01(\x06R\x04vote\x12\x16\n" +
-	"\x06leader\x18\x17 \x01(\x06R\x06leader\x12-\n" +
-	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x1a\n" +
-	"\brestless\x18! \x01(\bR\brestless\x12\x18\n" +
+	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x1f\n" +
+	"\vpause_nanos\x18) \x01(\x03R\n" +
+	"pauseNanos\x12\x12\n" +
+	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
+	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1e\n" +
 	"\n" +
 	"recovering\x18  \x01(\bR\n" +
 	"recovering\x12 \n" +
 	"\fout_of_reach\x18\x1a \x01(\bR\n" +
 	"outOfReach\x12/\n" +
-	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12!\n" +
-	"\fcommit_nanos\x18\x1c \x01(\x03R\vcommitNanos\x12,\n" +
+	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
+	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
+	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12\x1d\n" +
+	"\n" +
+	"wait_nanos\x18, \x01(\x03R\twaitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12.\n" +
 	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +
 	"\avouches\x18\x1e \x01(\bR\avouches\x12\x18\n" +
-	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\"L\n" +
-	"\x05Claim\x12\x15\n" +
-	"\x11CLAIM_UNSPECIFIED\x10\x00\x12\x11\n" +
-	"\rPRE_CANDIDATE\x10\x01\x12\r\n" +
-	"\tCANDIDATE\x10\x02\x12\n" +
+	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x1a8\n" +
 	"\n" +
-	"\x06LEADER\x10\x03J\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11\"\x92\x01\n" +
+	"TurnsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"V\n" +
+	"\x05Claim\x12\x15\n" +
+	"\x11CLAIM_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bFOLLOWER\x10\x01\x12\r\n" +
+	"\tELECTABLE\x10\x02\x12\r\n" +
+	"\tCANDIDATE\x10\x03\x12\n" +
+	"\n" +
+	"\x06LEADER\x10\x04J\x04\b\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"\x92\x01\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
@@ -928,7 +933,7 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
@@ -937,39 +942,41 @@ var file_wire_peer_proto_goTypes = []any{
 	(*RelayedReply)(nil),      // 4: tenure.wire.RelayedReply
 	(*Greeting)(nil),          // 5: tenure.wire.Greeting
 	(*Welcome)(nil),           // 6: tenure.wire.Welcome
-	(*v1.Configuration)(nil),  // 7: tenure.v1.Configuration
-	(*EntryID)(nil),           // 8: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 9: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 10: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 11: tenure.v1.Download
-	(*v1.Call)(nil),           // 12: tenure.v1.Call
-	(*v1.Answer)(nil),         // 13: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 14: tenure.v1.Notice
-	(*v1.Description)(nil),    // 15: tenure.v1.Description
+	nil,                       // 7: tenure.wire.Gossip.TurnsEntry
+	(*v1.Configuration)(nil),  // 8: tenure.v1.Configuration
+	(*EntryID)(nil),           // 9: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 10: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 11: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 12: tenure.v1.Download
+	(*v1.Call)(nil),           // 13: tenure.v1.Call
+	(*v1.Answer)(nil),         // 14: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 15: tenure.v1.Notice
+	(*v1.Description)(nil),    // 16: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	3,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
 	4,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	7,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	8,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	9,  // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	10, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	8,  // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	11, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	10, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	8,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	8,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	9,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	10, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	11, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	9,  // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	12, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	11, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	9,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
 	0,  // 11: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	8,  // 12: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	12, // 13: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	13, // 14: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	14, // 15: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	15, // 16: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 12: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	9,  // 13: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	13, // 14: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	14, // 15: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	15, // 16: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	16, // 17: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -984,7 +991,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"tenure/internal/certs"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
+	"tenure/internal/punctual"
 )
 
 const (
@@ -127,16 +129,23 @@ func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {
 // pulse tells the sender that we are here, however long Deliver takes. It returns true if we have
 // ceased to be the server that was greeted. Any other ending is left for receive to find.
 func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (changed bool) {
-	tick := time.NewTicker(pulseEvery)
-	defer tick.Stop()
+	every := pulseEvery
+	if g.Lane == uint32(wire.Control) {
+		every = timing.Pulse
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	ticks := punctual.Tick(ctx, every)
 	for identityOf(l.opts.Describe()).answersTo(g) {
-		if err := writeOne(conn, pulseFrame, nil); err != nil {
-			return false
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-tick.C:
+		for range pulseEvery / every {
+			if _, err := conn.Write(encodedPulse); err != nil {
+				return false
+			}
+			select {
+			case <-ctx.Done():
+				return false
+			case <-ticks:
+			}
 		}
 	}
 	return true

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tenure/internal/core/wire"
@@ -16,7 +17,8 @@ const (
 	// would never let a slow link connect, and a longer one would leave a healed link waiting.
 	overtakeAfter = 400 * time.Millisecond
 
-	// A receiver pulses five times in the silence that makes a sender hang up.
+	// A receiver pulses five times in the silence that makes a sender hang up. On the Control lane it does so every
+	// timing.Pulse, since elections go by those.
 	pulseEvery = 200 * time.Millisecond
 	maxSilence = time.Second
 
@@ -24,11 +26,13 @@ const (
 	bufferBytes = 64 << 10
 )
 
-// A link is the sending end of one lane to one server. Apart from the queue, its goroutine owns it.
+// A link is the sending end of one lane to one server. Apart from the queue and pulsed, its goroutine owns it.
 type link struct {
 	route
 	links *Links
 	queue *queue
+	// A pulse has come since TakePulses last looked.
+	pulsed atomic.Bool
 
 	dialledAt    time.Time
 	lostReported int
@@ -105,7 +109,7 @@ func (k *link) carry(c *connection) error {
 	defer hangUp(nil)
 	context.AfterFunc(ctx, func() { c.socket.Close() }) // Also frees a write that is stuck.
 	k.links.running.Go(func() {
-		err := awaitSilence(c)
+		err := k.awaitSilence(c)
 		c.discardOnClose()
 		hangUp(err)
 	})
@@ -133,11 +137,14 @@ func (k *link) carry(c *connection) error {
 }
 
 // awaitSilence returns when the receiver's pulses stop.
-func awaitSilence(c *connection) error {
+func (k *link) awaitSilence(c *connection) error {
 	pulses := decoder{from: idleReader{c, maxSilence}, limit: 1}
 	for {
 		if _, _, err := pulses.next(); err != nil {
 			return err
+		}
+		if k.lane == wire.Control {
+			k.pulsed.Store(true)
 		}
 	}
 }

@@ -60,6 +60,13 @@ func writeOne(w io.Writer, k kind, m proto.Message) error {
 	return err
 }
 
+// encodedPulse is made once. A goroutine that allocates during a garbage collection may be made to help with it.
+var encodedPulse = func() []byte {
+	var whole bytes.Buffer
+	_ = writeOne(&whole, pulseFrame, nil) // A buffer takes anything.
+	return whole.Bytes()
+}()
+
 // A decoder reads no further than the frame that it returns.
 type decoder struct {
 	from  io.Reader

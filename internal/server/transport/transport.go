@@ -116,6 +116,18 @@ func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.E
 	k.queue.add(p)
 }
 
+// TakePulses names each server whose process has shown, since the last call, that it runs. No pulse waits for a loop,
+// at either end. The function must not call the Links.
+func (l *Links) TakePulses(pulsed func(id uint64)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, k := range l.outgoing {
+		if k.pulsed.Swap(false) {
+			pulsed(k.to)
+		}
+	}
+}
+
 func (l *Links) isIdle(k *link) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

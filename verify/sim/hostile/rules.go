@@ -48,11 +48,12 @@ type writer struct {
 }
 
 func (c *cluster) startWriting() (ok bool) {
+	c.Run(100 * ms)
 	if !c.RunUntil(world.Promptly, func() bool { return c.Leader() != nil }) {
 		return false
 	}
 	first := c.Leader()
-	first.Call(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "writer"}}}, func(a *pb.Answer) {
+	first.Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "writer", RequestId: 1}}}, func(a *pb.Answer) {
 		c.incarnation = a.GetRegister().GetIncarnation()
 		c.acquire(first)
 	})
@@ -61,7 +62,7 @@ func (c *cluster) startWriting() (ok bool) {
 	}
 	c.every(writeEvery, c.write)
 	c.every(10*time.Second, func() { c.acquire(c.door()) })
-	c.Run(200 * ms)
+	c.Run(writeEvery)
 	return true
 }
 

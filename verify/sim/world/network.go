@@ -169,6 +169,18 @@ func (w *World) meetStranger(m *Message) {
 	}
 }
 
+// pulse does what the links do all the time. It is simulated only while the loop is busy, since the loop's own
+// envelopes say as much otherwise.
+func (s *Server) pulse() {
+	for _, other := range s.w.Servers {
+		out, h, id := s.To(&other.Machine), other.host, s.ID()
+		if h == nil || other == s || !s.reaches(&other.Machine) || s.w.Chance(s.w.Loss+out.Loss) {
+			continue
+		}
+		h.after(s.w.Draw(s.w.Latency.plus(out.Delay)), func() { h.replica.Pulsed(id) })
+	}
+}
+
 // Disconnect tells one server that its connection from another has closed, as if that one had died.
 func (w *World) Disconnect(from, at *Server) {
 	if h, id := at.host, from.ID(); h != nil && !from.To(&at.Machine).Cut {
@@ -204,8 +216,9 @@ func (m *Message) String() string {
 	if g := e.Gossip; g != nil {
 		parts = append(parts, fmt.Sprintf("gossip %v config=%d stored=%d hint=%d leads=%d trimmed=%d removed=%t",
 			g.Stage, e.Config, g.Stored, g.CommitHint.GetIndex(), g.LeaderTerm, g.Trimmed, g.Removed))
-		parts = append(parts, fmt.Sprintf("term=%d vote=%x log=%d/%d claim=%v refuses=%t out-of-reach=%t delay=%v",
-			g.Term, g.Vote, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.Refuses, g.OutOfReach, time.Duration(g.DelayNanos)))
+		parts = append(parts, fmt.Sprintf("term=%d log=%d/%d claim=%v pre-vote=%d turns=%x hears=%x refuses=%t out-of-reach=%t delay=%v wait=%v",
+			g.Term, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.PreVote, g.Turns, g.Hears, g.Refuses, g.OutOfReach,
+			time.Duration(g.DelayNanos), time.Duration(g.WaitNanos)))
 	}
 	if e.Tail != nil {
 		parts = append(parts, "its tail")

@@ -8,6 +8,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -238,6 +239,17 @@ func (s *Server) Busy(lasts time.Duration) {
 	s.logf("is busy for %v", lasts)
 	s.paused, s.busyUntil = true, max(s.busyUntil, s.w.now+lasts)
 	s.w.After(lasts, s.wake)
+	var pulse func()
+	pulse = func() {
+		if s.w.now >= s.busyUntil {
+			return
+		}
+		if s.Up() && !s.held && !s.sliced {
+			s.pulse()
+		}
+		s.w.After(timing.Pulse, pulse)
+	}
+	pulse()
 }
 
 // SlowSyncs makes each of the server's syncs take that much longer, from now on.

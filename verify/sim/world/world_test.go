@@ -166,6 +166,7 @@ func TestARetiredServerRestartsAndTrimsItsLog(t *testing.T) {
 func TestAReshapeEndsThoughOnlyTheLeaderHearsItsFirstChoice(t *testing.T) {
 	s := newStory(t)
 	s.reshape("s4", "s5", "s6")
+	s.await("the point of no return", 5*time.Second, func() bool { return s.Phase() == Entering })
 	for _, other := range s.Servers {
 		if other != s.Leader() {
 			s.Cut(&s.Server("s4").Machine, &other.Machine)
@@ -177,10 +178,13 @@ func TestAReshapeEndsThoughOnlyTheLeaderHearsItsFirstChoice(t *testing.T) {
 func TestATransferThatFailsIsMadeToAnotherVoter(t *testing.T) {
 	s := newStory(t)
 	s.reshape("s4", "s5", "s6")
-	// Nobody gets the ballots of s4, the first choice, and the other newcomers do not stand unasked.
+	// Nobody gets the ballots of s4, the first choice, and the newcomers do not stand unasked.
 	s.Intercept = func(m *Message) Fate {
+		if m.From.Name >= "s4" && m.Envelope.Gossip.GetClaim() == wire.Gossip_ELECTABLE {
+			return Drop
+		}
 		for _, r := range m.Raft() {
-			if r.GetType() == raftpb.MsgVote && m.From.Name == "s4" || r.GetType() == raftpb.MsgPreVote && m.From.Name >= "s4" {
+			if r.GetType() == raftpb.MsgVote && m.From.Name == "s4" {
 				return Drop
 			}
 		}

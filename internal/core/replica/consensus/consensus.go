@@ -67,7 +67,7 @@ type Node struct {
 	applied   uint64
 	applyAcks []*raftpb.Message // Held back to pause applying.
 
-	ballots     []*raftpb.Message // Our requests for votes or pre-votes, once they may be sent.
+	ballots     []*raftpb.Message // Our requests for votes, once they may be sent.
 	binding     binding
 	readIndexes uint64 // How many we have begun in this term.
 	polls       polls
@@ -85,11 +85,11 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 	l := newMemoryLog(disk, applied, others.Applied())
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: env.ID, Storage: l, Applied: applied.Index, AsyncStorageWrites: true,
-		// Ticks only send heartbeats. Package election has the timeouts.
+		// Ticks only send heartbeats. Package election has the timeouts, and the pre-vote.
 		ElectionTick: math.MaxInt / 4, HeartbeatTick: int(timing.RaftHeartbeat / timing.Tick),
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: applyPageBytes,
 		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
-		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
+		CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		ReadOnlyOption: raft.ReadOnlySafe,
 		Logger:         &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
@@ -157,13 +157,7 @@ func (n *Node) Ready() (committed []*raftpb.Entry, confirmed []uint64) {
 			n.deliver(m)
 		}
 	}
-	for _, m := range write.GetResponses() {
-		if m.GetType() == raftpb.MsgPreVoteResp { // It promises nothing, so it need not wait for a disk.
-			n.deliver(m)
-		} else {
-			afterSync = append(afterSync, m)
-		}
-	}
+	afterSync = append(afterSync, write.GetResponses()...)
 	if rd.HardState != nil {
 		n.log.hard = rd.HardState
 	}
@@ -277,14 +271,15 @@ func (n *Node) ReportCommit() {
 	_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(n.role.Leader), To: new(n.env.ID), Term: new(n.role.Term)})
 }
 
-// Campaign begins with a pre-vote, which disturbs nobody. A learner's does nothing.
-func (n *Node) Campaign() {
-	n.ballots = nil
-	_ = n.raft.Campaign()
+// Campaign stands in a term, for which a majority has given its pre-vote in gossip. It does so as if a leader had
+// handed over, so that voters need not have forgotten theirs. It does nothing while a configuration is unapplied.
+func (n *Node) Campaign(term uint64) {
+	n.hearNobody(term-1, 0)
+	_ = n.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(n.env.ID), Term: new(term - 1)})
 }
 
-// RepeatBallots asks again for votes or pre-votes, and keeps those that have come.
+// RepeatBallots asks again for votes, and keeps those that have come.
 func (n *Node) RepeatBallots() { n.deliver(n.ballots...) }
 
-// ForgetLeader lets a follower vote. It is harmless when mistaken.
+// ForgetLeader is harmless when mistaken.
 func (n *Node) ForgetLeader() { _ = n.raft.ForgetLeader() }

@@ -43,8 +43,7 @@ func (n *Node) wellFormed(m *raftpb.Message) bool {
 		if len(m.Context) > 0 && pollIn(m) == 0 && !n.answersReadIndex(m) {
 			return false
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow, raftpb.MsgVote, raftpb.MsgVoteResp:
 	default:
 		return false
 	}
@@ -81,6 +80,15 @@ func (n *Node) Step(m *raftpb.Message) {
 	}
 }
 
+// FromLeader reports whether a message that Raft has been given came from the leader that we follow.
+func (n *Node) FromLeader(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgHeartbeat {
+		return false
+	}
+	status := n.Status()
+	return status.Lead == m.GetFrom() && status.GetTerm() == m.GetTerm()
+}
+
 func (n *Node) deliver(messages ...*raftpb.Message) {
 	for _, m := range messages {
 		switch m.GetTo() {
@@ -101,7 +109,7 @@ func (n *Node) send(m *raftpb.Message) {
 			return
 		}
 		lane = wire.Entries
-	case t == raftpb.MsgPreVote, t == raftpb.MsgVote && m.GetTerm() == n.role.Term:
+	case t == raftpb.MsgVote && m.GetTerm() == n.role.Term:
 		if !slices.Contains(n.ballots, m) {
 			n.ballots = append(n.ballots, m)
 		}

@@ -1,209 +1,374 @@
-// Package election decides an election's timing. The library's own timeouts are fixed, and drawn from a source that no
-// seed reaches. None of it bears on safety: Campaign and ForgetLeader may be called at any time.
+// Package election decides who should lead. None of it bears on safety: any server may campaign or step down at any
+// time, and what a restarted disk may vote for is settled in package lifecycle.
 //
-// There is one timer, and it measures silence. Nothing times an election, because no clock can tell a slow
-// one from a lost one. Instead gossip says who has voted for whom, and there are three rules:
+// A leader is judged by two questions, and never by a list of causes. Is it there? Is it getting anything done? Each
+// server answers them from one record of Health for each server, by four rules:
 //
-//   - a candidate stands for as long as a majority may still vote for it, and repeats its request;
-//   - the others defer to it meanwhile, as they would to a leader;
-//   - nobody defers to a leader or a candidate that is outclassed.
+//  1. It backs one server: a leader or candidate that it has not accused, or else the first in turn of those that a
+//     majority could elect. Its gossip gives that one its pre-vote.
+//  2. It campaigns when a majority backs it, and stands for as long as they can still vote for it.
+//  3. It accuses the server that it backs, if that falls silent or finishes nothing for too long. The accused goes
+//     last in turn, everywhere.
+//  4. When it accuses a server for the second time, it doubles both limits. A calm stretch halves them.
+//
+// Why an election ends: suppose that a majority stays up and connected, with delays that are bounded, and that
+// nothing commits. The one among them with the longest log could be elected, so each of them backs somebody, and every
+// moment is charged to the one that it backs. So accusations go on, they fall on the same servers again, and the limits
+// come to exceed the delays. From then on the ill fail their turns and go behind that server, which is first in turn for all
+// of the majority, and has time to be elected and to commit.
+//
+// This file is the decision, and knows nothing but its arguments. elector.go gathers those, and acts on the result.
 package election
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/replica/consensus"
-	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/latency"
-	"tenure/internal/core/replica/lifecycle"
-	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
-// A Timer says when this server campaigns, and when it steps down.
-type Timer struct {
-	env   *effects.Env
-	peers *peers.Table
-	raft  *consensus.Node
-	life  *lifecycle.Life
-	disks *latency.Gauge
-	// The time between two voters' campaigns: enough for a pre-vote between nearby zones.
-	turn time.Duration
+const (
+	nobody = 0
+	// The limits are halved after this many times the longer of them, if a quarter would have done throughout.
+	calmStretch = 4
+	// Enough for delays of minutes. It only keeps the arithmetic in range.
+	maxDoublings = 10
+)
 
-	// The silence that is left before a voter's turn can come, or before a leader steps down.
-	patience     time.Duration
-	tickedAt     mono.Instant
-	campaignedAt mono.Instant
-	lastLeader   uint64 // The last that was not raft.None.
-	// When we were last in touch with a majority, and whether no server has restarted since.
-	quorumAt mono.Instant
-	unbroken bool
-	// When we last could have been elected, or had reason to think again.
-	electableAt mono.Instant
-	askedAt     map[uint64]mono.Instant // When each server last asked for our pre-vote.
+// Health is all that the decision knows of a server, this one included.
+type Health struct {
+	ID uint64
+	// For how long we have run without a sign of it, and how long that may be.
+	Silence, Timeout time.Duration
+	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us.
+	InTouch, Willing bool
+	// How long its disk, and its own pauses, would keep a write waiting.
+	Delay time.Duration
+	// A change of servers is removing it.
+	Leaving bool
+
+	Claim wire.Gossip_Claim
+	Term  uint64
+	// The term in which it would vote for us, or zero.
+	PreVote uint64
+	// If it leads: it has finished all the work that it had then.
+	DoneAsOf mono.Instant
 }
 
-func New(env *effects.Env, others *peers.Table, raft *consensus.Node, life *lifecycle.Life, disks *latency.Gauge, timeout time.Duration) *Timer {
-	return &Timer{
-		env: env, peers: others, raft: raft, life: life, disks: disks, turn: timeout / 10,
-		patience: timeout / 2, tickedAt: env.Now, electableAt: env.Now, askedAt: map[uint64]mono.Instant{},
-	}
+func (h Health) there() bool { return h.Silence <= h.Timeout }
+
+// available reports whether a server may be backed.
+func (h Health) available() bool { return h.there() && h.Claim >= wire.Gossip_ELECTABLE }
+
+// A View is what one server knows at one moment.
+type View struct {
+	Now mono.Instant
+	// Our own record comes first. Its claim is what Raft says, if we are a candidate or the leader.
+	Servers []Health
+	// The configuration by which Raft counts, and the newest heard of. A sick leader may never bring us up to that.
+	Applied, Known *pb.Configuration
+	// Whom we have voted for in our term.
+	Vote uint64
 }
 
-func (t *Timer) LastLeader() uint64 { return t.lastLeader }
+func (v View) self() *Health { return &v.Servers[0] }
 
-// Tick counts only part of a long gap. We were not running, and what we would have heard may be waiting to be
-// read. But it counts some, so a server that runs in slices gets there in a few of them.
-func (t *Timer) Tick(gap time.Duration) (steppedDown bool) {
-	t.tickedAt = t.env.Now
-	if !t.life.Member() {
-		return false
+func (v View) health(id uint64) Health {
+	for i := range v.Servers {
+		if v.Servers[i].ID == id {
+			return v.Servers[i]
+		}
 	}
-	t.patience -= min(gap, t.peers.Timeout()/4)
-	t.watchQuorum()
+	return Health{ID: id, Silence: membership.Forever}
+}
+
+// majority reports whether the servers that are in touch and pass a test could decide by themselves.
+func (v View) majority(test func(Health) bool) bool {
+	return membership.IsQuorum(v.Applied, func(id uint64) bool {
+		h := v.health(id)
+		return h.InTouch && test(h)
+	})
+}
+
+// A Decision is what to say in gossip, and what to do.
+type Decision struct {
+	Claim wire.Gossip_Claim
+	// The server that we back, and the term in which we would vote for it. That is zero if it leads already.
+	Backed, PreVote uint64
+
+	Accused  uint64 // Just now, if anybody.
+	Campaign uint64 // The term to stand in, or zero.
+	StepDown bool
+}
+
+// A Judge is the little that the decision remembers. The zero Judge is ready to use.
+type Judge struct {
+	// Each accusation gives its server a number above all the others. They are passed on in gossip, and never modified.
+	turns map[uint64]uint64
+
+	decidedAt   mono.Instant
+	standsUntil mono.Instant // As a candidate, in whatever term it has.
+	backed      Health       // As it was then.
+	accounts    map[uint64]account
+	doublings   int
+	// One accusation has been made since the limits last changed, and has not been withdrawn.
+	troubled bool
+	// For how long all has been well, and for how long we have led without a majority.
+	calm, alone time.Duration
+}
+
+// An account is what we hold against one server.
+type account struct {
+	// For how long we have backed it since it last finished anything, how much of that we have run for, and when we saw it do so.
+	owed, watched time.Duration
+	markedAt      mono.Instant
+	// The term that it was in when we accused it. Zero if we have not.
+	accusedIn uint64
+}
+
+// accused reports whether we have accused a server in its present term.
+func (j *Judge) accused(h Health) bool { return j.accounts[h.ID].accusedIn >= max(h.Term, 1) }
+
+// Decide takes for how long this server has been running since the last call. Time in which it was not is held against
+// nobody, since what it would have heard may be waiting to be read.
+func (j *Judge) Decide(v View, ran time.Duration) Decision {
+	self := v.self()
+	role := self.Claim
+	self.Claim = claim(v)
+	accused := j.charge(v, ran)
+	backed := j.choose(v)
+	j.backed = backed
+
+	d := Decision{Claim: self.Claim, Backed: backed.ID, PreVote: preVote(v, backed), Accused: accused}
 	switch {
-	case t.raft.Leads():
-		if t.patience < 0 {
-			t.raft.StepDown()
-			return true
+	case role == wire.Gossip_LEADER:
+		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings
+	case backed.ID == self.ID:
+		self.PreVote = d.PreVote
+		d.Campaign = j.campaign(v)
+	case j.holdsTo(v, backed) && backed.Claim == wire.Gossip_LEADER:
+		d.Claim = wire.Gossip_FOLLOWER
+	}
+	return d
+}
+
+// claim is what we say of ourselves. Those that are content with a leader do not count, so a server that has lost
+// sight of it disturbs nobody. A candidate has raised the term already.
+func claim(v View) wire.Gossip_Claim {
+	self := v.self()
+	mayVote := func(h Health) bool {
+		return h.Willing && (h.Claim != wire.Gossip_FOLLOWER || self.Claim == wire.Gossip_CANDIDATE)
+	}
+	switch {
+	case self.Claim == wire.Gossip_LEADER:
+		return wire.Gossip_LEADER
+	case !self.Willing || !v.majority(mayVote):
+		return wire.Gossip_CLAIM_UNSPECIFIED
+	}
+	return max(self.Claim, wire.Gossip_ELECTABLE)
+}
+
+// choose is rule 1.
+func (j *Judge) choose(v View) Health {
+	var best Health
+	for _, h := range v.Servers {
+		if h.available() && (best.ID == nobody || j.compare(v, h, best) < 0) {
+			best = h
 		}
-	case t.standing(), t.raft.Synced().GetTerm() < t.raft.Role().Term:
-		t.patience = max(t.patience, 2*t.turn)
-	case t.patience < t.peers.Timeout()/4:
-		t.raft.ForgetLeader() // Until then it refuses to vote, so this comes before anyone's turn.
-		if t.patience <= 0 && t.patience <= -t.myTurn() && t.life.MayStand() {
-			t.campaign()
-		}
 	}
-	return false
+	return best
 }
 
-// myTurn is how long to leave to the voters ahead of us, so that votes are rarely split.
-func (t *Timer) myTurn() time.Duration {
-	ahead := 0
-	for _, s := range t.peers.Applied().Servers {
-		if s.Role == pb.Voter && s.Id != t.lastLeader && t.peers.Live(s.Id) && t.precedes(s.Id) {
-			ahead++
-		}
-	}
-	votes := t.disks.QuorumDelay(t.peers.Applied(), t.supports)
-	if t.disks.Outclassed(t.env.ID, t.disks.Delay(t.env.ID), t.peers.Timeout()) || votes != membership.Forever && t.needless(votes) {
-		ahead += 2 * pb.MaxVoters
-	}
-	return time.Duration(ahead) * t.turn
-}
-
-// precedes reports whether a voter's turn comes before ours. Those that a change removes go last.
-func (t *Timer) precedes(id uint64) bool {
-	config := t.peers.Applied()
-	if leaving := config.Server(t.env.ID).GetLeaving(); leaving != config.Server(id).GetLeaving() {
-		return leaving
-	}
-	return id < t.env.ID
-}
-
-// campaign keeps the pre-votes that have come for a while, since servers that run in slices may never all
-// answer the same request in time.
-func (t *Timer) campaign() {
-	t.patience = 2*t.turn + time.Duration(t.env.Rand.Int64N(int64(2*t.turn)+1))
-	before := t.raft.Status().RaftState
-	if before == raft.StatePreCandidate && t.env.Since(t.campaignedAt) < 2*t.peers.Timeout() {
-		t.raft.RepeatBallots()
-		return
-	}
-	t.campaignedAt = t.env.Now
-	t.raft.Campaign()
-	if t.raft.Status().RaftState != before {
-		t.peers.GossipNow()
-	}
-}
-
-// RepeatBallots asks again for the votes that may yet come, in case a request or its answer was lost.
-func (t *Timer) RepeatBallots() {
-	if t.standing() {
-		t.raft.RepeatBallots()
-	}
-}
-
-// watchQuorum notes when we were last in touch with a majority.
-func (t *Timer) watchQuorum() {
-	silence := membership.QuorumWait(t.peers.Applied(), func(id uint64) time.Duration {
-		switch p := t.peers.Get(id); {
-		case id == t.env.ID:
+// compare puts first the server that we would rather back.
+func (j *Judge) compare(v View, a, b Health) int {
+	standing := func(h Health) uint64 {
+		if !j.holdsTo(v, h) {
 			return 0
-		case p.TouchedAt != 0:
-			return t.env.Since(p.TouchedAt)
+		}
+		return 2*h.Term + uint64(h.Claim-wire.Gossip_CANDIDATE) // A leader comes before a candidate of its term.
+	}
+	return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(j.turns[a.ID], j.turns[b.ID]), falseFirst(a.Leaving, b.Leaving), cmp.Compare(a.ID, b.ID))
+}
+
+// holdsTo reports whether a server comes before its turn. An election with slow disks would otherwise begin again
+// whenever the turns changed.
+func (j *Judge) holdsTo(v View, h Health) bool {
+	return h.Claim >= wire.Gossip_CANDIDATE && h.Term >= v.self().Term && !j.accused(h)
+}
+
+// preVote is the first term in which we could vote for a server.
+func preVote(v View, h Health) uint64 {
+	own := v.self().Term
+	free := own < h.Term || own == h.Term && (v.Vote == nobody || v.Vote == h.ID)
+	switch {
+	case h.ID == nobody, h.Claim == wire.Gossip_LEADER:
+		return 0
+	case h.Claim == wire.Gossip_CANDIDATE && free:
+		return h.Term
+	}
+	return max(own, h.Term) + 1
+}
+
+// campaign is rule 2. No clock can tell a slow election from a lost one, but the voters know which it is.
+func (j *Judge) campaign(v View) (term uint64) {
+	self := v.self()
+	backs := func(h Health) bool { return h.Willing && h.PreVote > self.Term }
+	if self.Claim == wire.Gossip_CANDIDATE {
+		backs = func(h Health) bool { return h.Willing && h.PreVote != 0 }
+		// A split vote is tried again at once. But a voter that keeps restarting needs a new term each time.
+		if v.Now < j.standsUntil || v.majority(func(h Health) bool { return backs(h) && h.PreVote <= self.Term }) {
+			return 0
+		}
+	}
+	if !v.majority(backs) {
+		return 0
+	}
+	if self.Claim == wire.Gossip_CANDIDATE {
+		j.standsUntil = v.Now.Add(j.patience())
+	}
+	for _, h := range v.Servers {
+		if h.InTouch && backs(h) {
+			term = max(term, h.PreVote)
+		}
+	}
+	return term
+}
+
+// charge is rule 3.
+func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
+	passed := v.Now.Sub(j.decidedAt)
+	j.decidedAt = v.Now
+	j.alone += ran
+	if v.self().Claim != wire.Gossip_LEADER || v.majority(func(Health) bool { return true }) {
+		j.alone = 0
+	}
+	limit := j.limit(v)
+	for _, h := range v.Servers {
+		j.credit(v, h, limit)
+	}
+	if j.backed.ID == nobody || limit == membership.Forever { // Without a majority in sight, the fault may be ours.
+		j.calm = 0
+		return nobody
+	}
+	backed, a := v.health(j.backed.ID), j.accounts[j.backed.ID]
+	a.owed += passed
+	a.watched += ran
+	j.enter(backed.ID, a)
+
+	// To accuse the only one that could lead would double the limits for nothing. But rivals to a leader come
+	// forward only once it is accused.
+	sitting := backed.Claim == wire.Gossip_LEADER && !j.accused(backed)
+	rival := func(h Health) bool { return h.ID != backed.ID && h.available() }
+	overdue := a.owed > limit && a.watched > j.patience()
+	// A leader that has restarted or stepped down is as good as gone. One that hands over enters a later term.
+	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term <= j.backed.Term
+	if !backed.there() || resigned || overdue && (sitting || slices.ContainsFunc(v.Servers, rival)) {
+		j.accuse(backed)
+		return backed.ID
+	}
+	j.relax(sitting && a.owed < j.patience()/4 && backed.Silence < backed.Timeout/4, ran)
+	return nobody
+}
+
+func (j *Judge) patience() time.Duration { return timing.Stall << j.doublings }
+
+// limit is for how long a server may finish nothing. It allows for the quickest majority that we know of, so when all
+// disks are slow alike, nobody is accused for that.
+func (j *Judge) limit(v View) time.Duration {
+	delay := membership.QuorumWait(v.Known, func(id uint64) time.Duration {
+		if h := v.health(id); h.InTouch {
+			return h.Delay
 		}
 		return membership.Forever
 	})
-	at := t.env.Now.Add(-silence)
-	if silence == membership.Forever || at <= t.quorumAt {
+	if delay == membership.Forever {
+		return membership.Forever
+	}
+	return j.patience() + latency.SlowerBy*delay
+}
+
+// credit notes that a leader has finished all that it had when we last looked. One that keeps committing, but falls
+// further and further behind, does that ever less often.
+func (j *Judge) credit(v View, h Health, limit time.Duration) {
+	a := j.accounts[h.ID]
+	if h.Claim != wire.Gossip_LEADER || !h.there() || h.DoneAsOf <= a.markedAt {
 		return
 	}
-	if t.unbroken {
-		t.peers.LearnSilence(at.Sub(t.quorumAt))
+	if v.Now.Sub(h.DoneAsOf) < limit/2 {
+		j.troubled = j.troubled && a.accusedIn != h.Term // If it has kept its term, we were alone in our doubts.
+		a.accusedIn = 0
 	}
-	t.quorumAt = at
-	t.unbroken = true
-	if t.raft.Leads() {
-		t.patience = t.peers.Timeout() + timing.QuorumGrace
-	}
+	j.enter(h.ID, account{markedAt: v.Now, accusedIn: a.accusedIn})
 }
 
-// PeerRestarted notes a silence that was a death, and teaches nothing.
-func (t *Timer) PeerRestarted() {
-	t.unbroken = false
-	t.electableAt = t.env.Now
-}
-
-// Heard takes a message that Raft has been given, and reports whether it came from our leader.
-func (t *Timer) Heard(m *raftpb.Message) (fromLeader bool) {
-	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		status := t.raft.Status()
-		fromLeader = status.Lead == m.GetFrom() && status.GetTerm() == m.GetTerm()
-		if fromLeader {
-			t.patience = t.peers.Timeout() + min(t.env.Since(t.tickedAt), timing.Tick) // The next tick counts from the last.
+// accuse includes the first half of rule 4.
+func (j *Judge) accuse(h Health) {
+	if j.troubled {
+		j.doublings = min(j.doublings+1, maxDoublings)
+	}
+	j.troubled = !j.troubled
+	j.calm = 0
+	id := h.ID
+	j.enter(id, account{markedAt: j.accounts[id].markedAt, accusedIn: max(h.Term, 1)})
+	last := uint64(0)
+	for other, turn := range j.turns {
+		if other != id {
+			last = max(last, turn)
 		}
-	case raftpb.MsgPreVote:
-		if m.GetTerm() > t.raft.Role().Term {
-			t.Lose(m.GetFrom()) // It would not stand if it still led.
-		}
-		t.askedAt[m.GetFrom()] = t.env.Now
-		t.mayDeferTo(t.peers.Get(m.GetFrom()))
 	}
-	return fromLeader
+	j.Hear(id, last+1)
 }
 
-// Lose ends the wait for a server that has ceased to lead, if it is the one that we follow. If that is a
-// mistake, the pre-vote fails and its next heartbeat restores it.
-func (t *Timer) Lose(id uint64) {
-	if t.life.Member() && !t.raft.Leads() && id == t.raft.Role().Leader {
-		t.raft.ForgetLeader()
-		t.patience = min(t.patience, timing.Tick) // For the others to hear of it too.
-	}
-}
-
-// RoleChanged starts the wait that the new role calls for.
-func (t *Timer) RoleChanged(was consensus.Role) {
-	role := t.raft.Role()
+// relax is the second half of rule 4.
+func (j *Judge) relax(well bool, ran time.Duration) {
+	j.calm += ran
 	switch {
-	case !t.life.Member():
-	case role.Leader == t.env.ID:
-		t.patience = t.peers.Timeout() + timing.QuorumGrace
-	case role.Leader == raft.None && (role.Term != was.Term || was.Leader == t.env.ID):
-		t.patience = t.peers.Timeout() // For word of the candidate, if there is one.
+	case !well:
+		j.calm = 0
+	case j.calm > calmStretch*j.patience():
+		j.calm = 0
+		j.doublings = max(j.doublings-1, 0)
+		j.troubled = false
+		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != j.backed.ID })
 	}
-	if role.Leader != raft.None {
-		t.lastLeader = role.Leader
-		maps.DeleteFunc(t.askedAt, func(_ uint64, at mono.Instant) bool { return t.env.Since(at) > peers.Memory })
+}
+
+func (j *Judge) enter(id uint64, a account) {
+	if j.accounts == nil {
+		j.accounts = map[uint64]account{}
 	}
-	t.peers.GossipNow()
+	j.accounts[id] = a
+}
+
+// Hear takes a server's place in turn, as another server has it.
+func (j *Judge) Hear(id, turn uint64) {
+	if turn > j.turns[id] {
+		turns := map[uint64]uint64{}
+		maps.Copy(turns, j.turns)
+		turns[id] = turn
+		j.turns = turns
+	}
+}
+
+// Forget drops a server that has gone from the turns.
+func (j *Judge) Forget(id uint64) {
+	j.turns = maps.Clone(j.turns)
+	delete(j.turns, id)
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
 }

@@ -5,9 +5,7 @@ package latency
 import (
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
-	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
@@ -20,6 +18,9 @@ import (
 // by two: a write that just misses one sync waits for it, and then for its own.
 const SlowerBy = 4
 
+// tolerable is the longest wait that is not held against a server, where a delay is to be expected.
+func tolerable(expected time.Duration) time.Duration { return timing.Stall + SlowerBy*expected }
+
 // A Gauge measures this server's disk, and compares it with what the others say of theirs.
 type Gauge struct {
 	env   *effects.Env
@@ -27,33 +28,27 @@ type Gauge struct {
 	raft  *consensus.Node // Nil, like state, until a state is installed.
 	state *applier.Applier
 
-	syncs         syncTimes
-	tickedAt      mono.Instant
-	pauses        pauses
-	watchedWait   time.Duration // How much of the present wait this process has been running for.
-	stopping      bool
-	stoppingSince mono.Instant
+	syncs      syncTimes
+	pauses     pauses
+	leaderWait time.Duration
+	stopping   bool
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, syncTime time.Duration) *Gauge {
 	return &Gauge{env: env, peers: others, raft: raft, state: state, syncs: newSyncTimes(syncTime)}
 }
 
-// Tick takes the time since the last tick.
-func (g *Gauge) Tick(gap time.Duration) {
-	g.tickedAt = g.env.Now
+// Tick takes the time since the last tick, and how long our oldest work as leader has waited.
+func (g *Gauge) Tick(gap, leaderWait time.Duration) {
 	g.pauses.note(g.env.Now, gap)
-	g.watchedWait = min(g.Wait(), g.watchedWait+min(gap, 4*timing.Tick))
+	g.leaderWait = leaderWait
 }
 
 // Synced must be told before consensus is.
 func (g *Gauge) Synced() { g.syncs.add(g.env.Now, g.raft.SyncWait()) }
 
 // Stop notes that the server will soon be gone.
-func (g *Gauge) Stop() {
-	g.stopping = true
-	g.stoppingSince = g.env.Now
-}
+func (g *Gauge) Stop() { g.stopping = true }
 
 func (g *Gauge) Stopping() bool { return g.stopping }
 
@@ -70,24 +65,20 @@ func (g *Gauge) Wait() time.Duration {
 }
 
 // Stuck tells a log that has stopped from one that is slow.
-func (g *Gauge) Stuck() bool { return g.logWait() > timing.Stall+SlowerBy*g.syncs.usual }
-
-// Proven is the delay that may be held against this server. A wait does not count while the process is paused,
-// since its end may be waiting to be read, but two pauses are all that it can have been held up by. A server that is stopping is as good as stalled.
-func (g *Gauge) Proven() time.Duration {
-	if g.stopping {
-		return timing.Stall + g.env.Since(g.stoppingSince)
-	}
-	wait := g.Wait()
-	return max(min(wait, g.watchedWait), wait-2*max(g.pauses.longest(), g.env.Since(g.tickedAt)))
+func (g *Gauge) Stuck() bool {
+	return g.logWait() > tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning()))
 }
 
-// Delay is how long a server may well keep a write waiting.
+// Delay is how long a server may well keep a write waiting. One that is stopping is as good as stalled.
 func (g *Gauge) Delay(id uint64) time.Duration {
-	if id == g.env.ID {
-		return max(g.Wait(), g.syncs.expected(g.env.Now), g.Proven())
+	if id != g.env.ID {
+		return time.Duration(g.peers.Get(id).Gossip.GetDelayNanos())
 	}
-	return time.Duration(g.peers.Get(id).Gossip.GetDelayNanos())
+	delay := max(g.Wait(), g.syncs.expected(g.env.Now), g.UsualSync(id))
+	if g.stopping {
+		return max(delay, 2*timing.Stall)
+	}
+	return delay
 }
 
 // UsualSync is how long a server usually takes to acknowledge a write. If it runs in slices, both the write
@@ -99,24 +90,16 @@ func (g *Gauge) UsualSync(id uint64) time.Duration {
 	return time.Duration(g.peers.Get(id).Gossip.GetSyncNanos())
 }
 
-// QuorumDelay is how long a write would wait for the disks of a majority, drawn from the given servers. It
-// is membership.Forever if they are too few.
-func (g *Gauge) QuorumDelay(config *pb.Configuration, among func(id uint64) bool) time.Duration {
-	return membership.QuorumWait(config, func(id uint64) time.Duration {
-		if !among(id) {
+// Outclassed reports whether a server would keep writes waiting for much longer than a majority need. When all are
+// slow alike, nobody is outclassed.
+func (g *Gauge) Outclassed(id uint64) bool {
+	quickest := membership.QuorumWait(g.peers.Applied(), func(other uint64) time.Duration {
+		if !g.peers.InTouch(other) {
 			return membership.Forever
 		}
-		return g.Delay(id)
+		return g.Delay(other)
 	})
-}
-
-// Outclassed is the one reason to pass over a server that is there and willing to lead: it would keep
-// writes waiting for longer than can be tolerated, and a majority without it would do much better. When
-// all are slow alike, nobody is outclassed. The newest configuration counts, since such a server may
-// never bring us up to it.
-func (g *Gauge) Outclassed(id uint64, delay, tolerated time.Duration) bool {
-	others := func(other uint64) bool { return other != id && g.peers.InTouch(other) }
-	return delay > tolerated && delay/SlowerBy > g.QuorumDelay(g.peers.Known(), others)
+	return quickest != membership.Forever && g.Delay(id) > tolerable(quickest)
 }
 
 // UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it
@@ -129,20 +112,19 @@ func (g *Gauge) UsualCommit() time.Duration {
 		}
 		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
 	}
+	var slowest time.Duration
 	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		p := g.peers.Get(id)
-		// A server that runs in slices is silent between them, and its usual time allows for that.
-		there := g.peers.LatelyInTouch(id) || p.TouchedAt != 0 && g.env.Since(p.TouchedAt) < g.UsualSync(id)
-		// What is usual for a server says nothing while its log has stopped, or if it keeps restarting.
-		if !there || p.Gossip.GetStuck() || p.Gossip.GetRecovering() {
+		if !g.peers.Live(id) || !g.peers.HearsUs(id) {
 			return membership.Forever
 		}
+		slowest = max(slowest, g.UsualSync(id))
 		return g.UsualSync(id)
 	})
 	if wait == membership.Forever {
 		return 0
 	}
-	return max(wait, g.UsualSync(g.env.ID))
+	// A disk that is usually quick may have hung, or be behind a bad link. If writes are in fact waiting, it may be for any of the others.
+	return max(wait, g.UsualSync(g.env.ID), min(g.leaderWait, slowest))
 }
 
 // Tell adds this server's figures to its gossip.
@@ -150,7 +132,7 @@ func (g *Gauge) Tell(gossip *wire.Gossip) {
 	gossip.DelayNanos = int64(g.Delay(g.env.ID))
 	if g.raft != nil {
 		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))
-		gossip.Stuck = g.Stuck()
+		gossip.PauseNanos = int64(g.pauses.usual(g.env.Now))
 	}
 	if g.raft.Leads() {
 		gossip.UsualCommitNanos = int64(g.UsualCommit())

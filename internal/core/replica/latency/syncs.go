@@ -42,6 +42,9 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 	return s.usual
 }
 
+// twiceRunning is how long each of the last two writes took at least. It learns sooner than the median.
+func (s *syncTimes) twiceRunning() time.Duration { return min(s.recent[0], s.recent[1]) }
+
 // pauses remembers the last few times that this process did not run.
 type pauses struct {
 	recent  [12]time.Duration // The newest first.
@@ -64,5 +67,3 @@ func (p *pauses) usual(now mono.Instant) time.Duration {
 	}
 	return shortest
 }
-
-func (p *pauses) longest() time.Duration { return slices.Max(p.recent[:]) }

@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"sort"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -90,7 +91,24 @@ func (f *followers) health(id uint64) membership.Health {
 	if !f.Peers.Live(id) {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
 	}
+	for _, s := range f.State.Members.Config().Servers {
+		if !f.Peers.Linked(id, s.Id) {
+			h.CutFrom = append(h.CutFrom, s)
+		}
+	}
 	return h
+}
+
+// walledIn reports whether a change is in flight that needs more links from one of its new voters.
+func (f *followers) walledIn(s *pb.Server, h membership.Health) bool {
+	change := f.State.Members.Change()
+	switch {
+	case change == nil, s.Leaving:
+		return false
+	case change.Phase == pb.Change_CATCHING_UP:
+		return s.Joining && !h.Reaches(change.From, change.To)
+	}
+	return !h.Reaches(membership.Deciders(f.State.Members.Config())...)
 }
 
 func (f *followers) progress(s *pb.Server) *pb.Progress {
@@ -107,6 +125,9 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
 	switch {
+	case p.Ready && f.walledIn(s, health):
+		p.Ready = false
+		p.Reason = "it has no link with " + listLinks(health.CutFrom)
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"
@@ -126,4 +147,12 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		p.Reason = "it has only just caught up"
 	}
 	return p
+}
+
+func listLinks(servers []*pb.Server) string {
+	var links []string
+	for _, s := range servers {
+		links = append(links, fmt.Sprintf("%s at %s", s.Name, s.RaftAddress))
+	}
+	return strings.Join(links, ", ")
 }

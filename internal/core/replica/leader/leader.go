@@ -21,6 +21,7 @@ import (
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/election"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/replica/requests"
@@ -37,6 +38,7 @@ type Post struct {
 	Raft     *consensus.Node
 	State    *applier.Applier
 	Disks    *latency.Gauge
+	Election *election.Elector
 	Requests *requests.Table
 	// The wall clock, which is used only to raise a restored cluster's revision.
 	Wall func() time.Time
@@ -58,7 +60,8 @@ func (p *Post) Led(id uint64) { delete(p.transfers, id) }
 // reach the log only in the term that decided it.
 type Term struct {
 	*Post
-	number uint64
+	number    uint64
+	electedAt mono.Instant
 	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
 	desk    *desk
 	interim *interim // Nil from then on.
@@ -74,7 +77,7 @@ func (p *Post) Begin(term uint64) *Term {
 	if p.transfers == nil {
 		p.transfers = map[uint64]uint64{}
 	}
-	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
+	t := &Term{Post: p, number: term, electedAt: p.Env.Now, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
@@ -87,6 +90,17 @@ func (t *Term) Number() uint64 { return t.number }
 
 // InOffice is false for a nil Term.
 func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
+
+// Wait is how long our oldest work has waited, whatever for. It is all that a leader is judged by. The Term may be nil.
+func (t *Term) Wait() time.Duration {
+	switch {
+	case t == nil:
+		return 0
+	case !t.InOffice():
+		return t.Env.Since(t.electedAt)
+	}
+	return max(t.proposals.wait(), t.readIndex.wait(), t.Disks.Wait())
+}
 
 func (t *Term) takeOffice() {
 	t.State.Served()
@@ -197,6 +211,7 @@ func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.L
 
 // Tell adds to gossip what only a leader knows.
 func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
+	g.WaitNanos = int64(t.Wait())
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number

@@ -43,6 +43,14 @@ type batch struct {
 
 func (r *readIndex) add(c *requests.Call) { r.next = append(r.next, c) }
 
+// wait is how long the oldest batch has waited for a majority.
+func (r *readIndex) wait() time.Duration {
+	if len(r.unconfirmed) == 0 {
+		return 0
+	}
+	return r.Env.Since(r.unconfirmed[0].begunAt)
+}
+
 // begin also begins an empty batch now and then, to keep the lease.Clock going.
 func (r *readIndex) begin() {
 	switch since := r.Env.Since(r.begunAt); {

@@ -3,8 +3,6 @@ package leader
 import (
 	"log/slog"
 
-	"go.etcd.io/raft/v3"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/requests"
@@ -40,7 +38,7 @@ func (r *reshaper) advance() {
 		r.reconsider = false
 		step, handOver := r.State.Members.Next(r.Env.Now, r.Env.ID, r.followers.health)
 		if handOver {
-			r.transfer.start(r.transfer.successor(raft.None), "it is being removed")
+			r.transfer.handOver(r.Env.Since(r.steppedAt))
 		} else if step != nil {
 			r.propose(step)
 		}

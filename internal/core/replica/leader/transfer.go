@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/timing"
 )
@@ -31,14 +31,21 @@ type transferrer struct {
 
 func (t *transferrer) underWay() bool { return t.to != raft.None }
 
-// unfit reports whether this server should give way to another.
-func (t *transferrer) unfit() bool {
-	return t.Disks.Stopping() || t.Disks.Outclassed(t.Env.ID, t.Disks.Proven(), timing.Stall)
+// handOver moves leadership into the new set of voters. Until one of them can take it, we go on serving.
+//
+// A hand-over that goes wrong costs two terms, and the next leader may be one that is leaving too. So each serves for
+// longer first, by how many terms the joint configuration has seen.
+func (t *transferrer) handOver(led time.Duration) {
+	const maxDoublings = 4
+	failed := (t.Raft.Role().Term - t.State.Members.Entry.GetTerm()) / 2
+	if failed == 0 || led >= timing.TransferBackoff<<min(failed, maxDoublings) {
+		t.start(t.successor(raft.None), "it is being removed")
+	}
 }
 
 func (t *transferrer) tick() {
-	if t.unfit() {
-		t.start(t.successor(raft.None), "it is stopping, or its disk is much slower than the others'")
+	if t.Disks.Stopping() {
+		t.start(t.successor(raft.None), "it is stopping")
 	}
 	t.advance()
 }
@@ -49,12 +56,12 @@ func (t *transferrer) successor(only uint64) (best uint64) {
 	slices.SortFunc(voters, func(a, b *pb.Server) int { return cmp.Compare(a.Id, b.Id) })
 	var bestRank []uint64
 	for _, s := range voters {
-		wanted := s.Id == only || only == raft.None && (!s.Leaving || t.unfit())
+		wanted := s.Id == only || only == raft.None && (!s.Leaving || t.Disks.Stopping())
 		if !wanted || !t.maySucceed(s.Id) {
 			continue
 		}
-		// One that we hear well may be cut off from the rest, and would lose the election every time.
-		rank := []uint64{1, ^t.transfers[s.Id], t.Raft.Progress(s.Id).Match}
+		// One that looks well may still fail, so each is tried in turn.
+		rank := []uint64{1, ^t.transfers[s.Id], ^t.Election.Turn(s.Id), t.Raft.Progress(s.Id).Match}
 		if s.Leaving {
 			rank[0] = 0
 		}
@@ -67,17 +74,16 @@ func (t *transferrer) successor(only uint64) (best uint64) {
 }
 
 // maySucceed requires that the voter has applied the configuration in force, or it would ignore the request
-// and hold us up for nothing. If we go for being slow, it must do better.
+// and hold us up for nothing. It must also reach the majorities that would elect it.
 func (t *transferrer) maySucceed(id uint64) bool {
 	if id == t.Env.ID || !t.Peers.InTouch(id) || !t.followers.keepsUp(id) {
 		return false
 	}
-	if t.Peers.Get(id).Gossip.AppliedConfig < t.State.Members.Config().Number {
+	config := t.State.Members.Config()
+	if t.Peers.Get(id).Gossip.AppliedConfig < config.Number || t.Disks.Outclassed(id) {
 		return false
 	}
-	delay := t.Disks.Delay(id)
-	quickEnough := t.Disks.Stopping() || !t.unfit() || delay < t.Disks.Proven()/latency.SlowerBy
-	return quickEnough && !t.Disks.Outclassed(id, delay, timing.Stall)
+	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) })
 }
 
 func (t *transferrer) start(to uint64, why string) {
@@ -98,7 +104,7 @@ func (t *transferrer) advance() {
 	waited := t.Env.Since(t.since)
 	drained := t.proposals.none() || waited > timing.TransferDrain || t.Disks.Wait() > timing.Stall
 	// The successor stores what it lacks, is told to campaign, and stores its vote.
-	takes := t.Peers.Timeout()<<min(t.failures, 2) + 3*(t.roundTrip+t.Disks.UsualSync(t.to))
+	takes := t.Peers.Timeout(t.to)<<min(t.failures, 2) + 3*(t.roundTrip+t.Disks.UsualSync(t.to))
 	switch {
 	case !t.asked && drained:
 		t.asked = true

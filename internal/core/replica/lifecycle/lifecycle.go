@@ -6,7 +6,7 @@
 //	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
 //
 // A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
-// is still not relied on until it has caught up (recovery.go).
+// is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go).
 package lifecycle
 
 import (
@@ -26,6 +26,7 @@ import (
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
 )
@@ -39,6 +40,7 @@ type Life struct {
 	peers  *peers.Table
 	raft   *consensus.Node // Nil, like state, until a state is installed.
 	state  *applier.Applier
+	disks  *latency.Gauge
 	self   *pb.Server
 	strict bool
 
@@ -52,6 +54,8 @@ type Life struct {
 	confirmers map[uint64]*confirmation
 	recovery   recovery
 	snapshots  snapshots
+	// When we last could have been elected, or had reason to think again.
+	electableAt mono.Instant
 
 	savedConfig *pb.Configuration
 	savedAt     mono.Instant
@@ -70,11 +74,11 @@ type Options struct {
 	Trust  Trust
 }
 
-func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, identity *wire.Identity, opts Options) *Life {
+func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
 	l := &Life{
-		env: env, peers: others, raft: raft, state: state, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
+		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
-		savedConfig: identity.Configuration,
+		savedConfig: identity.Configuration, electableAt: env.Now,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -285,6 +289,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	l.tellLog(p, g)
 	g.Applied = l.state.Applied
 	g.Recovering = !l.recovery.caughtUp
 	g.Stored = l.state.StoredIndex()

@@ -166,11 +166,9 @@ func (l *Life) Screen(m *raftpb.Message) (safe bool) {
 		if m.GetTerm() <= l.recovery.spentTerm && l.Vote() != m.GetFrom() {
 			return false
 		}
-		fallthrough
-	case raftpb.MsgPreVote:
 		end := &wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
 		return l.MayVoteFor(end) && mayBind(end)
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgVoteResp:
 		return m.GetReject() || l.MayStand() && mayBind(l.raft.End())
 	case raftpb.MsgTimeoutNow:
 		return l.MayStand()

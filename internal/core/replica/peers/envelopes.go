@@ -2,9 +2,7 @@ package peers
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica/effects"
@@ -46,9 +44,6 @@ func (t *Table) Seal() {
 // GossipNow makes the next flush gossip, because there is news that should not wait.
 func (t *Table) GossipNow() { t.gossipDue = true }
 
-// Woke takes the time since the last tick.
-func (t *Table) Woke(gap time.Duration) { t.gap = gap }
-
 // Tick reports whether a period of gossip has passed.
 func (t *Table) Tick(retired bool) (due bool) {
 	every := timing.Gossip
@@ -72,15 +67,16 @@ func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 	for _, s := range t.involved(member) {
 		t.Get(s.Id).owed = true
 	}
-	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
-		p := t.peers[id]
-		if !p.owed || id == t.env.ID {
+	hears := t.hears()
+	for _, p := range t.others {
+		if !p.owed {
 			continue
 		}
 		p.owed = false
 		g := t.gossipFor(p)
+		g.Hears = hears
 		tell(p, g)
-		t.Envelope(id, wire.Control, 0).Gossip = g
+		t.Envelope(p.ID, wire.Control, 0).Gossip = g
 	}
 	return true
 }
@@ -100,7 +96,6 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 	g := &wire.Gossip{
 		RaftAddress: t.Server(t.env.ID).GetRaftAddress(),
 		Removed:     t.Removed(p),
-		Hears:       p.Heard && t.env.Since(p.HeardAt) < t.Timeout()+timing.Gossip+t.gap,
 		HeardBoot:   p.Boot,
 		CommitHint:  t.hint,
 	}

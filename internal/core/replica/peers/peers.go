@@ -3,6 +3,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/effects"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -29,10 +29,13 @@ type Table struct {
 	known   *pb.Configuration // The newest heard of, which may be ahead of the one applied.
 	hint    *wire.EntryID     // The newest configuration entry that another server knows to be committed.
 
-	peers   map[uint64]*Peer
-	timeout adaptiveTimeout
-	// The time between the last two ticks. If we were not running then, what was sent to us may not have been read.
-	gap time.Duration
+	peers  map[uint64]*Peer
+	others []*Peer // Those but this server, in order of id.
+
+	timeout   time.Duration
+	doublings int
+	ran       time.Duration
+	tickedAt  mono.Instant
 
 	outgoing  []*Peer // Those with an envelope begun.
 	gossipDue bool
@@ -48,17 +51,15 @@ type Peer struct {
 	Gossip *wire.Gossip
 	Knows  uint64 // Its newest configuration's number.
 
-	Heard   bool
-	HeardAt mono.Instant
-	// When it was last heard as a member that hears us too; zero if not since its boot.
-	TouchedAt mono.Instant
+	Heard bool
+	// When its last envelope came, and its last gossip.
+	HeardAt, GossipAt mono.Instant
+	// By Table.Ran: when its last envelope came, and the last sign of any kind.
+	spokeAt, signAt time.Duration
 
 	address string // From its own gossip, for when no configuration of ours has it.
-	led     bool   // It was our leader when last heard.
-	hungUp  bool   // It has closed its connection since.
+	hungUp  bool   // It has closed its connection since it was last heard.
 	owed    bool   // It is owed gossip, whether or not it is a member.
-
-	restartedAt [2]mono.Instant // The last two times, the newer first.
 
 	stranger   *pb.Server
 	strangerAt mono.Instant
@@ -68,16 +69,26 @@ type Peer struct {
 }
 
 func New(env *effects.Env, known *pb.Configuration, applied *membership.State, timeout time.Duration) *Table {
-	return &Table{env: env, known: known, applied: applied, peers: map[uint64]*Peer{}, timeout: adaptiveTimeout{base: timeout}}
+	return &Table{env: env, known: known, applied: applied, peers: map[uint64]*Peer{}, timeout: timeout, tickedAt: env.Now}
 }
 
 // Get never returns nil.
 func (t *Table) Get(id uint64) *Peer {
-	if t.peers[id] == nil {
-		t.peers[id] = &Peer{ID: id}
+	p := t.peers[id]
+	if p != nil {
+		return p
 	}
-	return t.peers[id]
+	p = &Peer{ID: id}
+	t.peers[id] = p
+	if id != t.env.ID {
+		// A new slice, since the caller may be going through the old one.
+		t.others = slices.SortedFunc(slices.Values(append(slices.Clip(t.others), p)), func(a, b *Peer) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return p
 }
+
+// All returns the other servers in order of id, whether or not they have been heard.
+func (t *Table) All() []*Peer { return t.others }
 
 // Known is the newest configuration heard of, or nil at a spare.
 func (t *Table) Known() *pb.Configuration { return t.known }
@@ -100,43 +111,36 @@ func (t *Table) Learn(config *pb.Configuration) {
 }
 
 // Hear takes what an envelope says about its sender, and reports whether that has restarted.
-func (t *Table) Hear(e *wire.Envelope, leader uint64) (p *Peer, restarted bool) {
+func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 	p = t.Get(e.From)
 	restarted = e.Boot != p.Boot
 	if restarted {
 		t.meet(p, e.Boot)
-	} else if p.led {
-		t.LearnSilence(t.env.Since(p.HeardAt))
 	}
 	p.Heard = true
 	p.HeardAt = t.env.Now
+	p.spokeAt = t.ran
+	p.signAt = t.ran
 	p.Knows = max(p.Knows, e.Config)
-	p.led = p.ID == leader
 	p.hungUp = false
 	if e.Gossip != nil {
 		t.hearGossip(p, e.Gossip)
-	}
-	if p.Gossip.GetHears() && p.Gossip.Stage == pb.Description_MEMBER {
-		p.TouchedAt = t.env.Now
 	}
 	return p, restarted
 }
 
 func (t *Table) meet(p *Peer, boot uint64) {
-	if p.Boot != 0 {
-		p.restartedAt = [2]mono.Instant{t.env.Now, p.restartedAt[0]}
-	}
 	p.Boot = boot
 	p.MetAt = t.env.Now
 	p.Gossip = nil
 	p.Knows = 0
-	p.TouchedAt = 0
 	p.owed = true
 	t.GossipNow() // It is waiting to be confirmed.
 }
 
 func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
 	p.Gossip = g
+	p.GossipAt = t.env.Now
 	p.address = g.RaftAddress
 	if g.Configuration.GetClusterId() == t.known.ClusterId {
 		t.Learn(g.Configuration)
@@ -149,47 +153,6 @@ func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
 	if t.known.Server(t.env.ID) != nil || p.Knows < t.known.Number {
 		p.owed = true
 	}
-}
-
-// HungUp notes that a server has closed its connection.
-func (t *Table) HungUp(id uint64) { t.Get(id).hungUp = true }
-
-// Timeout is how long a server may be silent before it is passed over.
-func (t *Table) Timeout() time.Duration { return t.timeout.at(t.env.Now) }
-
-// LearnSilence takes a silence of the leader's, or of a majority's, that has just ended.
-func (t *Table) LearnSilence(silence time.Duration) { t.timeout.learn(t.env.Now, silence) }
-
-// Live reports whether a server is probably running. It errs towards yes.
-func (t *Table) Live(id uint64) bool {
-	p := t.Get(id)
-	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < t.liveFor()
-}
-
-func (t *Table) liveFor() time.Duration { return max(timing.Live, 2*t.Timeout()) }
-
-// LatelyInTouch is InTouch, with the benefit of the doubt that Live gives.
-func (t *Table) LatelyInTouch(id uint64) bool {
-	p := t.Get(id)
-	return id == t.env.ID || p.TouchedAt != 0 && t.env.Since(p.TouchedAt) < t.liveFor()
-}
-
-// InTouch reports whether a server is a member that we could count on at this moment.
-func (t *Table) InTouch(id uint64) bool {
-	p := t.Get(id)
-	return id == t.env.ID || p.TouchedAt != 0 && !p.hungUp && t.env.Since(p.TouchedAt) <= t.Timeout()+t.gap
-}
-
-// Flapping reports whether a server keeps restarting. It is then in touch for much of the time, and of no use.
-func (t *Table) Flapping(id uint64) bool {
-	at := t.Get(id).restartedAt
-	return at[1] != 0 && at[0].Sub(at[1]) < 2*timing.RestartGrace && t.env.Since(at[0]) < timing.RestartGrace
-}
-
-// Unreliable reports whether a server has restarted twice of late. It may be up for long enough to vote.
-func (t *Table) Unreliable(id uint64) bool {
-	at := t.Get(id).restartedAt
-	return at[1] != 0 && t.env.Since(at[1]) < Memory
 }
 
 // Removed reports whether a server is out of the cluster for good.
@@ -235,6 +198,7 @@ func (t *Table) Forget() (forgotten []uint64) {
 			forgotten = append(forgotten, id)
 		}
 	}
+	t.others = slices.DeleteFunc(t.others, func(p *Peer) bool { return t.peers[p.ID] == nil })
 	return forgotten
 }
 

@@ -1,0 +1,172 @@
+package election
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/consensus"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/latency"
+	"tenure/internal/core/replica/lifecycle"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/wire"
+)
+
+// An Elector puts a Judge to work for a replica.
+type Elector struct {
+	env   *effects.Env
+	peers *peers.Table
+	raft  *consensus.Node
+	life  *lifecycle.Life
+	disks *latency.Gauge
+
+	judge     Judge
+	decision  Decision
+	decidedAt time.Duration // On the clock of peers.Table.Ran.
+	servers   []Health      // Reused for each view.
+}
+
+func New(env *effects.Env, others *peers.Table, raft *consensus.Node, life *lifecycle.Life, disks *latency.Gauge) *Elector {
+	return &Elector{env: env, peers: others, raft: raft, life: life, disks: disks}
+}
+
+// Decide takes how long this server's oldest work as leader has waited, if it leads. It must be a member.
+func (e *Elector) Decide(wait time.Duration) {
+	v, was := e.view(wait), e.decision
+	d := e.judge.Decide(v, e.peers.Ran()-e.decidedAt)
+	e.decision = d
+	e.decidedAt = e.peers.Ran()
+	e.peers.SetDoublings(e.judge.doublings)
+	if d.Claim != was.Claim || d.Backed != was.Backed || d.PreVote != was.PreVote {
+		e.peers.GossipNow()
+	}
+	if d.Accused != nobody {
+		e.noteAccusation(v.health(d.Accused))
+	}
+	e.forgetLostLeader(v)
+	switch {
+	case d.StepDown:
+		e.raft.StepDown()
+	case d.Campaign != 0 && !e.peers.JustWoken(): // The pre-votes that it has read first may since have been withdrawn.
+		e.raft.Campaign(d.Campaign)
+	}
+}
+
+func (e *Elector) noteAccusation(h Health) {
+	why := "it gets nothing done"
+	switch {
+	case !h.there():
+		why = "it is silent, or has closed its connection"
+	case h.Claim < wire.Gossip_ELECTABLE:
+		why = "it has ceased to lead"
+	}
+	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "doublings", e.judge.doublings)
+}
+
+// forgetLostLeader keeps calls from being relayed to a server that has ceased to lead. If that is a mistake, its next
+// heartbeat restores it.
+func (e *Elector) forgetLostLeader(v View) {
+	status := e.raft.Status()
+	if status.Lead == raft.None || status.Lead == e.env.ID {
+		return
+	}
+	leader := v.health(status.Lead)
+	if !leader.there() || leader.Term >= status.GetTerm() && leader.Claim < wire.Gossip_CANDIDATE {
+		e.raft.ForgetLeader()
+	}
+}
+
+func (e *Elector) view(wait time.Duration) View {
+	end := e.raft.End()
+	e.servers = append(e.servers[:0], e.own(wait))
+	for _, p := range e.peers.All() {
+		if p.Heard && !e.peers.Removed(p) {
+			e.servers = append(e.servers, e.other(p, end))
+		}
+	}
+	return View{Now: e.env.Now, Servers: e.servers, Applied: e.peers.Applied(), Known: e.peers.Known(), Vote: e.life.Vote()}
+}
+
+func (e *Elector) own(wait time.Duration) Health {
+	id, status := e.env.ID, e.raft.Status()
+	able := e.life.MayStand() && !e.disks.Stuck() && !e.disks.Stopping()
+	return Health{
+		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
+		Delay: e.disks.Delay(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
+		DoneAsOf: e.env.Now.Add(-wait),
+	}
+}
+
+func roleClaim(state raft.StateType) wire.Gossip_Claim {
+	switch state {
+	case raft.StateLeader:
+		return wire.Gossip_LEADER
+	case raft.StateCandidate:
+		return wire.Gossip_CANDIDATE
+	}
+	return wire.Gossip_CLAIM_UNSPECIFIED
+}
+
+// other compares the logs here, and not at the voter. While a leader still sends entries, each would find the other's
+// last report behind its own.
+func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
+	g := p.Gossip
+	h := Health{
+		ID: p.ID, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
+		Willing: !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
+		Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
+	}
+	if g.GetHeardBoot() == e.env.Boot {
+		h.PreVote = g.GetPreVote()
+	}
+	return h
+}
+
+func (e *Elector) leaving(id uint64) bool {
+	s := e.peers.Known().Server(id)
+	return s == nil || s.Leaving
+}
+
+// Turn is higher for a server that has been accused more recently.
+func (e *Elector) Turn(id uint64) uint64 { return e.judge.turns[id] }
+
+// Hear takes the turns from another server's gossip.
+func (e *Elector) Hear(g *wire.Gossip) {
+	for id, turn := range g.Turns {
+		if e.listed(id) {
+			e.judge.Hear(id, turn)
+		}
+	}
+}
+
+func (e *Elector) listed(id uint64) bool {
+	return e.peers.Known().Server(id) != nil || e.peers.Applied().Server(id) != nil
+}
+
+// Tick is for each round of gossip. It asks again for votes, in case a request or its answer was lost.
+func (e *Elector) Tick() {
+	if e.raft.Status().RaftState == raft.StateCandidate {
+		e.raft.RepeatBallots()
+	}
+	for id := range e.judge.turns {
+		if !e.listed(id) {
+			e.judge.Forget(id)
+		}
+	}
+}
+
+// Tell adds the decision to gossip.
+func (e *Elector) Tell(p *peers.Peer, g *wire.Gossip) {
+	g.Turns = e.judge.turns
+	if !e.life.Member() {
+		return
+	}
+	g.Claim = e.decision.Claim
+	if p.ID == e.decision.Backed {
+		g.PreVote = e.decision.PreVote
+	}
+}

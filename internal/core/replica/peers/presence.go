@@ -1,0 +1,96 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/timing"
+)
+
+// Whether a server is there is asked in two ways. InTouch is for what can be done this moment, and is quick to say no.
+// Live is for what is costly to give up, such as a log that is kept or a server that is waited for, and errs towards yes.
+
+// A late tick counts for no more than this. We were not running, and what we would have heard may be waiting to be
+// read. It counts for something, so that a server which runs in slices notices a death in a few of them.
+const maxTickGap = 4 * timing.Tick
+
+// Woke takes the time since the last tick.
+func (t *Table) Woke(gap time.Duration) {
+	t.ran += min(gap, maxTickGap)
+	t.tickedAt = t.env.Now
+}
+
+// Ran is for how long this replica has been running. Silences are measured on this clock.
+func (t *Table) Ran() time.Duration { return t.ran }
+
+// JustWoken reports whether a tick is overdue, in which case much may be waiting to be read.
+func (t *Table) JustWoken() bool { return t.env.Since(t.tickedAt) > maxTickGap }
+
+// Pulsed takes a sign of life from a server's links, which wait for no loop. So a long turn is not a death. But a loop that
+// has said nothing for as long as a leader may stall is of no use, however well the rest of its process runs.
+func (t *Table) Pulsed(id uint64) {
+	if p := t.peers[id]; p != nil && t.ran-p.spokeAt < timing.Stall<<t.doublings {
+		p.signAt = t.ran
+	}
+}
+
+// HungUp notes that a server has closed its connection.
+func (t *Table) HungUp(id uint64) { t.Get(id).hungUp = true }
+
+// Silence is for how long we have run without a sign of a server.
+func (t *Table) Silence(id uint64) time.Duration {
+	switch p := t.Get(id); {
+	case id == t.env.ID:
+		return 0
+	case !p.Heard || p.hungUp:
+		return membership.Forever
+	default:
+		return t.ran - p.signAt
+	}
+}
+
+// SetDoublings takes how many times the election has doubled its limits.
+func (t *Table) SetDoublings(n int) { t.doublings = n }
+
+// Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.
+func (t *Table) Timeout(id uint64) time.Duration {
+	return max(t.timeout<<t.doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2)
+}
+
+// hears returns the servers to name in gossip as heard. It allows for a round of that to be lost.
+func (t *Table) hears() (ids []uint64) {
+	for _, p := range t.others {
+		if t.Silence(p.ID) <= t.Timeout(p.ID)+timing.Gossip {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
+}
+
+// HearsUs reports whether a server was a member, and had heard from us, when it last said.
+func (t *Table) HearsUs(id uint64) bool {
+	g := t.Get(id).Gossip
+	return id == t.env.ID || g.GetStage() == pb.Description_MEMBER && slices.Contains(g.Hears, t.env.ID)
+}
+
+// InTouch reports whether a server is a member that we could count on at this moment.
+func (t *Table) InTouch(id uint64) bool { return t.Silence(id) <= t.Timeout(id) && t.HearsUs(id) }
+
+// Live reports whether a server is probably running.
+func (t *Table) Live(id uint64) bool {
+	p := t.Get(id)
+	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < max(timing.Live, 2*t.Timeout(id))
+}
+
+// Linked reports whether two servers hear each other, by the word of both.
+func (t *Table) Linked(a, b uint64) bool {
+	hears := func(id, other uint64) bool {
+		if id == t.env.ID {
+			return t.Live(other)
+		}
+		return t.Live(id) && slices.Contains(t.Get(id).Gossip.GetHears(), other)
+	}
+	return a == b || hears(a, b) && hears(b, a)
+}

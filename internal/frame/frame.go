@@ -16,6 +16,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	"tenure/internal/core/codec"
 )
 
 const (
@@ -110,7 +112,7 @@ func Cut(b []byte, limit uint32) (payload, rest []byte, err error) {
 func AppendMessage(b []byte, m proto.Message) ([]byte, error) {
 	start := len(b)
 	b = append(b, make([]byte, headerSize)...)
-	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
+	b, err := codec.Append(b, m)
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/codec"
 	"tenure/internal/core/wire"
 )
 
@@ -44,7 +44,7 @@ func BatchIn(e *raftpb.Entry) (*wire.Batch, error) {
 	if e.GetType() != raftpb.EntryNormal {
 		return batch, nil
 	}
-	if err := proto.Unmarshal(e.Data, batch); err != nil {
+	if err := codec.Decode(e.Data, batch); err != nil {
 		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
 	}
 	return batch, nil

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
@@ -227,7 +228,7 @@ func get(r Reader, key []byte, into proto.Message) error {
 }
 
 func decode(key, value []byte, into proto.Message) error {
-	if err := proto.Unmarshal(value, into); err != nil {
+	if err := codec.Decode(value, into); err != nil {
 		return fmt.Errorf("%w: record %q: %v", ErrCorrupt, key, err)
 	}
 	return nil

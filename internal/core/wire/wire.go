@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 )
 
 // Version is the version of every format here, and of the files and frames around them. A data
@@ -37,13 +38,12 @@ func (e *Envelope) Relays() (class pb.Class, weight int) {
 	return class, weight + len(e.Replies)
 }
 
-// Encode marshals a message of our own making. Only a string that is not UTF-8 could fail, and every
-// string that we hold has come through a decoder that checks.
+// Encode marshals a message of our own making, which cannot fail.
 func Encode(m proto.Message) []byte { return Append(nil, m) }
 
 // Append is Encode, to the end of b.
 func Append(b []byte, m proto.Message) []byte {
-	b, err := proto.MarshalOptions{}.MarshalAppend(b, m)
+	b, err := codec.Append(b, m)
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", m, err))
 	}

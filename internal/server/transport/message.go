@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/codec"
 	"tenure/internal/frame"
 )
 
@@ -40,7 +41,7 @@ type encoder struct {
 }
 
 func (e *encoder) write(k kind, m proto.Message) error {
-	payload, err := proto.MarshalOptions{}.MarshalAppend(append(e.buf[:0], byte(k)), m)
+	payload, err := codec.Append(append(e.buf[:0], byte(k)), m)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBadFrame, err)
 	}
@@ -104,7 +105,7 @@ func readOpening(from io.Reader, want kind, m proto.Message) error {
 }
 
 func unmarshal(message []byte, m proto.Message) error {
-	if err := proto.Unmarshal(message, m); err != nil {
+	if err := codec.Decode(message, m); err != nil {
 		return fmt.Errorf("%w: %w", errBadFrame, err)
 	}
 	return nil

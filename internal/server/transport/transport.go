@@ -19,8 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/wire"
@@ -100,7 +98,7 @@ func (l *Links) Close() {
 // Send queues an envelope for the server with that id and Raft address, or drops it. It never blocks.
 // The envelope is encoded later, so neither it nor anything that it points to may change.
 func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.Envelope) {
-	p := parcel{envelope: envelope, bytes: proto.Size(envelope), queuedAt: time.Now()}
+	p := parcel{envelope: envelope, bytes: envelope.SizeVT(), queuedAt: time.Now()}
 	r := route{to, address, lane}
 	l.mu.Lock()
 	defer l.mu.Unlock()

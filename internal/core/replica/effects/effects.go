@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
@@ -83,7 +82,7 @@ type Reply struct {
 func (r Reply) Size() int {
 	a, n := r.Answer, r.Notice
 	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
-		return proto.Size(a) + proto.Size(n)
+		return a.SizeVT() + n.SizeVT()
 	}
 	return 256 + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))
 }

@@ -61,9 +61,11 @@ type Tuning struct {
 	RenewPhase func(shard string) time.Duration
 	// RenewInterval is by default a third of what the margin leaves of the ttl.
 	RenewInterval time.Duration
-	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else.
+	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else. Renewals that have had to wait
+	// for a slow cluster share one all the same.
 	RenewBatch int
-	// CallTimeout is how long a read or a write is tried for. By default it is the ttl, or 10 s if that is longer.
+	// CallTimeout is how long a read or a write is tried for. By default it is the ttl, or 10 s if that is longer. One that
+	// overload keeps from being sent fails after a second, with [ErrOverloaded].
 	CallTimeout time.Duration
 	// Observer is told of all that the node does.
 	Observer Observer

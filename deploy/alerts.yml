@@ -46,6 +46,12 @@ groups:
         annotations:
           summary: More than one call in a hundred is refused with {{ $labels.reason }}.
 
+      - alert: TenureHoldingBackWrites
+        expr: max by (job) (avg_over_time((tenure_credit_window > bool 0)[5m:15s])) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: For most of five minutes the servers have been too busy to take all of the nodes' reads and writes.
+
       - alert: TenureChangeStuck
         expr: sum by (job) (tenure_change_phase{phase!="catching_up"}) > 0
         for: 1m

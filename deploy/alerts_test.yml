@@ -24,6 +24,7 @@ tests:
       - {series: 'tenure_wait_seconds_count{job="tenure", class="renewals"}', values: 0+1000x30}
       - {series: 'tenure_refusals_total{job="tenure", reason="OVERLOADED"}', values: 0+5x30}
       - {series: 'tenure_refusals_total{job="tenure", reason="HELD"}', values: 0+500x30}
+      - {series: 'tenure_credit_window{job="tenure", instance="s1"}', values: 0x9 512 0x19}
       - {series: 'tenure_disk_stalled{job="tenure", instance="s1"}', values: 0x9 1 0x19}
       - {series: 'tenure_certificate_expiry_timestamp_seconds{job="tenure", instance="s1"}', values: 31536000x30}
     promql_expr_test:
@@ -48,6 +49,7 @@ tests:
       - {series: 'tenure_wait_seconds_bucket{job="tenure", class="renewals", le="+Inf"}', values: 0+1000x30}
       - {series: 'tenure_wait_seconds_count{job="tenure", class="renewals"}', values: 0+1000x30}
       - {series: 'tenure_refusals_total{job="tenure", reason="OVERLOADED"}', values: 0+50x30}
+      - {series: 'tenure_credit_window{job="tenure", instance="s1"}', values: 8x30}
       - {series: 'tenure_disk_stalled{job="tenure", instance="s1"}', values: 1x30}
       - {series: 'tenure_log_sync_seconds_bucket{job="tenure", instance="s2", le="0.128"}', values: 0+900x30}
       - {series: 'tenure_log_sync_seconds_bucket{job="tenure", instance="s2", le="+Inf"}', values: 0+1000x30}
@@ -62,6 +64,7 @@ tests:
           - {labels: '{alertname="TenureNoFailureTolerated"}', value: 1}
           - {labels: '{alertname="TenureRenewalsSlow"}', value: 1}
           - {labels: '{alertname="TenureRefusingCalls"}', value: 1}
+          - {labels: '{alertname="TenureHoldingBackWrites"}', value: 1}
           - {labels: '{alertname="TenureChangeStuck"}', value: 1}
           - {labels: '{alertname="TenureFillingSlowly"}', value: 1}
           - {labels: '{alertname="TenureLearnerNotCatchingUp"}', value: 1}

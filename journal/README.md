@@ -41,11 +41,12 @@ in the words of the time. The last column names a commit that has the losing des
 | [poller](poller.md) | one poller, against goroutines for each connection | stands | goroutines, `783a4ab` |
 | [relay](relay.md) | nodes gather at the leader | see topology | kept off the leader, `2fbe009` |
 | [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
-| [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | stands | gathering, alternating and a plain split, `3771ac5` |
+| [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | stands, without its overflow; see credit | gathering, alternating and a plain split, `3771ac5` |
 | [hedging](hedging.md) | when a node gives up on a server | see topology |  |
 | [rediscovery](rediscovery.md) | finding a wholly new cluster | stands |  |
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
-| [overload](overload.md) | what is refused, and by one policy | stands |  |
+| [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
+| [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `LOSER` |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 
 ## Disks

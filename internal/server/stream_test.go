@@ -119,6 +119,24 @@ type fakeConnection chan struct{}
 func (fakeConnection) Wake()     {}
 func (l fakeConnection) HangUp() { close(l) }
 
+func TestATurnTakesRenewalsFirstAndAsManyWritesAsRenewals(t *testing.T) {
+	for _, c := range []struct{ renewals, writes int }{{10, policy.Intake[pb.Metadata]}, {1000, 1000}} {
+		s := idleServer()
+		relayed := &wire.Envelope{Lane: uint32(wire.Bulk), Calls: []*wire.RelayedCall{{Call: pb.CallOf(&pb.PutRequest{})}}}
+		for range 2000 {
+			s.inbox.putRelayed(arrival{relayed: relayed})
+		}
+		for range c.renewals {
+			s.inbox.put(replica.Request{Call: pb.CallOf(&pb.HeartbeatRequest{})})
+		}
+		var taken []int
+		s.inbox.drain(func(_ pb.Class, some []arrival) { taken = append(taken, len(some)) })
+		if !slices.Equal(taken, []int{c.renewals, c.writes}) {
+			t.Errorf("with %d renewals waiting, a turn took %v", c.renewals, taken)
+		}
+	}
+}
+
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeConnection)
 	s.Certs = &certs.Store{}

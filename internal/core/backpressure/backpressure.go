@@ -31,7 +31,7 @@ type Bounds struct {
 	BacklogBytes int
 	UnsentBytes  int
 
-	// Intake is how much of each class one turn of the loop takes from the inbox. It takes the most urgent first.
+	// Intake is how much of each class one turn of the loop takes from the inbox. It takes the most urgent first. See Quota.
 	Intake [pb.Classes]int
 }
 
@@ -83,6 +83,15 @@ func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 // RelayedBound is how much of a class may wait in the inbox before what other servers relay is dropped. Their callers
 // cannot be refused from there, so it is as much as they can all have open.
 func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
+
+// Quota is how much of a class a turn takes, having taken so much of the more urgent ones. A starved server has few turns, and
+// long ones. If each took only a little metadata, all of it would expire in the inbox, behind what had expired already.
+func (p *Policy) Quota(class pb.Class, taken int) int {
+	if class == pb.Metadata {
+		return max(p.Intake[class], taken)
+	}
+	return p.Intake[class]
+}
 
 // AtReplica judges a call that finds so much of its class taken in and not yet answered.
 func (p *Policy) AtReplica(class pb.Class, open int) *pb.Refusal {

@@ -256,7 +256,8 @@ func (op *Op) outOfPatience(now mono.Instant) bool {
 	case op.class != writing, op.Unaccounted, op.on != 0:
 		return false
 	}
-	return op.turnedAway && heldBack
+	// One refusal may mean only that it has waited through an election, and grown too old to be served.
+	return op.turnedAway && heldBack && op.refusal.GetReason() == pb.Reason_OVERLOADED
 }
 
 // hold obeys a retry hint.

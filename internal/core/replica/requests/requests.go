@@ -142,7 +142,7 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 		return refusal
 	case !c.Unary && c.Kind.Is(pb.AboutCluster):
 		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
-	case t.overdue(c): // Nobody is waiting for the answer any more.
+	case t.tooOld(c):
 		t.load.Expired++
 		t.took(c)
 		return t.Policy.Overdue()
@@ -217,14 +217,23 @@ func (t *Table) Timeout() time.Duration {
 	return max(timing.CallTimeout, 3*t.disks.UsualCommit())
 }
 
-func (t *Table) overdue(c *Call) bool {
+// tooOld reports whether a call has spent so long on its way that serving it would be wasted. A read or a write must have a third
+// of its time left, or a queue that stood at about the timeout would have every one carried out, and none answered.
+func (t *Table) tooOld(c *Call) bool {
 	waited := t.env.Since(c.Arrived)
+	if c.Kind.Class == pb.Metadata {
+		waited += waited / 2
+	}
+	return t.overdue(waited)
+}
+
+func (t *Table) overdue(waited time.Duration) bool {
 	return waited >= timing.CallTimeout && waited >= t.Timeout()
 }
 
 // Tick refuses the calls that have waited for too long.
 func (t *Table) Tick() {
-	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.overdue(t.byAge[0])) {
+	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.overdue(t.env.Since(t.byAge[0].Arrived))) {
 		if c := queue.Shift(&t.byAge); !c.Answered() {
 			t.load.Expired++
 			t.took(c)

@@ -52,6 +52,9 @@ func (c *stream) submit(calls *pb.Calls) {
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
 		if refusal == nil {
+			refusal = policy.AtSocket(call, c.sessions.credit.Load())
+		}
+		if refusal == nil {
 			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call, Arrived: now})
 		}
 		if refusal != nil {
@@ -64,7 +67,7 @@ func (c *stream) submit(calls *pb.Calls) {
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{Credit: c.sessions.credit.Load()}
+	d := &pb.Delivery{}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view

@@ -52,9 +52,6 @@ func (c *stream) submit(calls *pb.Calls) {
 	for _, call := range calls.Calls {
 		refusal := may(c.caller, call)
 		if refusal == nil {
-			refusal = policy.AtSocket(call, c.sessions.credit.Load())
-		}
-		if refusal == nil {
 			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call, Arrived: now})
 		}
 		if refusal != nil {
@@ -67,7 +64,7 @@ func (c *stream) submit(calls *pb.Calls) {
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{}
+	d := &pb.Delivery{Credit: c.sessions.credit.Load()}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view

@@ -72,15 +72,6 @@ type Policy struct {
 	Rand *rand.Rand // For retry hints.
 }
 
-// AtSocket refuses reads and writes at random, as PIE drops packets: the more, the longer that delay has stood over its target.
-// The Governor's window says how long that is. No caller is told of it.
-func (p *Policy) AtSocket(call *pb.Call, credit *pb.Credit) *pb.Refusal {
-	if call.Kind().Class != pb.Metadata || credit.Allows(p.Rand.IntN(firstWindow)) {
-		return nil
-	}
-	return p.refuse("calls are waiting too long")
-}
-
 // AtInbox judges a call that finds so much of its class waiting for the loop.
 func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 	if waiting >= p.Inbox {

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -87,6 +88,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 		return refusal.Answer()
 	}
 	tokens := make([]uint64, len(r.Shards))
+	t.changes.Holders = slices.Grow(t.changes.Holders, len(r.Shards))
 	terms := &pb.AcquireRequest{Ttl: r.Ttl, RequestId: r.RequestId}
 	for i, id := range t.ShardsNamed(r.Shards) {
 		switch s := t.Shard(id); {

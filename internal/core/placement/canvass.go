@@ -96,8 +96,13 @@ func (c *Chooser) gather(now mono.Instant, v *vacancy) {
 	}
 }
 
+// wakeIdle looks at fewer while nodes wait for their turns. Most that it looks at have only dead candidates.
 func (c *Chooser) wakeIdle(now mono.Instant) {
-	for range min(c.idle.len(), sliceSize) {
+	budget := sliceSize
+	if c.turns.len() > 0 {
+		budget /= 8
+	}
+	for range min(c.idle.len(), budget) {
 		switch v := c.nextIn(&c.idle); {
 		case v == nil:
 		case now < v.until:
@@ -128,7 +133,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 		if b == nil || !answer.Decline && b.stage != asked {
 			continue
 		}
-		c.window.answered(now, b.notice)
+		c.answered(now, b)
 		v.ignored = false
 		if answer.Decline {
 			c.enter(now, v, b, out)
@@ -169,7 +174,7 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
 	if b := v.bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
-		c.window.answered(now, b.notice)
+		c.answered(now, b)
 		b.accepted = true
 		return true
 	}

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
@@ -26,8 +28,9 @@ type node struct {
 	queued   bool
 	queuedAt mono.Instant
 
-	// The last notice before its latest change of session, and the last that is taken to have gone astray.
-	reroutedAfter, strayed noticeID
+	// The last notice that asked it something, the last that it answered, the last before its latest change of
+	// session, and the last that is taken to have gone astray.
+	asked, answered, reroutedAfter, strayed noticeID
 
 	recheck, retell, drain walk
 	drainAt                mono.Instant // When it may next be asked to drain.
@@ -94,18 +97,18 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 	message := &pb.Notice{Yield: takeSome(&n.yield)}
 	sent := notice{id: c.window.nextID(), node: n.id, since: now, shards: takeSome(&n.due)}
-	for _, v := range c.bidFor(sent.shards, n.id) {
+	for i, v := range c.bidFor(sent.shards, n.id) {
 		b := v.bid(n.id)
 		if b == nil || !b.due {
 			continue
 		}
 		b.due = false
 		b.notice = sent.id
-		switch name := v.name; b.stage {
+		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
-			message.Canvass = append(message.Canvass, name)
+			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
 		case invited:
-			message.Invite = append(message.Invite, name)
+			message.Invite = append(slices.Grow(message.Invite, toCome), v.name)
 		}
 	}
 	asks := len(message.Canvass)+len(message.Invite) > 0
@@ -114,12 +117,20 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		sent.weight = weigh(message)
 	}
 	if asks {
+		n.asked = sent.id
 		c.window.add(sent)
 	}
 	if !reachable || !asks && len(message.Yield) == 0 {
 		return nil
 	}
 	return message
+}
+
+// answered notes that a bid's question has had its answer.
+func (c *Chooser) answered(now mono.Instant, b *bid) {
+	n := c.node(b.node)
+	n.answered = max(n.answered, b.notice)
+	c.window.answered(now, b.notice)
 }
 
 // takeSome takes from the front of a list as much as a notice may name.
@@ -181,9 +192,9 @@ type reroute struct {
 // has left. But nodes also change sessions because we are slow, and then their answers are in our own queues. So
 // nothing is taken for lost until those have been worked through.
 func (c *Chooser) Rerouted(id lease.NodeID) {
-	if n := c.node(id); n.awaited > 0 && n.reroutedAfter != c.window.last {
-		n.reroutedAfter = c.window.last
-		c.reroutes.push(reroute{n, c.window.last})
+	if n := c.node(id); n.asked > max(n.answered, n.reroutedAfter) {
+		n.reroutedAfter = n.asked
+		c.reroutes.push(reroute{n, n.asked})
 	}
 }
 
@@ -191,7 +202,7 @@ func (c *Chooser) followReroutes() {
 	for c.reroutes.len() > 0 && !c.window.holdsUp(c.reroutes.first().upTo) {
 		r := c.reroutes.pop()
 		r.node.strayed = r.upTo
-		if r.node.awaited > 0 {
+		if r.node.answered < r.upTo {
 			c.startWalk(&r.node.retell, len(c.office.Node(r.node.id).Stands))
 		}
 	}

@@ -38,6 +38,8 @@ type Store struct {
 	buffer   *buffer
 	readOnly bool
 
+	lastChanges int // How many the last update made, which is a good guess for the next.
+
 	synced  atomic.Uint64
 	dirty   atomic.Bool
 	flushed chan struct{}
@@ -140,16 +142,17 @@ func (s *Store) use(f func() error) error {
 	return f()
 }
 
-// Update applies everything that change writes as one step, or nothing if it fails.
-func (s *Store) Update(change func(state.Writer) error) error {
+// Update applies everything that the function writes as one step, or nothing if it fails.
+func (s *Store) Update(write func(state.Writer) error) error {
 	if s.readOnly {
 		return fmt.Errorf("update the state: %w", pebble.ErrReadOnly)
 	}
 	return s.use(func() error {
-		w := &writer{store: s}
-		if err := change(w); err != nil {
+		w := &writer{store: s, changes: make([]change, 0, s.lastChanges)}
+		if err := write(w); err != nil {
 			return err
 		}
+		s.lastChanges = len(w.changes)
 		defer s.dirty.Store(true) // Only afterwards, or a flush could clear it and miss this update.
 		return s.buffer.add(w.changes)
 	})

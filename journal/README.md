@@ -12,7 +12,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
 | [slow-servers](slow-servers.md) | nothing times an election, and a leader yields only to a quicker server | stands | timed elections, `ad15999` |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
-| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands | giving up on a stuck server, `cdf1e9e` |
+| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands; extended by in-flight | giving up on a stuck server, `cdf1e9e` |
+| [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | stands |  |
 | [links](links.md) | pulses tell a cut link from a slow one | stands |  |
 
 ## Leases
@@ -77,6 +78,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [spec](spec.md) | every simulated answer is held to a model | stands |  |
 | [power-cuts](power-cuts.md) | the real host on disks that forget | stands |  |
 | [blind-bugs](blind-bugs.md) | bugs chosen without a look at the tests | a record |  |
+| [outside-the-core](outside-the-core.md) | tests that walk a list, for the host, the commands and the client | stands |  |
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |
 | [fleet](fleet.md) | a fleet whose processes never talk | stands |  |

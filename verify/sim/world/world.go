@@ -20,7 +20,7 @@
 //	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
-//	rollback.go  when a disk that has forgotten is excused
+//	rollback.go  when a disk that has forgotten is excused, and for what
 //	record.go    what callers sent and got back, for package judge
 //
 // The checks see only what a replica or a holder does to the world, and never ask it for its opinion.

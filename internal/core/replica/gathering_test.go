@@ -1,0 +1,44 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/sim/world"
+)
+
+// entriesFor has so many callers send at once in each of 100 milliseconds, and counts the entries that they make.
+func entriesFor(t *testing.T, callers int, line string) uint64 {
+	s := played(t)
+	s.Batching = world.Range{Min: 100 * time.Microsecond, Max: 100 * time.Microsecond}
+	applied := func() uint64 { return s.server("s1").Status().Description.AppliedIndex }
+	before, sent, answered := applied(), 0, 0
+	s.repeat(time.Millisecond, s.Now()+100*time.Millisecond, func() {
+		for range callers {
+			sent++
+			s.send(parse(line), func(a *pb.Answer) {
+				if a != nil && a.GetRefusal() == nil {
+					answered++
+				}
+			})
+		}
+	})
+	s.Run(200 * time.Millisecond)
+	if answered != sent {
+		t.Fatalf("%d of %d calls succeeded", answered, sent)
+	}
+	return applied() - before
+}
+
+func TestOnlyTheWritesOfACrowdAreGathered(t *testing.T) {
+	if n := entriesFor(t, 20, "send s1 put k v"); n > 30 {
+		t.Errorf("a crowd's writes made %d entries", n)
+	}
+	if n := entriesFor(t, 4, "send s1 put k v"); n < 90 {
+		t.Errorf("a few callers' writes were held back, and made %d entries", n)
+	}
+	if n := entriesFor(t, 20, "send s1 stand step=4096"); n < 90 {
+		t.Errorf("a crowd's candidacies were held back, and made %d entries", n)
+	}
+}

@@ -226,3 +226,20 @@ func transfer(call uintptr, fd int, b []byte, flags uintptr) (int, error) {
 	}
 	return int(n), nil
 }
+
+// hungUp reports whether the caller has closed its end, even if what it sent has yet to be read.
+func hungUp(conn net.Conn) (closed bool) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(fd uintptr) { // If it fails, so will the next read.
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = ready > 0
+	})
+	return closed
+}

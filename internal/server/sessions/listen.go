@@ -57,8 +57,8 @@ type socket struct {
 
 	// A handshake has a turn from when its caller has spoken until it next reads or writes, so a caller that
 	// is slow, or means to be, holds up nobody. Only the handshake's goroutine changes these.
-	turns   chan struct{} // Nil after the handshake.
-	hasTurn bool
+	turns           chan struct{} // Nil after the handshake.
+	hasTurn, spoken bool
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -71,8 +71,18 @@ func (s *socket) Read(b []byte) (int, error) {
 		s.turns <- struct{}{}
 		s.hasTurn = true
 	}
+	if !s.spoken && n > 0 {
+		s.spoken = true
+		// A caller that has tired of waiting has dialed again. Its old handshake would only keep the new one waiting too.
+		if b[0] == tlsHello && hungUp(s.Conn) {
+			return 0, io.EOF
+		}
+	}
 	return n, err
 }
+
+// tlsHello is the first byte of a TLS handshake. Whoever sends it has more to send, after our answer.
+const tlsHello = 22
 
 func (s *socket) Write(b []byte) (int, error) {
 	if s.polled != nil {

@@ -95,3 +95,6 @@ func (c connection) write(ctx context.Context, session Session) {
 		}
 	}
 }
+
+// hungUp cannot tell without reading, so a handshake is made even for a caller that has gone.
+func hungUp(net.Conn) bool { return false }

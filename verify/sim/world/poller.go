@@ -38,9 +38,12 @@ func newPoller(h *host) *poller {
 	return &poller{h: h, writers: pool{h: h, idle: max(1, cores*3/4)}, handshakes: pool{h: h, idle: (cores + 2) / 3}}
 }
 
-// accept pays for a handshake even if the caller has hung up meanwhile, since that shows only afterwards.
+// accept shakes hands when its turn comes, unless the caller has hung up by then.
 func (p *poller) accept(c *session) {
 	p.handshakes.add(func() (time.Duration, func()) {
+		if c.closed {
+			return p.h.w.Hardware.scaled(readCost + writeCost), func() {}
+		}
 		return p.h.w.Hardware.scaled(handshakeCost), func() {
 			c.accepted = true
 			c.show(p.h.Status().View)

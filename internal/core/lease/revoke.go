@@ -76,8 +76,8 @@ func (o *Office) proposeRevoke(n *Node, tokens []uint64) {
 const (
 	// A cluster that is serving answers within 2 s, and a node is late for a second after that. One that still is has a bad path.
 	lateGrace = 3 * time.Second
-	// If a whole fleet is late, the leader is slow, and a storm of grants would make it slower. So it revokes the leases of
-	// one node at a time: a rack of 40 takes 10 s, and an overload of 15 s costs 60 nodes of 4,000 their tokens.
+	// If a whole fleet is late, the fault is more likely ours, and a storm of grants would not mend it. So the leader revokes
+	// the leases of one node at a time: a rack of 40 takes 10 s.
 	revokeEvery = 250 * time.Millisecond
 )
 
@@ -100,6 +100,10 @@ func (l *lateness) note(now mono.Instant, n *Node, late bool) {
 		l.nodes[n.ID] = lateNode{n.newest(), now}
 	}
 }
+
+// ForgiveLateness is for a leader that is behind with its work. Nodes are then late through no fault of their paths, and
+// would resume as soon as it has caught up. A revoked lease would leave its shard unled for a ttl after that.
+func (o *Office) ForgiveLateness() { clear(o.lateness.nodes) }
 
 // Late reports whether the node's answers have been coming too late for so long that it should hold nothing.
 func (o *Office) Late(now mono.Instant, n *Node) bool {

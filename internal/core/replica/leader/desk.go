@@ -42,6 +42,9 @@ func newDesk(t *Term) *desk {
 func (d *desk) now() mono.Instant { return d.State.LeaseTime() }
 
 func (d *desk) tick(slowLog bool) {
+	if d.Requests.Load().Credit != nil {
+		d.office.ForgiveLateness()
+	}
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,34 @@ func TestASlowFollowerIsLeftUntilItRecovers(t *testing.T) {
 		}
 		if share := shareRelayed(0, time.Minute); share < 0.8 {
 			t.Errorf("the node spent %.2f of its time with a follower that has recovered", share)
+		}
+	}
+}
+
+// A follower that has been very slow is probed seldom, and that must not hold up the heartbeats once it is all that is left.
+func TestHeartbeatsDoNotWaitForTheNextProbeOfASlowFollower(t *testing.T) {
+	const step, lag = 10 * time.Millisecond, 2 * time.Second
+	for slowFor := 20 * time.Second; slowFor < 25*time.Second; slowFor += 500 * time.Millisecond {
+		w, _ := newWorld(1, Config{Servers: []string{"s1"}})
+		w.advance(20 * time.Second)
+		leader, follower := w.carriers()
+		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
+		w.states[leader], w.states[follower] = "up", holding
+		arrived := map[*pb.Call]mono.Instant{}
+		for range slowFor / step {
+			w.advance(step)
+			w.answerLate(follower, lag, arrived)
+		}
+
+		w.states[leader], w.states[follower] = down, "up"
+		w.elect(follower)
+		w.advance(step)
+		renewed := false
+		w.tap = func(out *Effects) {
+			renewed = renewed || slices.ContainsFunc(out.Finished, func(op *Op) bool { return op.Err == nil })
+		}
+		if w.advance(time.Second); !renewed {
+			t.Errorf("after %v of slowness, no heartbeat was answered in a second", slowFor)
 		}
 	}
 }

@@ -152,6 +152,7 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	case pb.Reason_NOT_LEADER, pb.Reason_NO_QUORUM:
 		r.suspect(s)
 		s.retryAt = now.Add(calls.Hint(refusal))
+		s.reprobeAt = s.retryAt
 		return
 	}
 	took := now.Sub(c.Sent)
@@ -194,12 +195,12 @@ func (r *Router) probeIdle(now mono.Instant) {
 	for _, s := range r.open {
 		at := s.probeAt
 		if s.suspected {
-			at = s.retryAt
+			at = s.reprobeAt
 		}
 		if s != r.carrier[direct] && s.view != nil && s.idle() && r.alarm.Due(now, at) {
 			r.probe(now, s)
 			s.probeAt = r.nextProbe(now)
-			s.retryAt = now.Add(probeSuspected + 2*s.roundTrip())
+			s.reprobeAt = now.Add(probeSuspected + 2*s.roundTrip())
 		}
 	}
 }

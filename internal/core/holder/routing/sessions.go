@@ -24,6 +24,7 @@ type session struct {
 	trial      trial
 	retryAt    mono.Instant // While suspected, it is sent nothing before this.
 	probeAt    mono.Instant
+	reprobeAt  mono.Instant // In place of that, while suspected. It may be seconds away, and must not hold up a renewal.
 }
 
 func (s *session) dial() Dial {

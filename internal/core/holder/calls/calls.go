@@ -64,7 +64,7 @@ type Traffic struct {
 
 // A Table has all of a node's unfinished calls.
 //
-// Each is in mortal, in callers or in immortal, and is finished exactly once. It is in a ready queue at most once,
+// Each is in one of mortal, callers, sheddable and immortal, and is finished exactly once. It is in a ready queue at most once,
 // and has at most one unanswered copy on each stream.
 type Table struct {
 	cfg   Config
@@ -76,6 +76,7 @@ type Table struct {
 
 	mortal     queue[*Op] // In the order in which they will be given up.
 	callers    queue[*Op] // Likewise.
+	sheddable  queue[*Op] // Likewise.
 	immortal   []*Op
 	unfinished int // Apart from renewals, which never run out.
 
@@ -144,6 +145,9 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	switch {
 	case op.purpose.persistent():
 		t.immortal = append(t.immortal, op)
+	case op.Shed: // A server's own limit does not run while the call waits in a socket, or while the server does not.
+		op.giveUpAt = now.Add(min(timing.Promise, t.cfg.CallerTimeout))
+		t.sheddable.push(op)
 	case op.purpose == ForCaller:
 		op.giveUpAt = now.Add(t.cfg.CallerTimeout)
 		t.callers.push(op)
@@ -291,7 +295,7 @@ func (t *Table) Abandon(now mono.Instant, op *Op, why error) bool {
 
 // Expire finishes and returns an Op that has had its time, or returns nil if there is none.
 func (t *Table) Expire(now mono.Instant) *Op {
-	for _, q := range []*queue[*Op]{&t.mortal, &t.callers} {
+	for _, q := range []*queue[*Op]{&t.mortal, &t.callers, &t.sheddable} {
 		dropFinished(q)
 		if q.len() > 0 && t.alarm.Due(now, q.first().giveUpAt) {
 			op := q.pop()
@@ -305,7 +309,7 @@ func (t *Table) Expire(now mono.Instant) *Op {
 // FailAll finishes every Op, and yields each as it does.
 func (t *Table) FailAll(now mono.Instant, err error) iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
-		for _, op := range slices.Concat(t.mortal.all(), t.callers.all(), t.immortal) {
+		for _, op := range slices.Concat(t.mortal.all(), t.callers.all(), t.sheddable.all(), t.immortal) {
 			if op.done {
 				continue
 			}

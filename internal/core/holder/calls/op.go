@@ -15,7 +15,8 @@ type Op struct {
 	Call *pb.Call
 	// Due is when the call was wanted. Zero means when it is submitted.
 	Due mono.Instant
-	// Shed makes the call fail, rather than wait, while the cluster is overloaded.
+	// Shed makes the call fail, rather than wait, while the cluster is overloaded. It ends within 2 s, in doubt if a
+	// server has it and has not answered.
 	Shed bool
 	// Tag is for whoever submits or observes the Op.
 	Tag any

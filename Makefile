@@ -2,7 +2,7 @@
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers test-drivers bench failover test test-all sim powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers test-drivers bench failover test test-all sim squeeze powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -43,6 +43,11 @@ test-all:
 SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
+
+# A fleet against simulated servers that are short of CPU. A seed takes about 2 s of one core.
+SQUEEZES ?= 40
+squeeze: build
+	bin/tenure-lab squeeze --runs $(SQUEEZES)
 
 # Real servers on disks that lose power. Two seeds to a core run at once, and each takes half a minute.
 CUTS ?= 64

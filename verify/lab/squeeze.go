@@ -15,6 +15,7 @@ type squeezeCommand struct {
 	Nodes     int    `default:"100" help:"How many nodes stand for a fleet of 4,000. More are slower, and closer to life."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"With a single seed, print also what each server and node does."`
+	Follow    string `placeholder:"NODE" help:"With --verbose, print also every message of one node, such as n7."`
 }
 
 func (c *squeezeCommand) Run() error {
@@ -52,7 +53,7 @@ func (c *squeezeCommand) search() []*squeeze.Result {
 	if c.Verbose {
 		trace = os.Stdout
 	}
-	result := squeeze.Run(squeeze.Draw(c.Seed, c.Nodes), trace)
+	result := squeeze.Run(squeeze.Draw(c.Seed, c.Nodes), trace, c.Follow)
 	result.Print(os.Stdout)
 	return []*squeeze.Result{result}
 }

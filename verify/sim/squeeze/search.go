@@ -17,7 +17,7 @@ func Search(first uint64, runs, nodes int, keepGoing bool) []*Result {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for n := 0; n < runs && (keepGoing || !failed.Load()); n++ {
 		workers.Go(func() error {
-			results[n] = Run(Draw(first+uint64(n), nodes), nil)
+			results[n] = Run(Draw(first+uint64(n), nodes), nil, "")
 			if len(results[n].Broken) > 0 {
 				failed.Store(true)
 			}

@@ -29,7 +29,7 @@ const (
 )
 
 var datacentre = world.Physics{
-	Latency:  world.Range{Min: 100 * time.Microsecond, Max: 400 * time.Microsecond},
+	Latency:  world.Range{Min: 250 * time.Microsecond}, // Always the same, so that lanes keep their order, as TCP's do.
 	Sync:     world.Range{Min: 500 * time.Microsecond, Max: 2 * time.Millisecond},
 	Save:     world.Range{Min: time.Millisecond, Max: 4 * time.Millisecond},
 	Download: world.Calm.Download, FlushEvery: 5 * time.Second, KeepEntries: 1 << 20, LimitEntries: 1 << 20,
@@ -49,10 +49,11 @@ type Result struct {
 	Broken  []*world.Violation
 }
 
-// Run plays a plan. The trace, which may be nil, is told of all that the servers and nodes do.
-func Run(p Plan, trace io.Writer) *Result {
+// Run plays a plan. The trace, which may be nil, is told of all that the servers and nodes do, and of every
+// message of the node that is followed.
+func Run(p Plan, trace io.Writer, followed string) *Result {
 	r := &run{World: world.New(p.Seed), Plan: p}
-	r.Physics, r.Trace = datacentre, trace
+	r.Physics, r.Trace, r.Followed = datacentre, trace, followed
 	r.Hardware = &world.Hardware{Cores: p.Cores, Scale: p.scale()}
 	r.Replica.Bounds = scaledBounds(p.scale())
 	var names []string

@@ -13,13 +13,13 @@ func brief(oneIn int) Plan {
 }
 
 func TestASeedReplays(t *testing.T) {
-	if first, second := Run(brief(5), nil), Run(brief(5), nil); !reflect.DeepEqual(first, second) {
+	if first, second := Run(brief(5), nil, ""), Run(brief(5), nil, ""); !reflect.DeepEqual(first, second) {
 		t.Error("one plan gave two results")
 	}
 }
 
 func TestWithoutASqueezeNoRuleIsBroken(t *testing.T) {
-	if r := Run(brief(1), nil); len(r.Broken) > 0 {
+	if r := Run(brief(1), nil, ""); len(r.Broken) > 0 {
 		t.Error(r.Broken)
 	}
 }
@@ -28,7 +28,7 @@ func TestASqueezedServerUsesItsShareAndNoMore(t *testing.T) {
 	for _, period := range []time.Duration{0, 100 * time.Millisecond} {
 		p := brief(20)
 		p.Period = period
-		r := Run(p, nil)
+		r := Run(p, nil, "")
 		calm, squeezed := r.Seconds[0], r.Seconds[r.calmSeconds()+1]
 		if share := float64(p.Cores) / float64(p.OneIn); squeezed.Cores < share/2 || squeezed.Cores > share*1.05 || calm.Cores < 1 {
 			t.Errorf("in slices of %v the busiest server used %.2f cores in calm, and %.2f of the %.2f that it was left", period, calm.Cores, squeezed.Cores, share)

@@ -2,6 +2,7 @@ package world
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -138,16 +139,25 @@ func (n *Node) wake(at mono.Instant) {
 
 func (n *Node) transmit(fx *holder.Effects) {
 	for _, id := range fx.Hangups {
+		n.follow("hangs up session %d", id)
 		if c := n.sessions[id]; c != nil {
 			c.up.send(c.close)
 			delete(n.sessions, id)
 		}
 	}
 	for _, d := range fx.Dials {
+		n.follow("dials %s as session %d", d.Address, d.Session)
 		n.dial(d.Session, n.w.serverAt(d.Address))
 	}
 	for _, send := range fx.Sends {
+		n.follow("-> session %d: %v", send.Session, send.Calls)
 		n.sessions[send.Session].send(send.Calls)
+	}
+}
+
+func (n *Node) follow(format string, args ...any) {
+	if n.Name == n.w.Followed {
+		n.logf("%.300s", fmt.Sprintf(format, args...))
 	}
 }
 
@@ -155,6 +165,7 @@ func (n *Node) dial(id holder.SessionID, s *Server) {
 	accepted := false
 	delivered := func(d *pb.Delivery) {
 		accepted = true
+		n.follow("<- session %d: %v", id, d)
 		n.Do(func(h *holder.Node, now mono.Instant) { h.Delivered(now, id, d) })
 	}
 	broke := func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Broke(now, id, errBroken) }) }

@@ -88,6 +88,8 @@ type World struct {
 	// Trace, if set, is told all that happens. With Verbose that includes every envelope.
 	Trace   io.Writer
 	Verbose bool
+	// Followed names a node whose every message is in the trace too.
+	Followed string
 
 	// Intercept, if set, decides the fate of each envelope as it is sent.
 	Intercept func(*Message) Fate

@@ -661,6 +661,48 @@ func TestAcceptancePostgresThroughAStormOfCrashes(t *testing.T) {
 	d.noReignsOverlap(func(w write) bool { return w.replicated })
 }
 
+// Nodes hear late, are interrupted in whatever they are doing, and lose their disks.
+func TestAcceptancePostgresThroughAStormOfLateNews(t *testing.T) {
+	d := newCluster(t).founded().database("TENURE_TTL=2s")
+	stop := d.application()
+	d.primaryAfter(0)
+	anyNode := func() *postgres { return d.nodes[rand.N(len(d.nodes))] }
+	for began := time.Now(); time.Since(began) < *storm; {
+		late := anyNode()
+		if rand.N(4) == 0 {
+			d.whole() // With two nodes not whole, there is rightly no primary.
+			d.crash(late)
+			succeeding(t, "find", d.path(late, ""), "-mindepth", "1", "-delete")
+			d.start(late)
+			time.Sleep(rand.N(time.Second))
+		}
+		late.signal(syscall.SIGSTOP)
+		for range 1 + rand.N(3) {
+			n := d.others(late)[rand.N(2)]
+			if rand.N(2) == 0 {
+				d.tenure("lease", "move", "postgres", n.name, "--no-wait").exitCode()
+			} else {
+				d.crash(n)
+				d.start(n)
+			}
+			time.Sleep(rand.N(1500 * time.Millisecond))
+		}
+		if rand.N(2) == 0 {
+			late.signal(syscall.SIGCONT)
+		} else { // Its server runs on.
+			late.signal(syscall.SIGKILL)
+			d.start(late)
+		}
+		time.Sleep(rand.N(time.Second))
+	}
+	d.whole()
+	lease := result(d.tenure("lease", "get", "postgres", "--json"), &pb.Lease{})
+	d.primaryAfter(max(lease.Token, 1) - 1)
+	stop()
+	d.allAgree()
+	d.noReignsOverlap(func(w write) bool { return w.replicated })
+}
+
 func TestAcceptancePostgres(t *testing.T) {
 	c := newCluster(t)
 	c.env = []string{lingerFor + "=2s"} // So that the phases of the reshape are spread over a failover.

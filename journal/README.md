@@ -31,7 +31,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
-| [postgres](postgres.md) | the example seals by a reload, and rejoins by a history of tokens | stands | restarts and clones, `ad15999` |
+| [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | stands | restarts and clones, `ad15999` |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 
 ## Reaching the leader

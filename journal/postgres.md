@@ -43,7 +43,7 @@ a standby that does not exist. A process that is late with the reload can then o
 
 A clone made two things true at once: the standby's WAL was a prefix of the primary's, and its record of the reign was true. The plan in the old README was to connect under a name that does
 not count, catch up, record the reign, and connect again. Raft needs no such step, because a log's last term is read from the log. So each reign is now recorded with its first LSN, a standby takes the primary's whole
-history before it connects, and its reign is *computed*: the last that begins before the end of its WAL. Any commit that it acknowledges lies past that point.
+history before it connects, and its reign is *computed*: the last that begins before the end of its WAL. (How the history gets there has [since changed](#what-the-argument-had-taken-for-granted).) Any commit that it acknowledges lies past that point.
 
 The same history says whether `pg_rewind` can be believed. That tool knows only timelines, and two nodes that are promoted without hearing of each other take the same one. We thought of making
 timelines unique, by giving each node every third number and planting history files for those that it skips. Standbys would fetch the planted files and archives would keep them. Instead a node whose history is not a prefix of the
@@ -66,6 +66,54 @@ never reached, with commits that it had acknowledged. There are two rules now. B
 No test reaches the second rule while the first holds; it is for a power cut that leaves holes in such a file.
 
 The same run showed a move to that standby stopping commits for the whole of `--promote-time`, since a move has no canvass in which to decline. The promote hook now first asks what the position hook would.
+
+## What the argument had taken for granted
+
+Somebody who tried the example as a new administrator would lost committed rows in three ways, and was left without a primary in a fourth. Each was a premise that the argument used and no code kept.
+
+**That a node keeps what it has acknowledged.** We had been proud that "the old data serves until the new is whole". A node that was streaming went on acknowledging while its
+replacement was copied, and then promised with the copy. Now a clone begins by stopping the server. To seal it and leave it up for reads would do for data that is whole, but half rewound
+data cannot be drained, and one rule is better than two. The same premise fails if an empty node, which has no promise to go by, believes a late watch and clones a deposed primary. So a clone first has Tenure check the token.
+
+**That there are three nodes, of one database.** Anybody who watched the shard could follow it under the name that counts, and a node with other data took that for a reason to clone.
+
+| where to say who belongs | why not |
+|---|---|
+| put the system identifier in the shard's name | two databases would never meet, but an empty node does not know the name, and a fourth node is still counted |
+| name the members in `synchronous_standby_names` | the fourth is not counted, but a stranger can still take the lease, and with it the first database's primary |
+| in each node's directory only | the same, and an empty node has nothing to go by |
+| in Tenure only | a rolling change of `--shard` and `--peers` could leave one node in two different threes |
+| **in both** | chosen, as the charter |
+
+Only a holder may write metadata, so the first node takes the lease for a moment, before it starts `hold`. Had the promote hook written it, two databases that start together would both be standing by the time
+that one of them found out. A charter is for good, so it needs a peer that agrees, and a node's own binds it only from its first promise: a slip in one unit file can be put right.
+
+**That WAL arrives after its history.** A follower copied the primary's history and then connected. But a standby that is late with the news reconnects to the old primary's address, where it finds a standby that will relay the new
+timeline. With a timeline that had no token, it took itself for promoted by hand, and would not promise. One lost machine then left no primary.
+
+| | why not |
+|---|---|
+| pin `recovery_target_timeline` | it takes a restart to change, at every failover |
+| connect with `target_session_attrs=primary` | the old primary may be promoted again |
+| a replication slot for each reign and member, so that no other server will stream | slots hold back WAL and vacuum, and a standby fetches the timeline's history before it asks for one |
+| promise only as far as the last known reign | such a node cannot lead, and it may be the one that is ahead |
+| **send the token with the timeline** | chosen |
+
+Only the last was built. PostgreSQL makes a timeline's history file by copying its parent's, comments and all, and a standby fetches it first. So the token is written there, and the separate file has gone, with the steps that copied and checked it.
+The script that showed the fault waited 60 s in vain. It now has a primary after 2.6 to 2.7 s with a ttl of 2 s, in three runs; a fourth, which shared two cores with three other clusters, took 6.1 s.
+
+Reading the code for more such premises found these. None had been seen to happen, and each has a test.
+
+| the premise | what would have happened | now |
+|---|---|---|
+| a rewound node can get the WAL from the fork | after a long absence it waited for ever, and could not promise | it clones |
+| `role.conf` sets `synchronous_standby_names` | after `alter system`, a primary committed alone, for good | the check and position hooks fail |
+| a standby's role names nobody | a primary that restarted while Tenure was away kept its role, and could commit if promoted by hand | it starts sealed |
+| a token has one holder | a node that was given another Tenure could count a promise made to a rival | a promise names the holder |
+| node names are unique | a second database's `pg1` would end the first's by registering | it waits, and says why |
+
+Two are left. A node that is put back from an older copy of itself cannot be told from one that was only switched off. And a node in the middle of a rewind cannot promise, since promises are read through its server; if the
+primary is lost for good just then, the third node has every row and is not promoted. Both want a command by which an operator says which directory is the truth.
 
 ## Why it is no longer a shell script
 
@@ -100,7 +148,7 @@ The README's figures were taken before this and the mending of hidden WAL. After
 
 ## What the tests can see
 
-Each of these was done to the example, and a test in `verify/e2e/postgres_test.go` failed.
+Each of these was done to the example, and a test in `verify/e2e` failed.
 
 | taken out | what the test saw |
 |---|---|
@@ -112,4 +160,7 @@ Each of these was done to the example, and a test in `verify/e2e/postgres_test.g
 | killing the backends of a dead postmaster | one outlived its reign |
 | removing a segment that hides WAL | no primary after both standbys crashed |
 | not waiting for the killed | no failover while one process would not die |
+| stopping the server before a clone | a committed row was lost |
+| the token in the timeline's history | no primary after one machine was lost |
+| Tenure's charter; the comparison of charters on connecting | a second database, or a fourth node, that was not refused |
 | declining a move | no commits while the successor could not start |

@@ -596,8 +596,8 @@ func TestAcceptancePostgresDeposesAPrimaryThatWouldCommitAlone(t *testing.T) {
 	first.node.prints(`(?s)msg=following.*nothing may override.*stepping down.*the promote hook`)
 }
 
-// Nobody has told the standbys that the reign is over, so they would acknowledge, and take a timeline that has no token.
-func TestAcceptancePostgresCommitsNothingWhenAnOldPrimaryIsPromotedByHand(t *testing.T) {
+// Nobody has told the standbys that the reign is over. Were it promoted by hand in its old role, they would acknowledge.
+func TestAcceptancePostgresRestartsAnOldPrimarySealed(t *testing.T) {
 	d := newCluster(t).founded().database()
 	stop := d.application()
 	primary := d.primaryAfter(0).node

@@ -102,7 +102,7 @@ timeline. With a timeline that had no token, it took itself for promoted by hand
 Only the last was built. PostgreSQL makes a timeline's history file by copying its parent's, comments and all, and a standby fetches it first. So the token is written there, and the separate file has gone, with the steps that copied and checked it.
 The script that showed the fault waited 60 s in vain. It now has a primary after 2.6 to 2.7 s with a ttl of 2 s, in three runs; a fourth, which shared two cores with three other clusters, took 6.1 s.
 
-Reading the code for more such premises found these. None had been seen to happen, and each has a test.
+Reading the code for more such premises found these. Nobody had met them, and each has a test that fails without its fix.
 
 | the premise | what would have happened | now |
 |---|---|---|
@@ -112,7 +112,16 @@ Reading the code for more such premises found these. None had been seen to happe
 | a token has one holder | a node that was given another Tenure could count a promise made to a rival | a promise names the holder |
 | node names are unique | a second database's `pg1` would end the first's by registering | it waits, and says why |
 
-Two are left. A node that is put back from an older copy of itself cannot be told from one that was only switched off. And a node in the middle of a rewind cannot promise, since promises are read through its server; if the
+Every connection now costs one more query, for the charter. These are the medians of `make failover`, old and new by turns, on two cores of a very busy machine and with the data in memory.
+The first three runs had 7 faults of each kind, and the last two had 21 switchovers. The old code's own spread is wider than the difference, though a switchover may be a tenth slower.
+
+| | before, s | after, s |
+|---|---|---|
+| a lost machine | 1.38, 1.34, 1.35 | 1.32, 1.32, 1.34 |
+| a killed postmaster | 0.73, 0.62, 0.65 | 0.63, 0.70, 0.74 |
+| a switchover | 0.57, 0.79, 0.65, 0.74, 0.59 | 0.71, 0.75, 0.76, 0.71, 0.74 |
+
+Two premises are left. A node that is put back from an older copy of itself cannot be told from one that was only switched off. And a node in the middle of a rewind cannot promise, since promises are read through its server; if the
 primary is lost for good just then, the third node has every row and is not promoted. Both want a command by which an operator says which directory is the truth.
 
 ## Why it is no longer a shell script

@@ -1,39 +1,95 @@
-package world_test
+package world
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/sim/world"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
 )
 
-// Under an overloaded leader every node is late. Revoking their leases would leave shards unled long after it had caught up.
-func TestOnlyALeaderThatKeepsUpRevokesALateNodesLeases(t *testing.T) {
-	w := world.New(1)
-	w.Found("s1", "s2", "s3")
-	w.Run(time.Second)
-	ask := func(call *pb.Call) (answer *pb.Answer) {
-		w.Leader().Call(call, func(a *pb.Answer) { answer = a })
-		w.Run(50 * time.Millisecond)
-		return answer
+// rivals returns two candidates for one shard, of which the first holds it. A lease can be used for 590 ms.
+func (s story) rivals() (a, b *Node) {
+	stand := func(name string) *Node {
+		n := s.StartNode(holder.Config{Name: name, Known: s.Config(), TTL: time.Second, Margin: 400 * time.Millisecond}, 0)
+		s.await("a registration", Promptly, func() bool { return n.Incarnation() != 0 })
+		n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, []*pb.Candidacy{{Shard: "orders"}}, nil) })
+		s.Run(time.Second)
+		return n
 	}
-	incarnation := ask(pb.CallOf(&pb.RegisterRequest{Node: "n1"})).GetRegister().GetIncarnation()
-	token := ask(pb.CallOf(&pb.AcquireRequest{Shard: "a", Node: "n1", Incarnation: incarnation, Ttl: durationpb.New(10 * time.Second)})).GetAcquire().GetToken()
-	keptWhileLate := func() (kept bool) {
-		for range 100 {
-			beat := &pb.HeartbeatRequest{Node: "n1", Incarnation: incarnation, KeepAll: true, Late: true}
-			kept = ask(pb.CallOf(beat)).GetHeartbeat().GetTokenSum() == token
-		}
-		return kept
-	}
+	return stand("a"), stand("b")
+}
 
-	if w.Lag = time.Second; token == 0 || !keptWhileLate() {
-		t.Errorf("an overloaded leader did not keep token %d", token)
+// led returns the share of the next ten seconds in which some node may act.
+func (s story) led() (percent int) {
+	samples := 0
+	for range 1000 {
+		s.Run(10 * time.Millisecond)
+		if slices.ContainsFunc(s.Nodes, func(n *Node) bool { return len(n.Acting()) > 0 }) {
+			samples++
+		}
 	}
-	if w.Lag = 0; keptWhileLate() || w.Err() != nil {
-		t.Errorf("a leader that had caught up did not revoke it (error: %v)", w.Err())
+	return samples / 10
+}
+
+func TestHoweverLateAHoldersAnswersComeItsShardIsSoonLed(t *testing.T) {
+	links := []Link{{Cut: true}}
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 20*time.Millisecond + delay/20 {
+		links = append(links, Link{Delay: Range{delay, delay}}, Link{Delay: Range{delay / 2, delay}})
+	}
+	for _, link := range links {
+		t.Run(fmt.Sprint(link.Cut, link.Delay), func(t *testing.T) {
+			s := newStory(t)
+			a, _ := s.rivals()
+			for _, server := range s.Servers {
+				*server.To(&a.Machine) = link
+			}
+			s.Run(6 * time.Second)
+			// A holder that lapses now and then, with a second or more between, can lead and is left alone.
+			least := 100
+			if link.Delay.Min != link.Delay.Max {
+				least = 67
+			}
+			if led := s.led(); led < least {
+				t.Errorf("the shard is led for %d%% of the time", led)
+			}
+		})
+	}
+}
+
+func TestTheStatusDoesNotCallTheShardOfALateHolderLed(t *testing.T) {
+	s := newStory(t)
+	a, b := s.rivals()
+	b.Kill()
+	for _, server := range s.Servers {
+		server.To(&a.Machine).Delay = Range{650 * time.Millisecond, 650 * time.Millisecond}
+	}
+	s.Run(4500 * time.Millisecond)
+	if s.RunUntil(10*time.Second, func() bool { return s.Leader().Status().Cluster.Unled != 1 }) {
+		t.Error("the status has no unled shard")
+	}
+	for _, server := range s.Servers {
+		s.Mend(&server.Machine, &a.Machine)
+	}
+	s.await("a to lead again", time.Second+Promptly, func() bool { return len(a.Acting()) > 0 })
+}
+
+func TestAnOutageMakesNoHolderLate(t *testing.T) {
+	s := newStory(t)
+	a, _ := s.rivals()
+	token := a.Acting()[0].Token
+	for _, server := range s.Servers {
+		server.Pause()
+	}
+	s.Run(10 * time.Second)
+	for _, server := range s.Servers {
+		server.Resume()
+	}
+	s.Run(5 * time.Second)
+	if acting := a.Acting(); len(acting) == 0 || acting[0].Token != token {
+		t.Errorf("a had token %d, and has %v", token, acting)
 	}
 }

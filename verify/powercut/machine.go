@@ -19,6 +19,9 @@ import (
 	"tenure/internal/storage/disk"
 )
 
+// storeBuffer holds an update or two, so that some are in the buffer and some in a memory table when the power goes.
+const storeBuffer = 512
+
 const (
 	dataDir            = "/tenure"
 	homeDir            = dataDir + "/data"
@@ -112,7 +115,7 @@ func (p *process) serve(t tuning) {
 	files.dead = p.dead
 	err := server.Run(p.terminated, server.Options{
 		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint,
-		Disk:     disk.Disk{FS: files, FlushEvery: t.flushEvery, Fatal: p.exit},
+		Disk:     disk.Disk{FS: files, FlushEvery: t.flushEvery, BufferBytes: storeBuffer, Fatal: p.exit},
 		LogLimit: t.logLimit, LogCache: t.logCache, Linger: r.linger,
 		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),
 	})

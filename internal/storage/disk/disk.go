@@ -48,6 +48,8 @@ type Disk struct {
 	Fatal func(error)
 	// FlushEvery, if set, is how often a store on it flushes when it has no other reason to.
 	FlushEvery time.Duration
+	// BufferBytes, if set, is how much a store on it gathers before Pebble is given any.
+	BufferBytes int
 }
 
 // Real is the operating system's file system.

@@ -36,7 +36,8 @@ func (c change) addTo(batch *pebble.Batch) error {
 // the order of its keys, where each search starts from the last. It goes as one batch of whole updates, so what a
 // crash leaves is still the state after one of them.
 type buffer struct {
-	db *pebble.DB
+	db   *pebble.DB
+	size int
 
 	// committing is held from the sealing of some changes until Pebble has them, so they reach it in order.
 	committing sync.Mutex
@@ -48,7 +49,9 @@ type buffer struct {
 	err    error             // A commit has failed, and so none may follow it.
 }
 
-func newBuffer(db *pebble.DB) *buffer { return &buffer{db: db, open: map[string][]byte{}} }
+func newBuffer(db *pebble.DB, size int) *buffer {
+	return &buffer{db: db, size: size, open: map[string][]byte{}}
+}
 
 // add makes an update visible, all at once. It waits only if Pebble is a whole buffer behind.
 func (b *buffer) add(update []change) error {
@@ -57,7 +60,7 @@ func (b *buffer) add(update []change) error {
 		b.open[c.key] = c.value
 		b.bytes += bytesOfAnyKey + len(c.key) + len(c.value)
 	}
-	full, err := b.bytes >= bufferBytes, b.err
+	full, err := b.bytes >= b.size, b.err
 	b.mu.Unlock()
 	if full && b.seal() {
 		go b.commit()

@@ -94,7 +94,7 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
 	s.db = db
-	s.buffer = newBuffer(db)
+	s.buffer = newBuffer(db, cmp.Or(d.BufferBytes, bufferBytes))
 	s.readOnly = o.ReadOnly
 	if err := s.findSynced(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())

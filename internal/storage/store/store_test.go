@@ -154,6 +154,7 @@ func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
 	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
 		o := options()
 		o.MemTableSize, o.MaxManifestFileSize = 32<<10, 1
+		d.BufferBytes = 8 << 10 // Two updates, so that memory tables fill and flush by themselves too.
 		s, err := open(d, "state", o)
 		must(t, err)
 		for index := range uint64(40) {
@@ -203,5 +204,18 @@ func TestADamagedValueIsCorruption(t *testing.T) {
 	defer s.Close()
 	if _, _, err := s.Get([]byte("k0")); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("the read ended with %v, which would stop the server and not set its data aside", err)
+	}
+}
+
+func TestWhatPebbleHasOnlyInMemoryIsNotSynced(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	advance(t, s, 1)
+	must(t, s.Flush())
+	advance(t, s, 2)
+	must(t, s.buffer.drain())
+	must(t, s.findSynced())
+	if got := s.Synced(); got != 1 {
+		t.Errorf("entry 1 was flushed, and entry %d is said to be synced", got)
 	}
 }

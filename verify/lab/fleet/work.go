@@ -28,7 +28,7 @@ const (
 	// Memory is cheaper than the delay of a collection.
 	workerGCPercent = 400
 
-	// Preloading writes a shard's keys in runs of this many, with so many runs open in a full worker.
+	// Preloading writes a shard's keys in runs of this many, with so many runs open in a full worker, or more if they are short.
 	// Nodes take turns, so that their messages are full.
 	preloadRun, preloadBytes = 64, 256 << 10
 	preloadRunsOpen          = 8
@@ -110,8 +110,9 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 		Rig:        &system.Rig{System: sys, Plan: plan.New(a.Settings.Workload), Clock: a.Clock, Journal: journal},
 		assignment: a,
 		seek:       make(chan struct{}), preload: make(chan struct{}),
-		preloadTurns: make(chan struct{}, 1+preloadRunsOpen*a.Nodes.Len()/nodesPerWorker),
 	}
+	shortness := min(max(1, preloadRun/max(1, int(c.Plan.Keys))), 8)
+	c.preloadTurns = make(chan struct{}, 1+shortness*preloadRunsOpen*a.Nodes.Len()/nodesPerWorker)
 	c.Orders = orders{}
 	c.follow(a.Orders)
 	for i, shards := range c.Plan.ShardsOf(a.Nodes) {

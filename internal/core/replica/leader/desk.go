@@ -24,8 +24,9 @@ type desk struct {
 	chooser *placement.Chooser
 	routes  map[lease.NodeID]route
 
-	blocked []*requests.Call // Confirmed, and waiting for a proposal.
-	unblock bool
+	enrolment enrolment
+	blocked   []*requests.Call // Confirmed, and waiting for a proposal.
+	unblock   bool
 }
 
 func newDesk(t *Term) *desk {
@@ -51,7 +52,6 @@ func (d *desk) tick(slowLog bool) {
 	d.unblock = true
 }
 
-// serve sends a call to the log, or to wait for a ReadIndex batch.
 func (d *desk) serve(c *requests.Call) {
 	if c.Kind.Is(pb.DrawsNotices) {
 		d.noteRoute(c)
@@ -59,6 +59,16 @@ func (d *desk) serve(c *requests.Call) {
 	if c.GetBid() != nil {
 		d.bid(c)
 	}
+	if waits := d.enrolment.add(c); !waits {
+		d.start(c)
+	}
+}
+
+// enrol starts the registrations and stands for which the log has room.
+func (d *desk) enrol() { d.enrolment.admit(d.office, d.Disks.UsualCommit(), d.start) }
+
+// start sends a call to the log, or to wait for a ReadIndex batch.
+func (d *desk) start(c *requests.Call) {
 	if !d.seenAhead(c) && d.mayPropose(c) {
 		d.propose(c)
 	} else {
@@ -178,7 +188,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(req.ListNodes))
 	default:
-		d.serve(c) // It came this way only to have its revision checked.
+		d.start(c) // It came this way only to have its revision checked.
 	}
 }
 

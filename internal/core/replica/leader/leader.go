@@ -128,7 +128,7 @@ func (t *Term) End() []*requests.Call {
 		return t.Requests.TakeParked()
 	}
 	open := slices.Concat(t.readIndex.next, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
-		t.readIndex.begun(), t.proposals.calls(t.desk.office))
+		t.readIndex.begun(), t.proposals.calls(t.desk.office), t.desk.enrolment.registrations, t.desk.enrolment.stands)
 	t.desk.office.Leave()
 	return open
 }
@@ -167,6 +167,7 @@ func (t *Term) Flush() {
 	}
 	t.readIndex.takeCaughtUp(t.desk.decide)
 	t.desk.retryBlocked()
+	t.desk.enrol()
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
 	if !t.transfer.underWay() && !t.reshape.proposed {

@@ -149,6 +149,7 @@ func (t *Term) Tick() {
 		return
 	}
 	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)
+	t.readIndex.refuseStalled()
 	t.reshape.reconsider = true
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/requests"
@@ -74,7 +75,7 @@ func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bo
 	r.confirmedAt = r.Env.Now
 	r.confirmedAsOf = confirmed.begunAt
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
-	behind := batch{index: index}
+	behind := batch{begunAt: confirmed.begunAt, index: index}
 	for _, c := range confirmed.calls {
 		switch {
 		case c.Answered():
@@ -94,6 +95,16 @@ func (r *readIndex) takeCaughtUp(decide func(*requests.Call)) {
 	for len(r.behind) > 0 && r.behind[0].index <= r.State.StoredIndex() {
 		for _, c := range queue.Shift(&r.behind).calls {
 			decide(c)
+		}
+	}
+}
+
+// refuseStalled gives up on the calls that our own disk keeps waiting. The store is usually at most two syncs behind
+// a commit, so they need not stay open for as long as a write.
+func (r *readIndex) refuseStalled() {
+	for len(r.behind) > 0 && r.Env.Since(r.behind[0].begunAt) > max(timing.CallTimeout, 2*r.Disks.UsualSync(r.Env.ID)) {
+		for _, c := range queue.Shift(&r.behind).calls {
+			r.Requests.Refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "the leader's disk is behind").After(r.Requests.Policy.RetryHint()))
 		}
 	}
 }

@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	// memTableSize holds a second of ordinary traffic, and two of the largest entries.
-	memTableSize = 8 << 20
-	// maxMemTables lets a flush lag by half a second of the heaviest traffic before Append waits.
+	// memTableSize holds five seconds of ordinary traffic. Starting one costs two more syncs in a row, so with a smaller
+	// one a disk whose syncs take a second would fall behind. See journal/interim.md for what a larger one costs.
+	memTableSize = 32 << 20
+	// maxMemTables lets a flush lag by two seconds of the heaviest traffic before Append waits.
 	maxMemTables = 4
 )
 

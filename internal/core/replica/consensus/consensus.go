@@ -27,9 +27,10 @@ import (
 
 const (
 	maxMessageBytes = 512 << 10
-	// 100 MB/s to a follower 20 ms away. More would let one that is catching up fill the queues of the
-	// leader's network, ahead of the renewals.
-	maxInflightBytes = 2 << 20
+	// Entries count as in flight until they are synced, so this is what a follower can take in two syncs: the fleet's
+	// writes, if a sync takes a second. Leases would outlive one that fell behind, but no shard could change hands
+	// once it was needed. It fits in the transport's queue; TCP bounds what is in the network's.
+	maxInflightBytes = 24 << 20
 	// Committed entries are handed out this much at a time, so that the applier can pause.
 	applyPageBytes = 16 << 10
 	// Appending stops while this much is in memory, and the leader sends again what was dropped. A follower
@@ -88,7 +89,7 @@ func Start(env *effects.Env, others *peers.Table, disk Log, applied *wire.EntryI
 		// Ticks only send heartbeats. Package election has the timeouts, and the pre-vote.
 		ElectionTick: math.MaxInt / 4, HeartbeatTick: int(timing.RaftHeartbeat / timing.Tick),
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: applyPageBytes,
-		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: 8192, MaxInflightBytes: maxInflightBytes,
 		CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		ReadOnlyOption: raft.ReadOnlySafe,
 		Logger:         &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
@@ -247,6 +248,7 @@ func (n *Node) AcknowledgeApplied() {
 // UseCommitHint raises the commit index to a configuration entry that another server knows to be
 // committed. Without it, voters that disagree about which configuration is in force can each be unable
 // to win, with a majority up. It acts only after a Ready, when the log in memory is the one that Raft has.
+// A leader takes none: its counts of leases are exact only for what its own majority has committed (lease/interim.go).
 func (n *Node) UseCommitHint(hint *wire.EntryID) {
 	if !n.Leads() && hint.GetIndex() > n.log.hard.GetCommit() && !n.raft.HasReady() && n.log.holds(hint) {
 		n.hearNobody(n.log.hard.GetTerm(), hint.Index)

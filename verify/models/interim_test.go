@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	terms   = flag.Int("terms", "the last term that the sound rule is searched to")
+	terms   = flag.Int("terms", 3, "the last term that the sound rule is searched to")
 	entries = flag.Int("entries", 4, "the longest log that it is searched with")
 )
 

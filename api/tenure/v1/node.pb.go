@@ -464,8 +464,8 @@ type HeartbeatResponse struct {
 	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named, and name the
 	// rest at once. It does not act while one of the node's leases is revoked, or if if_token_sum differs.
 	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
-	// The leader is new, and has yet to commit an entry. The renewal is as good as any, but there is no token_sum, and
-	// the revision may be lower than one that the caller has seen.
+	// The leader is new, and has yet to commit an entry. The renewal is as good as any, but the answer has no token_sum
+	// and no revision.
 	Interim bool `protobuf:"varint,9,opt,name=interim,proto3" json:"interim,omitempty"`
 	// Only in the answer to a unary call: what the leader has had for the node since the last one.
 	Notice        *Notice `protobuf:"bytes,5,opt,name=notice,proto3" json:"notice,omitempty"`

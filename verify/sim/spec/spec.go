@@ -188,8 +188,8 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 	if r == nil {
 		return true
 	}
-	if a.GetHeartbeat().GetInterim() { // It says that it has no sum, and cannot speak for a complete list.
-		return r.Complete == nil && proto.Equal(a.GetHeartbeat(), &pb.HeartbeatResponse{Interim: true, Kept: r.KeepAll})
+	if a.GetHeartbeat().GetInterim() { // It has no sum and no revision, and cannot speak for a complete list.
+		return r.Complete == nil && a.Revision == 0 && proto.Equal(a.GetHeartbeat(), &pb.HeartbeatResponse{Interim: true, Kept: r.KeepAll})
 	}
 	want := s.steps[s.stepAt(a.Revision)].heartbeat(actor(call), r)
 	want.Notice = a.GetHeartbeat().GetNotice() // It gives no rights.

@@ -126,7 +126,7 @@ func (i *interim) decide(c *requests.Call) {
 	if node, _ := c.Actor(); !c.Unary {
 		i.routes[node] = c.Origin()
 	}
-	i.requests.Answer(c, answer)
+	i.requests.AnswerAsItIs(c, answer)
 }
 
 // end parks the calls that it still has.

@@ -8,8 +8,20 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// Answer ends a call, unless that has ended.
+// Answer ends a call, unless that has ended. An answer that came from the state is given its revision.
 func (t *Table) Answer(c *Call, a *pb.Answer) {
+	if a.Revision == 0 && t.state != nil && cameFromState(a.GetRefusal()) {
+		a.Revision = t.state.Leases.Revision()
+	}
+	t.AnswerAsItIs(c, a)
+}
+
+func cameFromState(refusal *pb.Refusal) bool {
+	return refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID
+}
+
+// AnswerAsItIs is for a server whose state may be behind what callers have been told.
+func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	refusal := a.GetRefusal()
 	if c.Answered() {
 		if refusal == nil {
@@ -21,12 +33,8 @@ func (t *Table) Answer(c *Call, a *pb.Answer) {
 		t.load.servedAt = t.env.Now
 		t.took(c)
 	}
-	cameFromState := refusal == nil || refusal.RetryAfter == nil && refusal.Reason != pb.Reason_INVALID
-	switch {
-	case refusal != nil && c.resent:
+	if refusal != nil && c.resent {
 		a = t.outcomeUnknown().Answer()
-	case a.Revision == 0 && t.state != nil && cameFromState:
-		a.Revision = t.state.Leases.Revision()
 	}
 	t.close(c)
 	if c.from.via != 0 {

@@ -136,7 +136,7 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 		t.parked = append(t.parked, c)
 		t.relay.retryAt = t.env.Now.Add(relayRetry)
 	default:
-		t.Answer(c, reply.Answer)
+		t.AnswerAsItIs(c, reply.Answer)
 	}
 }
 

@@ -85,7 +85,6 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	if !keeperDead {
 		return nil
 	}
-	latest.Will.Margin = 0 // We have done what it is for.
 	if err := latest.Will.Release(context.Background(), db.Token); err != nil {
 		return fmt.Errorf("release shard %s, whose lease will run out instead: %w", db.Shard, err)
 	}
@@ -179,7 +178,9 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
 	next := func() order {
-		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: node.Will()}
+		will := node.Will()
+		will.Margin = 0 // The watchdog releases only when it has done what that is for.
+		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will}
 	}
 	err = dog.tell(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {

@@ -100,7 +100,8 @@ timeline. With a timeline that had no token, it took itself for promoted by hand
 | **send the token with the timeline** | chosen |
 
 Only the last was built. PostgreSQL makes a timeline's history file by copying its parent's, comments and all, and a standby fetches it first. So the token is written there, and the separate file has gone, with the steps that copied and checked it.
-The script that showed the fault waited 60 s in vain. It now has a primary after 2.6 to 2.7 s with a ttl of 2 s, in three runs; a fourth, which shared two cores with three other clusters, took 6.1 s.
+The script that showed the fault waited 60 s in vain. It now has a primary after 2.6 to 2.7 s with a ttl of 2 s, in three runs. Nine more, which shared two cores with other clusters, said 2.4 to 6.1 s.
+We have the logs of one that said 5.2 s. There the next primary led 3.1 s after the lost one had begun to, and the rest was the script's own slowness in seeing it.
 
 Reading the code for more such premises found these. Nobody had met them, and each has a test that fails without its fix.
 

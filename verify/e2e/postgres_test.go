@@ -786,7 +786,9 @@ func TestAcceptancePostgresByOneCommand(t *testing.T) {
 	t.Parallel()
 	cmd := exec.Command(root + "/examples/postgres/run.sh")
 	cmd.Env = append(os.Environ(), fmt.Sprint("PORT=", 10_000+rand.N(20_000)))
-	succeeding(t, "go", "build", "-o", os.DevNull, "./cmd/tenure") // So that the script's own build is quick.
+	// So that the script's own builds are quick. From a cold cache, these can take longer than a test's patience.
+	tenurePostgres()
+	check(t, exec.Command("go", "build", "-C", root, "-o", os.DevNull, "./cmd/tenure").Run())
 	p := start(t, cmd)
 	defer func() { p.signal(syscall.SIGTERM); p.exitCode() }()
 	p.prints("An unplanned one")

@@ -66,12 +66,14 @@ func retryHint() time.Duration { return policy.RetryHint() }
 
 // drain hands over one intake, each class's oldest first, and reports whether more is waiting.
 func (in *inbox) drain(take func(pb.Class, []arrival)) (more bool) {
-	weight := 0
+	var waiting [pb.Classes]int
+	for class := range waiting {
+		waiting[class] = in.classes[class].Weight()
+	}
+	quotas := policy.Quota(waiting)
 	for class := range pb.Classes {
-		quota := policy.Quota(class, weight)
-		weight += min(quota, in.classes[class].Weight())
 		var left bool
-		in.taken, left = in.classes[class].Take(in.taken[:0], quota)
+		in.taken, left = in.classes[class].Take(in.taken[:0], quotas[class])
 		more = more || left
 		if len(in.taken) > 0 {
 			take(class, in.taken)

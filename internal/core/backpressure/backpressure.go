@@ -84,13 +84,17 @@ func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 // cannot be refused from there, so it is as much as they can all have open.
 func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
 
-// Quota is how much of a class a turn takes, having taken so much of the more urgent ones. A starved server has few turns, and
-// long ones. If each took only a little metadata, all of it would expire in the inbox, behind what had expired already.
-func (p *Policy) Quota(class pb.Class, taken int) int {
-	if class == pb.Metadata {
-		return max(p.Intake[class], taken)
+// Quota is how much of each class a turn takes, when so much is waiting. A starved server has few turns, and long ones. If each
+// took only a little metadata, all of it would expire in the inbox, behind what had expired already. So there is as much of that as of
+// the rest, unless renewals are left waiting: they would expire in their turn, and the nodes would send as many again.
+func (p *Policy) Quota(waiting [pb.Classes]int) (quota [pb.Classes]int) {
+	quota = p.Intake
+	if waiting[pb.Renewals] > quota[pb.Renewals] {
+		quota[pb.Metadata] = max(1, quota[pb.Metadata]/8)
+	} else {
+		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+min(waiting[pb.Grants], quota[pb.Grants]))
 	}
-	return p.Intake[class]
+	return quota
 }
 
 // AtReplica judges a call that finds so much of its class taken in and not yet answered.

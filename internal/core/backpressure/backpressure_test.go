@@ -43,3 +43,13 @@ func TestOnlyAReadIsRefusedAfterItWasCarriedOut(t *testing.T) {
 		t.Errorf("the answer to a list became %v", got)
 	}
 }
+
+func TestMetadataHasAnEqualShareOfATurnOnlyWhileNoRenewalIsLeftWaiting(t *testing.T) {
+	p := Policy{Bounds: DefaultBounds}
+	for _, c := range []struct{ renewals, grants, want int }{{0, 0, 256}, {1000, 0, 1000}, {1000, 9000, 3048}, {9000, 0, 32}} {
+		waiting := [pb.Classes]int{pb.Renewals: c.renewals, pb.Grants: c.grants, pb.Metadata: 9000}
+		if got := p.Quota(waiting)[pb.Metadata]; got != c.want {
+			t.Errorf("with %v waiting, a turn takes %d of metadata, and not %d", waiting, got, c.want)
+		}
+	}
+}

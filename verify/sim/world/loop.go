@@ -89,7 +89,7 @@ func (l *loop) endTurn() {
 }
 
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	taken := l.h.intake.take(l.h.policy.Quota)
+	taken := l.h.intake.take(l.h.policy.Quota(l.h.intake.weight))
 	l.rung = !l.h.intake.empty()
 	for _, a := range taken {
 		if a.relayed == nil {

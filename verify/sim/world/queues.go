@@ -27,16 +27,14 @@ func (in *intake) add(class pb.Class, a arrival) {
 	in.weight[class] += a.weight
 }
 
-// take returns about the quota of each class, the more urgent first, so calls that were sent together change places.
-func (in *intake) take(quota func(class pb.Class, taken int) int) (taken []arrival) {
-	weight := 0
-	for class := range pb.Classes {
+// take returns about so much of each class, the more urgent first, so calls that were sent together change places.
+func (in *intake) take(enough [pb.Classes]int) (taken []arrival) {
+	for class := range in.classes {
 		waiting := &in.classes[class]
-		for left := in.weight[class] - quota(class, weight); len(*waiting) > 0 && in.weight[class] > left; {
+		for left := in.weight[class] - enough[class]; len(*waiting) > 0 && in.weight[class] > left; {
 			a := queue.Shift(waiting)
 			taken = append(taken, a)
 			in.weight[class] -= a.weight
-			weight += a.weight
 		}
 	}
 	return taken
@@ -55,9 +53,7 @@ func (h *host) enqueue(req replica.Request) *pb.Refusal {
 	return nil
 }
 
-func (h *host) takeIn() {
-	h.hand(h.intake.take(func(class pb.Class, _ int) int { return h.intake.weight[class] }))
-}
+func (h *host) takeIn() { h.hand(h.intake.take(h.intake.weight)) }
 
 func (h *host) hand(arrivals []arrival) {
 	lag := h.lag()

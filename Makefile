@@ -2,7 +2,7 @@
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
-.PHONY: build drivers test-drivers bench failover test test-all sim squeeze powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -48,6 +48,11 @@ sim: build
 SQUEEZES ?= 40
 squeeze: build
 	bin/tenure-lab squeeze --runs $(SQUEEZES)
+
+# Clusters in which a minority is ill for good: about seven minutes on two cores.
+CLUSTERS ?= 10000
+hostile: build
+	bin/tenure-lab hostile --runs $(CLUSTERS)
 
 # Real servers on disks that lose power. Two seeds to a core run at once, and each takes half a minute.
 CUTS ?= 64

@@ -22,10 +22,13 @@ func Incoming(c *pb.Configuration) []*pb.Server {
 
 // Deciders returns the sets of which a decision needs a majority: two while joint, otherwise one.
 func Deciders(c *pb.Configuration) [][]*pb.Server {
-	if c.GetJoint() {
+	switch {
+	case c.GetJoint():
 		return [][]*pb.Server{Outgoing(c), Incoming(c)}
+	case slices.ContainsFunc(c.GetServers(), func(s *pb.Server) bool { return s.Role != pb.Voter }):
+		return [][]*pb.Server{Outgoing(c)}
 	}
-	return [][]*pb.Server{Outgoing(c)}
+	return [][]*pb.Server{c.GetServers()} // The usual case, which is asked at every tick, copies nothing.
 }
 
 // Margin returns how many of the servers that are up may fail, leaving a majority of every set. It is
@@ -49,9 +52,9 @@ const Forever = time.Duration(math.MaxInt64)
 // QuorumWait returns how long it takes to hear from a majority of every set, given the wait for each server.
 func QuorumWait(c *pb.Configuration, wait func(id uint64) time.Duration) (longest time.Duration) {
 	for _, set := range Deciders(c) {
-		waits := make([]time.Duration, len(set))
-		for i, s := range set {
-			waits[i] = wait(s.Id)
+		waits := make([]time.Duration, 0, pb.MaxVoters)
+		for _, s := range set {
+			waits = append(waits, wait(s.Id))
 		}
 		slices.Sort(waits)
 		longest = max(longest, waits[majority(set)-1])

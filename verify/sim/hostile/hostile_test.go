@@ -15,3 +15,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// About ten seconds on two cores. `make hostile` runs many more.
+func TestASoundMajorityServes(t *testing.T) {
+	replaced := map[Kind]int{}
+	Search(1, 200, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("tenure-lab hostile --seed %d: %v", r.Seed, r.Err)
+		}
+		if r.Terms > 0 {
+			replaced[r.Kind]++
+		}
+	})
+	if replaced[Ill] == 0 || replaced[Reshaped] == 0 || replaced[Mended] == 0 {
+		t.Errorf("too few leaders had to be replaced: %v", replaced)
+	}
+}

@@ -268,7 +268,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	rival := func(h Health) bool { return h.ID != backed.ID && h.available() }
 	overdue := a.owed > limit && a.watched > j.patience()
 	// A leader that has restarted or stepped down is as good as gone. One that hands over enters a later term.
-	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term <= j.backed.Term
+	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term == j.backed.Term
 	if !backed.there() || resigned || overdue && (sitting || slices.ContainsFunc(v.Servers, rival)) {
 		j.accuse(backed)
 		return backed.ID

@@ -28,10 +28,10 @@ type Gauge struct {
 	raft  *consensus.Node // Nil, like state, until a state is installed.
 	state *applier.Applier
 
-	syncs      syncTimes
-	pauses     pauses
-	leaderWait time.Duration
-	stopping   bool
+	syncs       syncTimes
+	pauses      pauses
+	usualCommit time.Duration // As of our last tick as leader.
+	stopping    bool
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, syncTime time.Duration) *Gauge {
@@ -41,7 +41,9 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 // Tick takes the time since the last tick, and how long our oldest work as leader has waited.
 func (g *Gauge) Tick(gap, leaderWait time.Duration) {
 	g.pauses.note(g.env.Now, gap)
-	g.leaderWait = leaderWait
+	if g.raft.Leads() {
+		g.usualCommit = g.commitTime(leaderWait)
+	}
 }
 
 // Synced must be told before consensus is.
@@ -105,13 +107,17 @@ func (g *Gauge) Outclassed(id uint64) bool {
 // UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it
 // reaches. It is zero if there is no such majority, since there is then no use in waiting.
 func (g *Gauge) UsualCommit() time.Duration {
-	if !g.raft.Leads() {
-		leader := g.raft.Role().Leader
-		if leader == 0 || !g.peers.Live(leader) {
-			return 0
-		}
+	switch leader := g.raft.Role().Leader; {
+	case leader == g.env.ID:
+		return g.usualCommit
+	case leader == 0 || !g.peers.Live(leader):
+		return 0
+	default:
 		return time.Duration(g.peers.Get(leader).Gossip.GetUsualCommitNanos())
 	}
+}
+
+func (g *Gauge) commitTime(leaderWait time.Duration) time.Duration {
 	var slowest time.Duration
 	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
 		if !g.peers.Live(id) || !g.peers.HearsUs(id) {
@@ -123,8 +129,9 @@ func (g *Gauge) UsualCommit() time.Duration {
 	if wait == membership.Forever {
 		return 0
 	}
-	// A disk that is usually quick may have hung, or be behind a bad link. If writes are in fact waiting, it may be for any of the others.
-	return max(wait, g.UsualSync(g.env.ID), min(g.leaderWait, slowest))
+	// A disk that is usually quick may have hung, or be behind a bad link. If writes are in fact waiting, it may be for any of
+	// the others, and then for our own next slice.
+	return max(wait, g.UsualSync(g.env.ID), min(leaderWait, slowest+g.pauses.usual(g.env.Now)))
 }
 
 // Tell adds this server's figures to its gossip.

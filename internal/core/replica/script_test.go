@@ -82,7 +82,7 @@ func (s *script) playBlock(_ *testing.T, d *datadriven.TestData) string {
 
 func (s *script) play(c command) {
 	switch c.verb {
-	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY] [cache=BYTES]. The first comes to lead.
+	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
@@ -129,6 +129,7 @@ func (s *script) found(c command) {
 		s.KeepEntries, s.LimitEntries = keep, keep
 	}
 	s.Replica.LogCache = int(s.number(c.options["cache"]))
+	s.Replica.ElectionTimeout = s.duration(cmp.Or(c.options["timeout"], "0"))
 	if every := c.options["flush"]; every != "" {
 		s.FlushEvery = s.duration(every)
 	}

@@ -16,6 +16,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -399,5 +400,30 @@ func BenchmarkRoundTrip(b *testing.B) {
 				<-leader.delivered
 			}
 		})
+	}
+}
+
+// The receiver's loop takes nothing here, as in a long turn.
+func TestPulsesWaitForNoLoopAndEndWithTheServer(t *testing.T) {
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	a.keepSending(t, 2, b.address)
+	pulsed := func() (came bool) {
+		time.Sleep(2 * timing.Pulse)
+		a.TakePulses(func(id uint64) { came = id == 2 })
+		return came
+	}
+	for seen, began := 0, time.Now(); seen < 5; {
+		if pulsed() {
+			seen++
+		}
+		if time.Since(began) > patience {
+			t.Fatalf("only %d pulses came", seen)
+		}
+	}
+	b.become(3, "c")
+	for began := time.Now(); pulsed(); {
+		if time.Since(began) > patience {
+			t.Fatal("a server that has gone still pulses")
+		}
 	}
 }

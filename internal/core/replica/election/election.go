@@ -74,6 +74,8 @@ type View struct {
 	Servers []Health
 	// The configuration by which Raft counts, and the newest heard of. A sick leader may never bring us up to that.
 	Applied, Known *pb.Configuration
+	// For how long a server may finish nothing, before any doubling.
+	Stall time.Duration
 	// Whom we have voted for in our term.
 	Vote uint64
 }
@@ -231,7 +233,7 @@ func (j *Judge) campaign(v View) (term uint64) {
 		return 0
 	}
 	if self.Claim == wire.Gossip_CANDIDATE {
-		j.standsUntil = v.Now.Add(j.patience())
+		j.standsUntil = v.Now.Add(j.patience(v))
 	}
 	for _, h := range v.Servers {
 		if h.InTouch && backs(h) {
@@ -266,18 +268,18 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	// forward only once it is accused.
 	sitting := backed.Claim == wire.Gossip_LEADER && !j.accused(backed)
 	rival := func(h Health) bool { return h.ID != backed.ID && h.available() }
-	overdue := a.owed > limit && a.watched > j.patience()
+	overdue := a.owed > limit && a.watched > j.patience(v)
 	// A leader that has restarted or stepped down is as good as gone. One that hands over enters a later term.
 	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term == j.backed.Term
 	if !backed.there() || resigned || overdue && (sitting || slices.ContainsFunc(v.Servers, rival)) {
 		j.accuse(backed)
 		return backed.ID
 	}
-	j.relax(sitting && a.owed < j.patience()/4 && backed.Silence < backed.Timeout/4, ran)
+	j.relax(v, sitting && a.owed < j.patience(v)/4 && backed.Silence < backed.Timeout/4, ran)
 	return nobody
 }
 
-func (j *Judge) patience() time.Duration { return timing.Stall << j.doublings }
+func (j *Judge) patience(v View) time.Duration { return v.Stall << j.doublings }
 
 // limit is for how long a server may finish nothing. It allows for the quickest majority that we know of, so when all
 // disks are slow alike, nobody is accused for that.
@@ -291,7 +293,7 @@ func (j *Judge) limit(v View) time.Duration {
 	if delay == membership.Forever {
 		return membership.Forever
 	}
-	return j.patience() + latency.SlowerBy*delay
+	return j.patience(v) + latency.SlowerBy*delay
 }
 
 // credit notes that a leader has finished all that it had when we last looked. One that keeps committing, but falls
@@ -327,12 +329,12 @@ func (j *Judge) accuse(h Health) {
 }
 
 // relax is the second half of rule 4.
-func (j *Judge) relax(well bool, ran time.Duration) {
+func (j *Judge) relax(v View, well bool, ran time.Duration) {
 	j.calm += ran
 	switch {
 	case !well:
 		j.calm = 0
-	case j.calm > calmStretch*j.patience():
+	case j.calm > calmStretch*j.patience(v):
 		j.calm = 0
 		j.doublings = max(j.doublings-1, 0)
 		j.troubled = false

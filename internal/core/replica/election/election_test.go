@@ -34,6 +34,7 @@ func newBench(t *testing.T, self uint64, claims ...wire.Gossip_Claim) *bench {
 	b := &bench{T: t, idle: map[uint64]bool{}}
 	b.Applied = &pb.Configuration{}
 	b.Known = b.Applied
+	b.Stall = timing.Stall
 	for i, claim := range claims {
 		id := uint64(i + 1)
 		b.Applied.Servers = append(b.Applied.Servers, &pb.Server{Id: id, Role: pb.Voter})

@@ -88,7 +88,7 @@ func (e *Elector) view(wait time.Duration) View {
 			e.servers = append(e.servers, e.other(p, end))
 		}
 	}
-	return View{Now: e.env.Now, Servers: e.servers, Applied: e.peers.Applied(), Known: e.peers.Known(), Vote: e.life.Vote()}
+	return View{Now: e.env.Now, Servers: e.servers, Applied: e.peers.Applied(), Known: e.peers.Known(), Stall: e.peers.Stall(), Vote: e.life.Vote()}
 }
 
 func (e *Elector) own(wait time.Duration) Health {

@@ -31,10 +31,13 @@ func (t *Table) JustWoken() bool { return t.env.Since(t.tickedAt) > maxTickGap }
 // Pulsed takes a sign of life from a server's links, which wait for no loop. So a long turn is not a death. But a loop that
 // has said nothing for as long as a leader may stall is of no use, however well the rest of its process runs.
 func (t *Table) Pulsed(id uint64) {
-	if p := t.peers[id]; p != nil && t.ran-p.spokeAt < timing.Stall<<t.doublings {
+	if p := t.peers[id]; p != nil && t.ran-p.spokeAt < t.Stall()<<t.doublings {
 		p.signAt = t.ran
 	}
 }
+
+// Stall is timing.Stall, unless the operator has asked for so long a timeout that this would cut it short.
+func (t *Table) Stall() time.Duration { return max(timing.Stall, 2*t.timeout) }
 
 // HungUp notes that a server has closed its connection.
 func (t *Table) HungUp(id uint64) { t.Get(id).hungUp = true }

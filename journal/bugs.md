@@ -105,7 +105,7 @@ waited for a third server. A member now takes part at once
 - A hiccup stretches the timeout to as much as 800 ms, and every wait within an election stretched with it. Those
   now stop at twice the usual. This has no story; seed 20 failed at once.
 - Followers waited a whole stretched timeout for a leader that had stepped down. They no longer wait for one that
-  asks for votes (`TestALeaderThatStandsForElectionIsNotWaitedFor`), or that has committed its own removal (no story).
+  asks for votes (`TestALeaderThatHasSteppedDownIsNotWaitedFor`), or that has committed its own removal (no story).
 
 ## A late copy of a renewing acquire won a new lease
 

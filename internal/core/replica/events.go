@@ -39,7 +39,7 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if restarted {
 		r.life.PeerRestarted()
 	}
-	if e.Gossip != nil {
+	if e.Gossip != nil && e.Gossip == p.Gossip { // Otherwise it has been overtaken.
 		r.hearGossip(p, e)
 	}
 	// A removed server may have any term, and must not be able to raise ours.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -51,6 +52,8 @@ type Result struct {
 type cluster struct {
 	*world.World
 	Result
+	// What befalls the cluster is drawn apart from the world's own choices, so a seed means the same after the code has changed.
+	plan  *rand.Rand
 	sound []*world.Server
 	// The most that a sound server's sync takes, that it is frozen or busy, and that a message travels.
 	sync, frozen, latency time.Duration
@@ -59,7 +62,7 @@ type cluster struct {
 
 // Run plays one seed. The trace may be nil.
 func Run(seed uint64, trace io.Writer, verbose bool) Result {
-	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}}
+	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, 1))}
 	c.Trace = trace
 	c.Latency = world.Range{Min: ms / 10, Max: pick(c, ms/2, 2*ms, 10*ms)}
 	c.Sync = world.Range{Min: ms / 5, Max: pick(c, ms, 5*ms)}
@@ -86,7 +89,7 @@ func (c *cluster) play() {
 		c.slowDown()
 		c.sicken()
 	case Reshaped:
-		kept := shuffled(c, founders)[:c.Rand.IntN(len(founders))]
+		kept := shuffled(c, founders)[:c.plan.IntN(len(founders))]
 		to := append(kept, c.spares(max(1, pick(c, 3, 3, 5)-len(kept), 3-len(kept)))...)
 		c.chooseSound(founders, to)
 		c.slowDown()
@@ -114,7 +117,7 @@ func (c *cluster) spares(n int) (spares []*world.Server) {
 func (c *cluster) chooseSound(sets ...[]*world.Server) {
 	for _, set := range sets {
 		order := shuffled(c, set)
-		if i := slices.Index(order, c.Leader()); i >= 0 && c.Chance(0.6) {
+		if i := slices.Index(order, c.Leader()); i >= 0 && c.chance(0.6) {
 			order = slices.Delete(order, i, i+1)
 		}
 		for _, s := range order {
@@ -163,16 +166,22 @@ func (c *cluster) every(period time.Duration, do func()) {
 	})
 }
 
-// widely draws each order of magnitude as often as another.
-func (c *cluster) widely(least, most time.Duration) time.Duration {
-	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), c.Rand.Float64()))
+func (c *cluster) chance(p float64) bool { return c.plan.Float64() < p }
+
+func (c *cluster) draw(r world.Range) time.Duration {
+	return r.Min + time.Duration(c.plan.Int64N(int64(r.Max-r.Min)+1))
 }
 
-func pick[T any](c *cluster, from ...T) T { return from[c.Rand.IntN(len(from))] }
+// widely draws each order of magnitude as often as another.
+func (c *cluster) widely(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), c.plan.Float64()))
+}
+
+func pick[T any](c *cluster, from ...T) T { return from[c.plan.IntN(len(from))] }
 
 func shuffled(c *cluster, servers []*world.Server) []*world.Server {
 	servers = slices.Clone(servers)
-	c.Rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	c.plan.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	return servers
 }
 

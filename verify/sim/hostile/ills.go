@@ -9,18 +9,18 @@ import (
 
 // slowDown makes the sound servers of some clusters slow, each in its own way.
 func (c *cluster) slowDown() {
-	if !c.Chance(0.25) {
+	if !c.chance(0.25) {
 		return
 	}
 	for _, s := range c.sound {
-		if c.Chance(0.5) {
+		if c.chance(0.5) {
 			c.sync = max(c.sync, c.slowDisk(s))
 		}
-		if c.Chance(0.3) {
+		if c.chance(0.3) {
 			c.frozen = max(c.frozen, c.throttle(s, pick(c, 200*ms, 200*ms, time.Second)))
 		}
 	}
-	if c.Chance(0.2) {
+	if c.chance(0.2) {
 		c.latency = c.widely(15*ms, 100*ms)
 		c.Latency = world.Range{Min: c.latency / 2, Max: c.latency}
 		c.Logf("", "the latency is now %v", c.Latency)
@@ -37,7 +37,7 @@ func (c *cluster) slowDisk(s *world.Server) (most time.Duration) {
 func (c *cluster) throttle(s *world.Server, most time.Duration) (frozen time.Duration) {
 	frozen = c.widely(10*ms, most)
 	running := max(5*ms, c.widely(frozen/9, frozen*4))
-	c.After(c.Draw(world.Range{Max: frozen}), func() { s.Throttle(running, frozen) })
+	c.After(c.draw(world.Range{Max: frozen}), func() { s.Throttle(running, frozen) })
 	return frozen
 }
 
@@ -51,7 +51,7 @@ func (c *cluster) sicken() {
 		}
 		for range pick(c, 1, 1, 2) {
 			ill := pick(c, ills...)
-			c.After(c.Draw(within), func() { ill(c, s) })
+			c.After(c.draw(within), func() { ill(c, s) })
 		}
 	}
 	c.Run(within.Max)
@@ -92,7 +92,7 @@ func (c *cluster) crashLoop(s *world.Server) {
 func (c *cluster) someLinks(s *world.Server) (links []*world.Link) {
 	share, direction := pick(c, 1, 1, 0.5), pick(c, "both", "both", "out", "in")
 	for _, other := range c.Servers {
-		if other == s || !c.Chance(share) {
+		if other == s || !c.chance(share) {
 			continue
 		}
 		c.Logf(s.Name, "has trouble with %s: %s", other, direction)
@@ -164,7 +164,7 @@ func (c *cluster) wallIn(old, newcomers []*world.Server) {
 		}
 		c.troubleBegins()
 	}
-	if c.Chance(0.5) {
+	if c.chance(0.5) {
 		c.reshape(newcomers, pick(c, world.Entering, world.Joint))
 		wall()
 		return
@@ -177,16 +177,16 @@ func (c *cluster) wallIn(old, newcomers []*world.Server) {
 
 // keepBusy gives every loop long turns, as a garbage collection does, or has every server run in the same slices.
 func (c *cluster) keepBusy() {
-	if c.Chance(0.5) {
+	if c.chance(0.5) {
 		c.frozen = 300 * ms
 		for _, s := range c.Servers {
-			c.every(c.widely(400*ms, 2*time.Second), func() { s.Busy(c.Draw(world.Range{Min: 100 * ms, Max: c.frozen})) })
+			c.every(c.widely(400*ms, 2*time.Second), func() { s.Busy(c.draw(world.Range{Min: 100 * ms, Max: c.frozen})) })
 		}
 		return
 	}
 	c.frozen = pick(c, 80*ms, 90*ms)
 	apart := world.Range{Max: pick(c, 0, 100*ms)}
 	for _, s := range c.Servers {
-		c.After(c.Draw(apart), func() { s.Throttle(100*ms-c.frozen, c.frozen) })
+		c.After(c.draw(apart), func() { s.Throttle(100*ms-c.frozen, c.frozen) })
 	}
 }

@@ -68,12 +68,12 @@ func (c *cluster) startWriting() (ok bool) {
 
 // door is a sound server that belongs to the cluster.
 func (c *cluster) door() *world.Server {
-	for _, s := range shuffled(c, c.sound) {
-		if c.Config().Server(s.ID()).GetRole() == pb.Voter {
+	for _, i := range c.Rand.Perm(len(c.sound)) {
+		if s := c.sound[i]; c.Config().Server(s.ID()).GetRole() == pb.Voter {
 			return s
 		}
 	}
-	return pick(c, c.Servers...)
+	return c.Servers[c.Rand.IntN(len(c.Servers))]
 }
 
 // acquire also renews.

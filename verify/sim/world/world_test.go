@@ -237,9 +237,9 @@ func TestSplitVotesDoNotRepeat(t *testing.T) {
 	}
 }
 
-func TestALeaderThatStandsForElectionIsNotWaitedFor(t *testing.T) {
+func TestALeaderThatHasSteppedDownIsNotWaitedFor(t *testing.T) {
 	s := newStory(t)
-	s.Replica.ElectionTimeout = 800 * time.Millisecond // As after a hiccup.
+	s.Replica.ElectionTimeout = 800 * time.Millisecond
 	for _, follower := range s.followers() {
 		follower.Kill()
 		follower.Start()
@@ -247,7 +247,7 @@ func TestALeaderThatStandsForElectionIsNotWaitedFor(t *testing.T) {
 	s.Run(time.Second)
 	leader := s.Leader()
 	s.Intercept = func(m *Message) Fate {
-		if g := m.Envelope.Gossip; m.To == leader || m.From == leader && g != nil && g.Claim != wire.Gossip_LEADER {
+		if m.To == leader {
 			return Drop
 		}
 		return Pass

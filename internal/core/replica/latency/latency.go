@@ -139,7 +139,7 @@ func (g *Gauge) Tell(gossip *wire.Gossip) {
 	gossip.DelayNanos = int64(g.Delay(g.env.ID))
 	if g.raft != nil {
 		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))
-		gossip.PauseNanos = int64(g.pauses.usual(g.env.Now))
+		gossip.PauseNanos = int64(g.pauses.likely(g.env.Now))
 	}
 	if g.raft.Leads() {
 		gossip.UsualCommitNanos = int64(g.UsualCommit())

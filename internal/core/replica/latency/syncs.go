@@ -60,8 +60,13 @@ func (p *pauses) note(now mono.Instant, sinceLastTick time.Duration) {
 }
 
 // usual is the shortest of them, for as long as they go on. A few pauses are faults, and not how the server runs.
-func (p *pauses) usual(now mono.Instant) time.Duration {
-	shortest := slices.Min(p.recent[:])
+func (p *pauses) usual(now mono.Instant) time.Duration { return p.shortest(now, len(p.recent)) }
+
+// likely is learnt sooner. Each pause that the others do not expect may cost an election.
+func (p *pauses) likely(now mono.Instant) time.Duration { return p.shortest(now, len(p.recent)/3) }
+
+func (p *pauses) shortest(now mono.Instant, ofLast int) time.Duration {
+	shortest := slices.Min(p.recent[:ofLast])
 	if now.Sub(p.endedAt) > 10*shortest {
 		return 0
 	}

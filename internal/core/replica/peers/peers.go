@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -57,9 +58,10 @@ type Peer struct {
 	// By Table.Ran: when its last envelope came, and the last sign of any kind.
 	spokeAt, signAt time.Duration
 
-	address string // From its own gossip, for when no configuration of ours has it.
-	hungUp  bool   // It has closed its connection since it was last heard.
-	owed    bool   // It is owed gossip, whether or not it is a member.
+	gossipClock int64  // What its own clock read at its last gossip.
+	address     string // From its own gossip, for when no configuration of ours has it.
+	hungUp      bool   // It has closed its connection since it was last heard.
+	owed        bool   // It is owed gossip, whether or not it is a member.
 
 	stranger   *pb.Server
 	strangerAt mono.Instant
@@ -123,10 +125,17 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 	p.signAt = t.ran
 	p.Knows = max(p.Knows, e.Config)
 	p.hungUp = false
-	if e.Gossip != nil {
+	if e.Gossip != nil && !t.overtaken(p, e) {
+		p.gossipClock = e.Clock
 		t.hearGossip(p, e.Gossip)
 	}
 	return p, restarted
+}
+
+// overtaken reports whether we have newer gossip than an envelope's. The older would say that a leader which has
+// stalled was doing well. A machine that is resumed from a memory image has its clock set back, so this does not last.
+func (t *Table) overtaken(p *Peer, e *wire.Envelope) bool {
+	return p.Gossip != nil && e.Clock < p.gossipClock && t.env.Since(p.GossipAt) < timing.Live
 }
 
 func (t *Table) meet(p *Peer, boot uint64) {

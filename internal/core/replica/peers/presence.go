@@ -84,7 +84,7 @@ func (t *Table) InTouch(id uint64) bool { return t.Silence(id) <= t.Timeout(id) 
 // Live reports whether a server is probably running.
 func (t *Table) Live(id uint64) bool {
 	p := t.Get(id)
-	return id == t.env.ID || p.Heard && t.env.Since(p.HeardAt) < max(timing.Live, 2*t.Timeout(id))
+	return id == t.env.ID || p.Heard && t.ran-p.spokeAt < max(timing.Live, 2*t.Timeout(id))
 }
 
 // Linked reports whether two servers hear each other, by the word of both.

@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
@@ -79,18 +80,35 @@ func (h *host) writeLog(appends []replica.Append) error {
 	return nil
 }
 
+// writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.
 func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
-	answers := make([][]*pb.Answer, len(updates))
-	err := h.store.Update(func(w state.Writer) (err error) {
-		for i := 0; i < len(updates) && err == nil; i++ {
-			answers[i], err = storer.Store(w, updates[i])
+	for len(updates) > 0 {
+		written, err := h.writeSome(storer, updates)
+		if err != nil {
+			return err
 		}
-		return err
+		updates = updates[written:]
+	}
+	return nil
+}
+
+func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written int, err error) {
+	const longEnough = timing.Stall / 10
+	var answers [][]*pb.Answer
+	err = h.store.Update(func(w state.Writer) error {
+		for began := time.Now(); len(answers) < len(updates) && time.Since(began) < longEnough; {
+			a, err := storer.Store(w, updates[len(answers)])
+			if err != nil {
+				return err
+			}
+			answers = append(answers, a)
+		}
+		return nil
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	for _, u := range updates {
+	for _, u := range updates[:len(answers)] {
 		h.feed.StartAt(u.Head.FirstRevision)
 		h.feed.Add(u.Head.Revision, u.Holders)
 	}
@@ -99,7 +117,7 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 			r.Stored(now, a)
 		}
 	})
-	return nil
+	return len(answers), nil
 }
 
 // query reports as it goes. A call is weighed before its answer's size is known, so the open ones could

@@ -37,6 +37,7 @@ type Applier struct {
 	updates       []pendingUpdate
 	unstoredBytes int
 	stored        uint64
+	storedAt      mono.Instant
 
 	queries   int
 	queriedAt mono.Instant // When a read last ended, or began with none under way.
@@ -97,6 +98,7 @@ func (a *Applier) Stored() {
 	}
 	a.updates = a.updates[1:]
 	a.stored = u.index
+	a.storedAt = a.env.Now
 	a.unstoredBytes -= u.bytes
 }
 
@@ -117,9 +119,17 @@ func (a *Applier) Queried() {
 }
 
 // Wait is how long the store has kept us waiting.
-func (a *Applier) Wait() (wait time.Duration) {
+func (a *Applier) Wait() time.Duration {
+	if len(a.updates) == 0 {
+		return a.Stalled()
+	}
+	return max(a.Stalled(), a.env.Since(a.updates[0].since))
+}
+
+// Stalled is for how long the store has had work and finished none. One that is working off a burst is only busy.
+func (a *Applier) Stalled() (wait time.Duration) {
 	if len(a.updates) > 0 {
-		wait = a.env.Since(a.updates[0].since)
+		wait = a.env.Since(max(a.updates[0].since, a.storedAt))
 	}
 	if a.queries > 0 {
 		wait = max(wait, a.env.Since(a.queriedAt))

@@ -66,6 +66,9 @@ func (g *Gauge) Wait() time.Duration {
 	return max(g.logWait(), g.state.Wait())
 }
 
+// Stalled is Wait, without the queue for a store that keeps finishing its work.
+func (g *Gauge) Stalled() time.Duration { return max(g.logWait(), g.state.Stalled()) }
+
 // Stuck tells a log that has stopped from one that is slow.
 func (g *Gauge) Stuck() bool {
 	return g.logWait() > tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning()))

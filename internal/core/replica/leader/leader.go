@@ -91,7 +91,8 @@ func (t *Term) Number() uint64 { return t.number }
 // InOffice is false for a nil Term.
 func (t *Term) InOffice() bool { return t != nil && t.desk != nil }
 
-// Wait is how long our oldest work has waited, whatever for. It is all that a leader is judged by. The Term may be nil.
+// Wait is all that a leader is judged by: how long its oldest work has waited for a majority, or its disk has finished
+// nothing. What is committed and queues to be applied does not count, since a successor would have the same to do. The Term may be nil.
 func (t *Term) Wait() time.Duration {
 	switch {
 	case t == nil:
@@ -99,7 +100,7 @@ func (t *Term) Wait() time.Duration {
 	case !t.InOffice():
 		return t.Env.Since(t.electedAt)
 	}
-	return max(t.proposals.wait(), t.readIndex.wait(), t.Disks.Wait())
+	return max(t.proposals.uncommittedFor(), t.readIndex.wait(), t.Disks.Stalled())
 }
 
 func (t *Term) takeOffice() {

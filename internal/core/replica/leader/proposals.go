@@ -49,6 +49,15 @@ func (p *proposals) wait() time.Duration {
 	return p.Env.Since(p.entries[0].proposedAt)
 }
 
+// uncommittedFor is how long the oldest entry has waited for a majority.
+func (p *proposals) uncommittedFor() time.Duration {
+	committed := p.Raft.Hard().GetCommit() - p.State.Applied.Index
+	if committed >= uint64(len(p.entries)) {
+		return 0
+	}
+	return p.Env.Since(p.entries[committed].proposedAt)
+}
+
 // add queues a call for the log, in the form given.
 func (p *proposals) add(office *lease.Office, c *requests.Call, logged *pb.Call) {
 	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}

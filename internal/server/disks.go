@@ -13,7 +13,6 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
@@ -25,7 +24,7 @@ const (
 	keptLogBytes = 256 << 20             // A server that is away for half a minute needs no snapshot.
 	fetchBytes   = 2 << 20               // Read from the log at a time, for a follower that is behind.
 	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
-	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads would look like a stalled disk.
+	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
 	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
 )
 
@@ -93,10 +92,9 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 }
 
 func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written int, err error) {
-	const longEnough = timing.Stall / 10
 	var answers [][]*pb.Answer
 	err = h.store.Update(func(w state.Writer) error {
-		for began := time.Now(); len(answers) < len(updates) && time.Since(began) < longEnough; {
+		for began := time.Now(); len(answers) < len(updates) && time.Since(began) < reportEvery; {
 			a, err := storer.Store(w, updates[len(answers)])
 			if err != nil {
 				return err

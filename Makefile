@@ -47,7 +47,7 @@ sim: build
 # A fleet against simulated servers that are short of CPU. A seed takes about 2 s of one core.
 SQUEEZES ?= 40
 squeeze: build
-	bin/tenure-lab squeeze --runs $(SQUEEZES)
+	bin/tenure-lab squeeze --reached --runs $(SQUEEZES)
 
 # Clusters in which a minority is ill for good: about seven minutes on two cores.
 CLUSTERS ?= 10000

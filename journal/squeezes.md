@@ -50,6 +50,45 @@ The first hundred seeds on that code:
 | calm returns | 18 | 1 |
 | any | 33 | 25 |
 
+## What it found in merged renewals and credit
+
+The first hundred seeds on the first version of credit broke no rule about the work that waits or the load that nodes send. Three lost leases, 38 left a write waiting for over 2 s, and 41 were not calm.
+
+| how it showed | cause | what was done |
+|---|---|---|
+| a write waited 1.5 s, even before the squeeze | The simulator's own fault. Its jitter let one envelope overtake another in a lane, which TCP cannot, and the leader rightly dropped the older tickets | the latency is constant |
+| a write that may be shed ended after 2 to 3 s | A server's limit of 1.5 s does not run while the call is in a socket, or its answer in an outbox | the client ends it at 2 s, in doubt |
+| a node lost its leases 6 s after the CPU had returned | Its only session had once taken 4.7 s to answer, so the next probe was 10 s away, and renewals waited for the same instant | probes have an instant of their own |
+| a node's shards were unled for a ttl after all else was calm | It had said that its answers came late, and the overloaded leader revoked its leases just as they would have resumed | no node counts as late while the leader limits credit |
+| 27,000 handshakes were waiting, and calm took 5 s | Nodes give a dial up after 8 s and dial again, and the server shook hands with each that had gone | it looks first whether the caller has hung up |
+| no renewal succeeded for seconds, at a leader with the CPU for ten heartbeats in a ttl | Reads and writes had half of each turn. The renewals' queue stood at 1.5 s, so each expired as its turn came, and its node sent another | metadata gets next to nothing while renewals are left waiting |
+
+The last was measured on the first 30 seeds that squeeze a majority with its leader down to between 6 and 20 heartbeats in a ttl:
+
+| a turn takes | seeds that break a rule | lapses for each lease, summed over the seeds |
+|---|---|---|
+| 2,048 renewals, and as much metadata | 21 | 25.1 |
+| 512, and as much | 20 | 16.3 |
+| 2,048, and 256 of metadata while renewals are left | 19 | 9.4 |
+| **2,048, and 32** | 12 | 8.6 |
+| 512, and 32 | 12 | 5.4 |
+
+The last row would change turns under an ordinary load too, and has not been tried on real servers. Three more ideas were tried and left out. Resting between handshakes while credit is limited helped
+two seeds a little and saved neither. Never letting a direct renewal expire in the inbox saved none of five. Holding the window shut while no write ends made no difference to 24 seeds.
+
+## What is still missed
+
+Of the first 200 seeds, 16 broke a rule after those changes.
+
+- **Fourteen lose leases, all with the CPU for 10 to 12 heartbeats in a ttl.** None does with 19 or more, and the aim is 6. The loop is one thread, and gets at most one core's share. In the first
+  second nodes send 35,000 calls before they hear of any credit, and most of them dial. Turns then take so long that followers may take the leader for silent, and each election costs seconds.
+- **Two followed the election of a follower that had been starved to a fiftieth.** For 2 s after the CPU returned it answered renewals and no write, probably because its store was behind. It was then deposed for
+  getting nothing done. In one, nodes sent 1.54 times their calm rate for a second, and in the other calm came 2 s late.
+
+So the search holds leases to six heartbeats unless it is given `--reached`, which holds them to twenty. CI runs that.
+
+A write that may not be shed is not timed during the squeeze. If its node has no session that answers, it waits as it would in an outage, and that was seen to last 10 s.
+
 ## In the lab
 
 A thinned record used to drop the quick successes of requests that may be shed, since they are not timed. So with `--sample` the writes served under overload, the very figure to be

@@ -22,6 +22,7 @@ type edit struct{ file, old, new string }
 
 func (b *bug) namesTests() bool     { return len(b.tests) > 0 }
 func (b *bug) isForSimulator() bool { return b.kind == "bugs" }
+func (b *bug) isForSqueezes() bool  { return b.kind == "squeezes" }
 func (b *bug) isForPowerCuts() bool { return b.kind == "host" && !b.namesTests() }
 
 func readBugs(root string) (bugs []*bug, err error) {

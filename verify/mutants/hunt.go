@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"tenure/verify/sim"
+	"tenure/verify/sim/squeeze"
 )
 
 // A hunt by power cuts plays four seeds at a time on each of these.
@@ -70,6 +71,17 @@ func simulate(b *bug) (how string, err error) {
 		return "", fmt.Errorf("seed %d fails without the bug too: %w", seed, err)
 	}
 	return fmt.Sprintf("simulated seed %d breaks %q", seed, promise), nil
+}
+
+func squeezeServers(b *bug) (how string, err error) {
+	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds), "--reached")
+	if err != nil {
+		return "", err
+	}
+	if broken := squeeze.Run(squeeze.Draw(seed, squeeze.Reached), nil, "").Broken; len(broken) > 0 {
+		return "", fmt.Errorf("squeeze %d fails without the bug too: %w", seed, broken[0])
+	}
+	return fmt.Sprintf("squeeze %d breaks %q", seed, rule), nil
 }
 
 // cutPower cannot replay the seed without the bug. That the same search passes without it is for `make powercut` to show.

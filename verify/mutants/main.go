@@ -15,6 +15,7 @@
 // Its directory says what else must find it:
 //
 //	bugs/      the simulator's ordinary search
+//	squeezes/  the search of package squeeze
 //	host/      the ordinary search of package powercut, unless it names tests
 //	guards/    nothing else
 package main
@@ -33,6 +34,7 @@ import (
 
 var (
 	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
+	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
 	namedOnly     = flag.Bool("stories", false, "run only the named stories and tests, and leave out the searches")
 )
@@ -57,7 +59,8 @@ func main() {
 	// One kind after another: the simulator would starve the power cuts, which run on the real clock.
 	hunters := []hunter{{(*bug).namesTests, failNamedTests, 1}}
 	if !*namedOnly {
-		hunters = append(hunters, hunter{(*bug).isForSimulator, simulate, 2}, hunter{(*bug).isForPowerCuts, cutPower, powercutCores})
+		hunters = append(hunters,
+			hunter{(*bug).isForSimulator, simulate, 2}, hunter{(*bug).isForSqueezes, squeezeServers, 4}, hunter{(*bug).isForPowerCuts, cutPower, powercutCores})
 	}
 	hunted, missed := 0, 0
 	for _, h := range hunters {

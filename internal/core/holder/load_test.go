@@ -79,3 +79,22 @@ func TestAGapLeavesOnlyTheHeartbeats(t *testing.T) {
 		t.Errorf("%+v", seen)
 	}
 }
+
+// Another session would cost a busy cluster a handshake from every node, and be no quicker.
+func TestAFollowerThatIsOnlySlowIsNoReasonToDial(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	_, follower := w.carriers()
+	w.states[follower] = holding
+	dials, avoided := len(w.dials), false
+	arrived := map[*pb.Call]mono.Instant{}
+	const step = 5 * time.Millisecond
+	for range time.Minute / step {
+		w.advance(step)
+		w.answerLate(follower, 300*time.Millisecond, arrived)
+		_, carrier := w.carriers()
+		avoided = avoided || carrier != follower
+	}
+	if !avoided || len(w.dials) > dials {
+		t.Errorf("the node avoided the follower: %t; and dialed %v", avoided, w.dials[dials:])
+	}
+}

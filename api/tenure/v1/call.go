@@ -2,6 +2,7 @@ package tenurev1
 
 import (
 	"cmp"
+	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -69,7 +70,8 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 	return a.GetNode(), a.GetIncarnation()
 }
 
-// Validate refuses a call that is wrong whatever the state. Nothing enters the log without it.
+// Validate refuses a call that is wrong whatever the state. Nothing enters the log without it, and nothing leaves a
+// Go node: a server that cannot decode one call ends the session, and with it the renewals that share it.
 func (c *Call) Validate() *Refusal {
 	switch r := c.GetRequest().(type) {
 	case *Call_Heartbeat:
@@ -118,6 +120,9 @@ func (c *Call) Validate() *Refusal {
 		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
 			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)
 		}
+		return validText("list of voters", strings.Join(r.Reshape.Voters, ","), MaxMessageBytes)
+	case *Call_Transfer:
+		return validText("server's name", r.Transfer.GetName(), MaxNameBytes)
 	case nil:
 		return Refuse(Reason_INVALID, "the call has no request that this server knows")
 	}
@@ -145,8 +150,8 @@ func ValidName(of, name string) *Refusal {
 
 func (r *RegisterRequest) validate() *Refusal {
 	return cmp.Or(ValidName("node", r.GetNode()),
-		atMost("bytes in the address", len(r.GetAddress()), MaxNameBytes),
-		atMost("bytes in the zone", len(r.GetZone()), MaxNameBytes),
+		validText("address", r.GetAddress(), MaxNameBytes),
+		validText("zone", r.GetZone(), MaxNameBytes),
 		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
 }
 
@@ -186,7 +191,18 @@ func validPage(r interface {
 	GetPrefix() string
 	GetAfter() string
 }) *Refusal {
-	return atMost("bytes in the prefix or cursor", max(len(r.GetPrefix()), len(r.GetAfter())), MaxKeyBytes)
+	return cmp.Or(validText("prefix", r.GetPrefix(), MaxKeyBytes), validText("cursor", r.GetAfter(), MaxKeyBytes))
+}
+
+// validText refuses what a protobuf string cannot hold.
+func validText(what, text string, limit int) *Refusal {
+	switch {
+	case len(text) > limit:
+		return Refuse(Reason_INVALID, "the %s has %d bytes; the limit is %d", what, len(text), limit)
+	case !utf8.ValidString(text):
+		return Refuse(Reason_INVALID, "the %s is not UTF-8", what)
+	}
+	return nil
 }
 
 func atMost(what string, n, limit int) *Refusal {

@@ -1,0 +1,63 @@
+package tenurev1
+
+import (
+	"maps"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// A server cannot decode such a call, and hangs up. Its node would send it again on every session, and renew nothing meanwhile.
+func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
+	tried := 0
+	for name, call := range everyCall() {
+		texts := fillValidly(requestOf(call))
+		if refusal := call.Validate(); refusal != nil {
+			t.Fatalf("%s {%v} is refused as it is: %v", name, call, refusal)
+		}
+		for field, set := range texts {
+			tried++
+			set("é"[:1])
+			if call.Validate() == nil {
+				t.Errorf("%s is valid with half a character in %s", name, field)
+			}
+			set("x")
+		}
+	}
+	if tried < 30 {
+		t.Errorf("only %d strings were tried", tried)
+	}
+}
+
+// fillValidly gives a request what it needs to be valid, and returns a way to set each of its strings.
+func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) {
+	texts := map[protoreflect.FullName]func(string){}
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		var inner protoreflect.Message
+		switch kind := field.Kind(); {
+		case kind == protoreflect.StringKind && field.IsList():
+			list := m.Mutable(field).List()
+			for range MinVoters {
+				list.Append(protoreflect.ValueOfString("x"))
+			}
+			texts[field.FullName()] = func(text string) { list.Set(1, protoreflect.ValueOfString(text)) }
+		case kind == protoreflect.StringKind:
+			texts[field.FullName()] = func(text string) { m.Set(field, protoreflect.ValueOfString(text)) }
+			texts[field.FullName()]("x")
+		case kind == protoreflect.MessageKind && field.IsList():
+			inner = m.Mutable(field).List().AppendMutable().Message()
+		case kind == protoreflect.MessageKind:
+			inner = m.Mutable(field).Message()
+		case field.Name() == "seconds":
+			m.Set(field, protoreflect.ValueOfInt64(1))
+		case field.Name() == "request_id":
+			m.Set(field, protoreflect.ValueOfUint64(1))
+		}
+		if inner != nil {
+			maps.Copy(texts, fillValidly(inner))
+		}
+	}
+	return texts
+}

@@ -48,6 +48,11 @@ func fill(rng *rand.Rand, m protoreflect.Message) protoreflect.Message {
 	fields := m.Descriptor().Fields()
 	for _, i := range rng.Perm(fields.Len())[:rng.IntN(fields.Len()+1)] {
 		field := fields.Get(i)
+		if field.IsMap() { // With one entry, since their order on the wire is not fixed.
+			entries := m.Mutable(field).Map()
+			entries.Set(draw(rng, field.MapKey(), field.MapKey().Default()).MapKey(), draw(rng, field.MapValue(), entries.NewValue()))
+			continue
+		}
 		if !field.IsList() {
 			m.Set(field, draw(rng, field, m.NewField(field)))
 			continue

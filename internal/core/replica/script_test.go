@@ -166,6 +166,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.Throttle(s.duration(c.options["runs"]), s.duration(c.options["frozen"]))
 	case "busy": // for=DURATION: its loop takes one turn of that length, and its links run on.
 		server.Busy(s.duration(c.options["for"]))
+	case "narrow": // to=BYTES: so many a second reach it from each server, and their heartbeats besides.
+		for _, from := range s.Servers {
+			from.To(&server.Machine).BytesPerSecond = int(s.number(c.options["to"]))
+		}
 	case "free":
 		server.Free()
 	case "wipe":

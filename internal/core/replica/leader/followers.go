@@ -57,6 +57,17 @@ func (f *followers) current(id uint64) bool {
 	return id == f.Env.ID || f.Peers.Live(id) && g.GetStage() == pb.Description_MEMBER && known && lag <= f.maxLag(id)
 }
 
+// received adds up the entries that the voters have acknowledged, and the bytes of snapshots that they have fetched instead.
+func (f *followers) received() (entries, bytes uint64) {
+	for _, s := range f.State.Members.Config().Servers {
+		if s.Role == pb.Voter {
+			entries += f.Raft.Progress(s.Id).Match
+			bytes += f.Peers.Get(s.Id).Gossip.GetDownload().GetBytes()
+		}
+	}
+	return entries, bytes
+}
+
 func (f *followers) keepsUp(id uint64) bool {
 	_, is := f.keepingUp[id]
 	return is

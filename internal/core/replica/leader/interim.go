@@ -38,6 +38,9 @@ type interim struct {
 	leases   *lease.Interim
 	foreseen uint64 // The last entry that it has been shown.
 
+	entries, bytes uint64 // The most that watch has been told of.
+	advancedAt     mono.Instant
+
 	next     []*requests.Call
 	polled   []poll // Oldest first.
 	polledAt mono.Instant
@@ -50,7 +53,7 @@ type poll struct {
 }
 
 func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, open *requests.Table) *interim {
-	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, routes: map[string]requests.Origin{}}
+	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, advancedAt: env.Now, routes: map[string]requests.Origin{}}
 }
 
 func (i *interim) serve(c *requests.Call) {
@@ -79,6 +82,17 @@ func (i *interim) refuseParked() {
 		refusal := pb.Refuse(pb.Reason_OVERLOADED, "the new leader only renews leases, until a majority has caught up with its log")
 		i.requests.Refuse(c, refusal.After(i.requests.Policy.RetryHint()))
 	}
+}
+
+// watch takes how much of our log the voters have. While that rises we are getting something done, and another leader
+// would have to wait for them too. It cannot rise for ever, since the log does not grow. Polls do not count: a leader that
+// loses only its large packets has those.
+func (i *interim) watch(entries, bytes uint64) {
+	if entries > i.entries || bytes > i.bytes {
+		i.advancedAt = i.env.Now
+	}
+	i.entries = max(i.entries, entries)
+	i.bytes = max(i.bytes, bytes)
 }
 
 // foresee reads on in the log, and reports whether it has come to our own entry, which is the last.

@@ -60,8 +60,7 @@ func (p *Post) Led(id uint64) { delete(p.transfers, id) }
 // reach the log only in the term that decided it.
 type Term struct {
 	*Post
-	number    uint64
-	electedAt mono.Instant
+	number uint64
 	// Nil until an entry of this term is applied: before that, the state may lack what others committed.
 	desk    *desk
 	interim *interim // Nil from then on.
@@ -77,7 +76,7 @@ func (p *Post) Begin(term uint64) *Term {
 	if p.transfers == nil {
 		p.transfers = map[uint64]uint64{}
 	}
-	t := &Term{Post: p, number: term, electedAt: p.Env.Now, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
+	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
@@ -98,7 +97,7 @@ func (t *Term) Wait() time.Duration {
 	case t == nil:
 		return 0
 	case !t.InOffice():
-		return t.Env.Since(t.electedAt)
+		return t.Env.Since(t.interim.advancedAt)
 	}
 	return max(t.proposals.uncommittedFor(), t.readIndex.wait(), t.Disks.Stalled())
 }
@@ -147,6 +146,7 @@ func (t *Term) Tick() {
 	t.followers.track()
 	t.transfer.tick()
 	if !t.InOffice() {
+		t.interim.watch(t.followers.received())
 		return
 	}
 	t.desk.tick(t.proposals.wait() > slowCommit || t.Disks.UsualCommit() > slowCommit)

@@ -54,6 +54,7 @@ var faults = [...]fault{
 	{"node cut", (*run).cutNode},
 	{"fading node", (*run).fadeNode},
 	{"unheard grant", (*run).muffleGrant},
+	{"lost entries", (*run).loseEntries},
 }
 
 func (r *run) startTrouble() {

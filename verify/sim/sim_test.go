@@ -22,6 +22,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 			t.Errorf("no %s was ever answered", name)
 		}
 	}
+	if renewed := tally.Checked[world.InInterim]; renewed < tally.Runs {
+		t.Errorf("only %d heartbeats were answered by a leader that was not in office", renewed)
+	}
 	for _, message := range backpressure.Messages {
 		if tally.Overloads[message] == 0 {
 			t.Errorf("no node was ever told that %s", message)

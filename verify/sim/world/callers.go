@@ -21,6 +21,9 @@ const Deletable = "d/"
 // Requests lists the calls of the API.
 var Requests = new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request")
 
+// InInterim is the name under which Checked also counts the heartbeats that a leader answers before it takes office.
+const InInterim = "heartbeat, in an interim"
+
 // follower keeps a spec level with the ledger.
 type follower struct {
 	spec     *spec.Spec // Nil unless answers are checked.
@@ -58,6 +61,9 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 		w.Spec().Answered(w.now, window, a)
 		if !a.GetRefusal().GetReason().Transient() {
 			w.Checked[string(call.ProtoReflect().WhichOneof(Requests).Name())]++
+		}
+		if a.GetHeartbeat().GetInterim() {
+			w.Checked[InInterim]++
 		}
 		then(a)
 	}

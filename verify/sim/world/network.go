@@ -22,16 +22,19 @@ type Link struct {
 	Delay Range // On top of the latency.
 	// Larger envelopes are lost, unless it is zero.
 	MaxBytes int
+	// The log's entries are lost, and nothing else.
+	NoEntries bool
 	// What each lane but Control can carry, unless it is zero. The rest queues.
 	BytesPerSecond int
 
 	freeAt [wire.Lanes]Time
 }
 
-func (l *Link) sound() bool { return !l.Cut && l.Loss == 0 && l.Delay.Max == 0 }
+func (l *Link) sound() bool  { return !l.Cut && !l.NoEntries && l.steady() }
+func (l *Link) steady() bool { return l.Loss == 0 && l.Delay.Max == 0 }
 
-func (l *Link) tooLarge(m *Message) bool {
-	return l.MaxBytes > 0 && proto.Size(m.Envelope) > l.MaxBytes
+func (l *Link) filters(m *Message) bool {
+	return l.NoEntries && m.Lane == wire.Entries || l.MaxBytes > 0 && proto.Size(m.Envelope) > l.MaxBytes
 }
 
 // queue returns how long an envelope waits for those before it, and takes to cross.
@@ -101,7 +104,7 @@ func (w *World) send(m *Message) {
 	case fate == Drop:
 	case fate == Hold:
 		w.held = append(w.held, m)
-	case link.Cut || link.tooLarge(m) || w.Chance(w.Loss+link.Loss):
+	case link.Cut || link.filters(m) || w.Chance(w.Loss+link.Loss):
 		w.lose(m)
 	case w.Chance(w.Duplication):
 		w.carry(m)

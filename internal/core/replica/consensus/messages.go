@@ -122,7 +122,9 @@ func (n *Node) send(m *raftpb.Message) {
 // A stream is what has lately been appended to one follower.
 type stream struct {
 	sentAt mono.Instant
-	probed probe // The last append with entries, if that was a probe.
+	probed probe        // The last append with entries, if that was a probe.
+	tail   probe        // The last that SendTail sent...
+	tailAt mono.Instant // ...and when.
 }
 
 // A probe is enough of an append to know a repeat of it.

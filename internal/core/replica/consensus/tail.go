@@ -26,13 +26,25 @@ func (n *Node) SendTail(to uint64, end *wire.EntryID) {
 		return
 	}
 	entries, err := n.log.Entries(end.Index+1, n.log.last+1, maxMessageBytes)
-	if err != nil {
+	if err != nil || n.repeatsTail(to, end, SizeOf(entries...)) {
 		return
 	}
 	n.peers.Envelope(to, wire.Entries, SizeOf(entries...)).Tail = wire.Encode(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(n.env.ID), To: &to, Term: new(entries[len(entries)-1].GetTerm()),
 		Index: &end.Index, LogTerm: &end.Term, Entries: entries,
 	})
+}
+
+// repeatsTail reports whether the same entries went lately, and are more than a packet. A copy with each round of gossip
+// would be queued on a thin link faster than it left, ahead of the next leader's appends.
+func (n *Node) repeatsTail(to uint64, end *wire.EntryID, bytes int) bool {
+	s, sent := n.streams[to], probe{end.Term, end.Index}
+	if bytes > maxRepeatedBytes && sent == s.tail && n.env.Since(s.tailAt) < timing.Stall {
+		return true
+	}
+	s.tail, s.tailAt = sent, n.env.Now
+	n.streams[to] = s
+	return false
 }
 
 // TakeTail adds entries to the very end of our log, while there is no leader to say what belongs there.

@@ -99,10 +99,10 @@ func (r *readIndex) takeCaughtUp(decide func(*requests.Call)) {
 	}
 }
 
-// refuseStalled gives up on the calls that our own disk keeps waiting. The store is usually at most two syncs behind
-// a commit, so they need not stay open for as long as a write.
+// refuseStalled gives up on the calls that our own disk keeps waiting. The store is behind a commit by no more
+// than we take to acknowledge a write, so they need not stay open for as long as a write.
 func (r *readIndex) refuseStalled() {
-	for len(r.behind) > 0 && r.Env.Since(r.behind[0].begunAt) > max(timing.CallTimeout, 2*r.Disks.UsualSync(r.Env.ID)) {
+	for len(r.behind) > 0 && r.Env.Since(r.behind[0].begunAt) > max(timing.CallTimeout, r.Disks.UsualSync(r.Env.ID)) {
 		for _, c := range queue.Shift(&r.behind).calls {
 			r.Requests.Refuse(c, pb.Refuse(pb.Reason_OVERLOADED, "the leader's disk is behind").After(r.Requests.Policy.RetryHint()))
 		}

@@ -121,11 +121,14 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 	}
 	p.Heard = true
 	p.HeardAt = t.env.Now
+	p.Knows = max(p.Knows, e.Config)
+	if t.overtaken(p, e) {
+		return p, restarted
+	}
 	p.spokeAt = t.ran
 	p.signAt = t.ran
-	p.Knows = max(p.Knows, e.Config)
 	p.hungUp = false
-	if e.Gossip != nil && !t.overtaken(p, e) {
+	if e.Gossip != nil {
 		p.gossipClock = e.Clock
 		t.hearGossip(p, e.Gossip)
 	}
@@ -133,7 +136,8 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 }
 
 // overtaken reports whether we have newer gossip than an envelope's. The older would say that a leader which has
-// stalled was doing well. A machine that is resumed from a memory image has its clock set back, so this does not last.
+// stalled was doing well, and entries that were queued on a thin link that a dead one was still there.
+// A machine that is resumed from a memory image has its clock set back, so this does not last.
 func (t *Table) overtaken(p *Peer, e *wire.Envelope) bool {
 	return p.Gossip != nil && e.Clock < p.gossipClock && t.env.Since(p.GossipAt) < timing.Live
 }

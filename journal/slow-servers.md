@@ -87,7 +87,7 @@ Our first guess, that the window alone was to blame, only moved the queue: each 
 The price, in one run each at `8166764`: `main-job.yaml` took 1,019 MB and 5.1 cores, where it had taken about 670 and 4.6, with a p99.9 of 94 ms (59 to 91 before). `narrow-links.yaml` lost no lease, but failed with
 a write that waited 2.9 s. It was not run on that machine without the change. We would rather pay that than lose every lease.
 
-Larger sizes only move the limit. A follower that is slower still, or already far behind, holds up the next leader in the same way. The cure is a leader that may renew before its first commit.
+Larger sizes only move the limit. A follower that is slower still, or already far behind, holds up the next leader in the same way. The cure is a leader that may renew before its first commit, [which it now does](interim.md).
 
 ## Repairs
 

@@ -58,7 +58,8 @@ type host struct {
 	identities *mailbox.Box[*wire.Identity]
 	download   *download
 
-	publishedAt mono.Instant
+	publishedAt   mono.Instant
+	shardsChanged int // Since the last intake.
 }
 
 // An ending is why a replica ended: at most one of these, or none if the server is stopping.
@@ -220,7 +221,7 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	more = h.inbox.drain(func(class pb.Class, arrivals []arrival) {
+	more = h.inbox.drain(h.shardsChanged, func(class pb.Class, arrivals []arrival) {
 		waited := now.Sub(arrivals[0].Arrived)
 		h.metrics.TookIn(class, waited)
 		lag = max(lag, waited)
@@ -232,6 +233,7 @@ func (h *host) takeIn() (more bool) {
 			}
 		}
 	})
+	h.shardsChanged = 0
 	h.replica.Lagging(lag)
 	return more
 }
@@ -288,6 +290,7 @@ func (h *host) carryOut(out replica.Effects) {
 	}
 	h.appends.Put(out.Appends...)
 	h.updates.Put(out.Updates...)
+	h.shardsChanged += out.ShardsChanged()
 	h.queries.Put(out.Queries...)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })

@@ -65,12 +65,12 @@ func (in *inbox) ring() { in.wake.Ring() }
 func retryHint() time.Duration { return policy.RetryHint() }
 
 // drain hands over one intake, each class's oldest first, and reports whether more is waiting.
-func (in *inbox) drain(take func(pb.Class, []arrival)) (more bool) {
+func (in *inbox) drain(shardsChanged int, take func(pb.Class, []arrival)) (more bool) {
 	var waiting [pb.Classes]int
 	for class := range waiting {
 		waiting[class] = in.classes[class].Weight()
 	}
-	quotas := policy.Quota(waiting)
+	quotas := policy.Quota(waiting, shardsChanged)
 	for class := range pb.Classes {
 		var left bool
 		in.taken, left = in.classes[class].Take(in.taken[:0], quotas[class])

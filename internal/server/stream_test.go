@@ -50,7 +50,7 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 		c := s.openStream(&caller, func() {}, func() {})
 		c.submit(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})
 		var got []pb.Reason
-		s.inbox.drain(func(_ pb.Class, taken []arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
+		s.inbox.drain(0, func(_ pb.Class, taken []arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
 		for _, answer := range delivered(t, c) {
 			got = append(got, answer.GetRefusal().GetReason())
 		}
@@ -106,7 +106,7 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 	for calls, want := range map[int]int{maxCallsInFrame: maxCallsInFrame, maxCallsInFrame + 1: 0} {
 		s, taken := idleServer(), 0
 		err := s.openStream(nil, func() {}, nil).Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
-		for s.inbox.drain(func(_ pb.Class, some []arrival) { taken += len(some) }) {
+		for s.inbox.drain(0, func(_ pb.Class, some []arrival) { taken += len(some) }) {
 		}
 		if taken != want || (err == nil) != (want > 0) {
 			t.Errorf("%d of %d calls were taken in, with %v", taken, calls, err)
@@ -130,7 +130,7 @@ func TestATurnTakesRenewalsFirstAndAsManyWritesAsRenewals(t *testing.T) {
 			s.inbox.put(replica.Request{Call: pb.CallOf(&pb.HeartbeatRequest{})})
 		}
 		var taken []int
-		s.inbox.drain(func(_ pb.Class, some []arrival) { taken = append(taken, len(some)) })
+		s.inbox.drain(0, func(_ pb.Class, some []arrival) { taken = append(taken, len(some)) })
 		if !slices.Equal(taken, []int{c.renewals, c.writes}) {
 			t.Errorf("with %d renewals waiting, a turn took %v", c.renewals, taken)
 		}

@@ -87,12 +87,15 @@ func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * Defaul
 // Quota is how much of each class a turn takes, when so much is waiting. A starved server has few turns, and long ones. If each
 // took only a little metadata, all of it would expire in the inbox, behind what had expired already. So there is as much of that as of
 // the rest, unless renewals are left waiting: they would expire in their turn, and the nodes would send as many again.
-func (p *Policy) Quota(waiting [pb.Classes]int) (quota [pb.Classes]int) {
+//
+// The rest includes applying, which is measured by the shards that have changed since the last intake. A fleet that returns
+// has few calls, which withdraw and enter a million candidacies, and a follower sees them only in its log.
+func (p *Policy) Quota(waiting [pb.Classes]int, shardsChanged int) (quota [pb.Classes]int) {
 	quota = p.Intake
 	if waiting[pb.Renewals] > quota[pb.Renewals] {
 		quota[pb.Metadata] = max(1, quota[pb.Metadata]/8)
 	} else {
-		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+min(waiting[pb.Grants], quota[pb.Grants]))
+		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+min(waiting[pb.Grants], quota[pb.Grants])+shardsChanged/2)
 	}
 	return quota
 }

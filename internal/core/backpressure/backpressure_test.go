@@ -48,8 +48,16 @@ func TestMetadataHasAnEqualShareOfATurnOnlyWhileNoRenewalIsLeftWaiting(t *testin
 	p := Policy{Bounds: DefaultBounds}
 	for _, c := range []struct{ renewals, grants, want int }{{0, 0, 256}, {1000, 0, 1000}, {1000, 9000, 3048}, {9000, 0, 32}} {
 		waiting := [pb.Classes]int{pb.Renewals: c.renewals, pb.Grants: c.grants, pb.Metadata: 9000}
-		if got := p.Quota(waiting)[pb.Metadata]; got != c.want {
+		if got := p.Quota(waiting, 0)[pb.Metadata]; got != c.want {
 			t.Errorf("with %v waiting, a turn takes %d of metadata, and not %d", waiting, got, c.want)
 		}
+	}
+}
+
+// Applying 16,000 withdrawals takes a turn of 40 ms, in which the fleet sends 900 reads and writes.
+func TestALongTurnOfApplyingIsFollowedByAllTheMetadataThatCameMeanwhile(t *testing.T) {
+	p := Policy{Bounds: DefaultBounds}
+	if got := p.Quota([pb.Classes]int{pb.Metadata: 900}, 16_000)[pb.Metadata]; got < 900 {
+		t.Errorf("a turn takes %d of metadata", got)
 	}
 }

@@ -93,6 +93,7 @@ func (t *Table) withdraw(n *Node, id ShardID) {
 }
 
 func (t *Table) withdrawAll(n *Node) {
+	t.prefetch(n.Stands)
 	for len(n.Stands) > 0 {
 		t.withdraw(n, n.Stands[len(n.Stands)-1])
 	}

@@ -13,6 +13,8 @@ import (
 // A loop is the thread that runs the replica of a host with Hardware. It takes its work in the order in which
 // package server's does, and must be changed when that is.
 type loop struct {
+	shardsChanged int // Since the last intake.
+
 	h *host
 
 	events  []func() // Raft's messages, the disks' news, and ticks.
@@ -78,6 +80,7 @@ func (l *loop) endTurn() {
 	for _, send := range fx.Sends {
 		l.debt += envelopeCost + h.w.Hardware.scaled(time.Duration(relayedIn(send.Envelope))*codingCost)
 	}
+	l.shardsChanged += fx.ShardsChanged()
 	if h.carryOut(fx); h.host != h {
 		return
 	}
@@ -89,7 +92,8 @@ func (l *loop) endTurn() {
 }
 
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	taken := l.h.intake.take(l.h.policy.Quota(l.h.intake.weight))
+	taken := l.h.intake.take(l.h.policy.Quota(l.h.intake.weight, l.shardsChanged))
+	l.shardsChanged = 0
 	l.rung = !l.h.intake.empty()
 	for _, a := range taken {
 		if a.relayed == nil {

@@ -55,7 +55,7 @@ We first thought that a suspicion could serve as the warning. But a live node th
 configuration whose majorities need not meet. Each of nine parts of the rule, left out, gives two holders, and `go test -v ./verify/models` tells the stories. It cannot show one thing on which the
 argument rests, that a leader takes no hint of a commit, since that needs five servers.
 
-The real code has a story and a planted bug for each part that is new. In 1,500 seeds of the simulator, 5,421 heartbeats were answered in an interim. A first fault that lost entries at random times did not find
+The real code has a story and a planted bug for each part that is new. In 500 seeds of the simulator, 1,939 heartbeats were answered in an interim. A first fault that lost entries at random times did not find
 the obvious cure's bug in 3,000 seeds. One that aims at the leader's step against a node found it at seed 1,613.
 
 ## The window and the memtable
@@ -83,6 +83,8 @@ On one machine of 32 cores, one run each.
 | `slow-syncs` | pass | 0 | 101 ms | 6.1 s | 7.0 s | 630 MB |
 | `throttled-leader-lost` | pass | 0 | 458 ms | 0.7 s | 0.6 s | 838 MB |
 | `lagging-voter-leader-lost`, while queued entries were still signs of life | **fail**: the limit is 500 ms | 0 | 547 ms | 0.6 s | 0.03 s | 691 MB |
+
+Since that was mended, the last has been run once, at a tenth of the size. It passed, with an election of 0.18 s and a p99.9 of 151 ms.
 
 ## What is left
 

@@ -70,6 +70,40 @@ func TestGuardLetsNoWriteLandAfterOneWithAHigherToken(t *testing.T) {
 	}
 }
 
+// Raises that overlap take their turns in any order, whatever order they were checked in.
+func TestOverlappingRaisesNeverLowerTheToken(t *testing.T) {
+	const rivals = 8
+	guard := guardOn(t, &risingDisk{t: t})
+	for round := range uint64(5_000) {
+		var raises sync.WaitGroup
+		first := round*rivals + 1
+		// They begin under a write, so that they gather at the lock.
+		check(t, guard.Do(first, func() error {
+			for i := range uint64(rivals) {
+				raises.Go(func() { _ = guard.Raise(first + rivals - i) }) // A higher one may have come first.
+			}
+			return nil
+		}))
+		raises.Wait()
+		if t.Failed() {
+			return
+		}
+	}
+}
+
+// A risingDisk holds a Guard to its side of the contract of a TokenStore.
+type risingDisk struct {
+	tokenDisk
+	t *testing.T
+}
+
+func (d *risingDisk) Save(token uint64) error {
+	if token < d.written {
+		d.t.Errorf("token %d is saved after %d", token, d.written)
+	}
+	return d.tokenDisk.Save(token)
+}
+
 func TestARaiseWithNoWriteOutlivesTheStorage(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "token")
 	guard, err := client.OpenGuard(path)

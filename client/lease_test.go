@@ -45,7 +45,7 @@ func TestALeaseThatHeldHasEndedStaysEndedAndResumesAsAnother(t *testing.T) {
 	}
 	n.tell(LeaseEvent{Change: Kept, Shared: true}, 3*time.Hour)
 	if first.Held() || first.Remaining() > time.Minute || first.Context().Err() == nil {
-		t.Errorf("it has come back, with %v left", first.Remaining())
+		t.Fatalf("it has come back, or was not told of its end, with %v left", first.Remaining())
 	}
 	if second := <-resumed; !second.Held() || second.Token() != 1 || second.Shard() != "a" {
 		t.Errorf("it resumed as token %d of %s, held: %t", second.Token(), second.Shard(), second.Held())

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -39,6 +41,32 @@ func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 	readers.Wait()
 	if broken.Load() > 0 || !lease.Held() {
 		t.Errorf("servers hung up %d times, and the lease says %v", broken.Load(), lease.Err())
+	}
+}
+
+// The answers are too large to leave the store in one piece.
+func TestEachOfManyLargeReadsGetsItsOwnValue(t *testing.T) {
+	c := newCluster(t)
+	ctx := patient(t)
+	node := c.join(t, client.Config{Name: "n"})
+	lease := acquire(t, node, "s")
+	const keys = 64
+	value := func(key int) []byte { return bytes.Repeat([]byte{byte(key)}, 64<<10) }
+	for key := range keys {
+		_, err := lease.Put(ctx, fmt.Sprint(key), value(key))
+		check(t, err)
+	}
+	for round := 0; round < 20 && !t.Failed(); round++ {
+		var readers sync.WaitGroup
+		for key := range keys {
+			readers.Go(func() {
+				item, err := node.Get(ctx, "s", fmt.Sprint(key))
+				if !errors.Is(err, client.ErrOverloaded) && !bytes.Equal(item.Value, value(key)) {
+					t.Errorf("key %d is read as %.4x, with %v", key, item.Value, err)
+				}
+			})
+		}
+		readers.Wait()
 	}
 }
 

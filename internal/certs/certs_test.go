@@ -97,6 +97,28 @@ func TestBadCertificatesAreRefused(t *testing.T) {
 	}
 }
 
+// A stranger can send any certificates after its own, such as the authority that signed it.
+func TestWhatACallerSendsAddsNothingToWhatIsTrusted(t *testing.T) {
+	ours, theirs := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+	store := storeOf(t, ours, Server, "s1")
+	for name, chain := range map[string][][]byte{
+		"its authority":    theirs.own.Certificate,
+		"our authority":    ours.own.Certificate,
+		"one of our own":   store.credentials().own.Certificate,
+		"both authorities": slices.Concat(theirs.own.Certificate, ours.own.Certificate),
+	} {
+		stranger := presenting(issue(t, theirs, Request{Role: Server, Name: "s2"}))
+		own := &stranger.Certificates[0]
+		own.Certificate = append(own.Certificate, chain...)
+		if caller, _, err := handshake(stranger, store.ServerConfig()); err == nil {
+			t.Errorf("with %s, a stranger called as %v", name, caller)
+		}
+		if _, called, err := handshake(store.ClientConfig(), stranger); err == nil {
+			t.Errorf("with %s, a stranger answered as %v", name, called)
+		}
+	}
+}
+
 func TestOrdinaryClientsCanVerifyAServerByHost(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	server := must(Load(issue(t, a, Request{Role: Server, Name: "s1", Hosts: []string{"s1.example", "10.0.0.1"}})))
@@ -162,7 +184,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 	allowed := map[string][]Caller{
 		"get_lease check get_meta list_meta list_leases list_nodes status history":        callers[1:],
 		"register deregister heartbeat stand bid acquire accept renew release put delete": callers[2:3],
-		"move drain reshape cancel transfer":                                              callers[4:],
+		"move revoke drain reshape cancel transfer":                                       callers[4:],
 	}
 	want := map[string][]Caller{}
 	for kinds, callers := range allowed {

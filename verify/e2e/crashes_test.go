@@ -31,6 +31,7 @@ func runDatabase(args []string) {
 	flags := flag.NewFlagSet(asDatabase, flag.ExitOnError)
 	servers := flags.String("servers", "", "")
 	shard := flags.String("shard", "orders", "")
+	flags.StringVar(&cfg.Name, "name", cfg.Name, "")
 	flags.StringVar(&cfg.Cluster.Certs, "certs", "", "")
 	flags.StringVar(&cfg.Cluster.StateFile, "state-file", "", "")
 	flags.DurationVar(&cfg.Margin, "margin", client.NoMargin, "")
@@ -52,6 +53,10 @@ func runDatabase(args []string) {
 			child := exec.Command("sh", "-c", "setsid sh -c 'until [ -e finish ]; do sleep 0.05; done' &")
 			child.ExtraFiles = slices.Repeat([]*os.File{os.Stdin}, 50) // Passing these overwrites descriptors 3 to 100 or so.
 			must(0, child.Run())
+		case "start node b": // In the directory b, with the certificate there.
+			child := exec.Command(os.Args[0], append(os.Args[1:], "-name=b", "-shard=carts")...)
+			child.Dir, child.Stdout = "b", os.Stdout
+			must(0, child.Start())
 		case "close every pipe":
 			closePipes()
 		case "drop":
@@ -196,6 +201,20 @@ func TestAChildThatLivesOnKeepsTheLeases(t *testing.T) {
 	db.crash()
 	c.staysHeld("orders")
 	check(t, os.WriteFile(filepath.Join(db.dir, "finish"), nil, 0o600))
+	c.fallsVacant("orders")
+}
+
+// The child makes a lifeline of its own, and clears up what it takes for the remains of an earlier one.
+func TestAChildThatIsANodeItselfKeepsItsParentsLeases(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	db := c.embedder()
+	childsDir := filepath.Join(db.dir, "b")
+	check(t, os.Rename(c.issue(certs.Request{Role: certs.Node, Name: "b"}), childsDir))
+	db.order("start node b")
+	db.prints("holding carts")
+	db.crash()
+	c.staysHeld("orders")
+	killAllIn(t, childsDir)
 	c.fallsVacant("orders")
 }
 

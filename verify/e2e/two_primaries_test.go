@@ -180,6 +180,17 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 	}
 }
 
+// Hooks that end at once would be in time even if they began at the deadline.
+func TestAFrozenHoldsStopHookIsLeftItsTime(t *testing.T) {
+	p := newPair(t)
+	a := p.node("a", "--ttl=12s", "--stop-time=5s", "--stop", "sleep 1.5; ./db demote a")
+	a.prints("msg=leading")
+	p.successor()
+	frozen(p, a)
+	p.comes("b.leads")
+	p.neverBothLed()
+}
+
 // asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.
 const asNobody = "exec setpriv --reuid=65534 "
 

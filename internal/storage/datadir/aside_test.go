@@ -9,12 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/store"
 )
 
@@ -126,6 +128,64 @@ func TestAnAsideThatCannotBeReadIsKept(t *testing.T) {
 			expectAsides(t, dir, "aside")
 		})
 	}
+}
+
+// The cluster has none of the aside's proposals, so it must stay while any of them can be read.
+func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
+	t.Parallel()
+	// Each proposal fills a block of the log, and so can be damaged alone. Raft's own entries come last.
+	const proposals = 8
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 40<<10))
+	var entries []*raftpb.Entry
+	for i := range uint64(proposals + 3) {
+		entries = append(entries, &raftpb.Entry{Index: new(i + 2), Term: new(uint64(2))})
+	}
+	for _, e := range entries[:proposals] {
+		e.Data = append(wire.Encode(&wire.Batch{Proposer: 1}), padding...)
+	}
+	mem := vfs.NewCrashableMem()
+	dir := open(t, disktest.On(mem), "dir")
+	liveThrough(t, dir, "ours", entries, 0)
+	must(t, dir.Close())
+	dir = open(t, disktest.On(mem), "dir") // Which moves the entries to a table.
+	must(t, dir.SetAside("a test"))
+	must(t, dir.Close())
+
+	partly := 0
+	for damage, d := range disktest.Rot(t, mem, "dir/aside/log", 16) {
+		if file, _, _ := strings.Cut(damage, " "); !disk.Immutable(file) {
+			continue
+		}
+		left := readable(d, "dir/aside/log", entries[:proposals])
+		if left == 0 || left == proposals {
+			continue
+		}
+		partly++
+		dir := open(t, d, "dir")
+		live(t, dir, "ours", "3-", all)
+		must(t, dir.DropAsides())
+		if len(dir.Asides()) == 0 {
+			t.Errorf("%s: the aside is deleted, though %d of its proposals can be read", damage, left)
+		}
+		must(t, dir.Close())
+	}
+	if partly < proposals/2 {
+		t.Errorf("only %d kinds of damage left part of the log, which shows little", partly)
+	}
+}
+
+func readable(d disk.Disk, path string, entries []*raftpb.Entry) (count int) {
+	log, err := raftlog.OpenReadOnly(d, path)
+	if err != nil {
+		return 0
+	}
+	defer log.Close()
+	for _, e := range entries {
+		if read, _ := log.Read(e.GetIndex(), 0); len(read) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func TestNothingElseThatBefallsADirectoryDeletesAnAside(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
@@ -78,6 +79,35 @@ func TestACrashAtAnyWriteLeavesOneStepOrTheNext(t *testing.T) {
 		must(t, dir.Close())
 	}
 	t.Logf("%d crashes", len(crashes))
+}
+
+// A snapshot can stand for an entry that the log has been given and has not synced.
+func TestNoCrashOfAnInstallLeavesTheStateAheadOfTheLog(t *testing.T) {
+	const synced, written = 10, 12
+	for _, snapshot := range []uint64{synced, written, written + 1} {
+		crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
+			dir := member(t, d, "dir")
+			staged := stage(t, dir, snapshot, 1)
+			acknowledge()
+			for i := uint64(synced + 1); i <= written; i++ {
+				must(t, dir.Log().Append(nil, []*raftpb.Entry{{Index: new(i), Term: new(uint64(1)), Data: value(i)}}, false))
+			}
+			must(t, dir.Install(staged))
+			acknowledge()
+			must(t, dir.Close())
+		})
+		for _, c := range crashes {
+			if c.Acknowledged == 0 {
+				continue
+			}
+			dir := open(t, c.Disk, "dir")
+			got, err := summarize(t, dir)
+			if err != nil || got.last < max(synced, got.applied) {
+				t.Fatalf("a snapshot at %d, %s: the directory holds %+v (%v)", snapshot, c.Name, got, err)
+			}
+			must(t, dir.Close())
+		}
+	}
 }
 
 // worked returns the disk of a member that has restarted, flushed and cut its log, and then stopped.

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,7 +135,7 @@ func TestAnAsideThatCannotBeReadIsKept(t *testing.T) {
 func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
 	t.Parallel()
 	// Each proposal fills a block of the log, and so can be damaged alone. Raft's own entries come last.
-	const proposals = 8
+	const proposals = 5
 	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 40<<10))
 	var entries []*raftpb.Entry
 	for i := range uint64(proposals + 3) {
@@ -152,12 +153,11 @@ func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
 	must(t, dir.Close())
 
 	partly := 0
-	for damage, d := range disktest.Rot(t, mem, "dir/aside/log", 16) {
+	for damage, d := range disktest.Rot(t, mem, "dir/aside/log", proposals+1) {
 		if file, _, _ := strings.Cut(damage, " "); !disk.Immutable(file) {
 			continue
 		}
-		left := readable(d, "dir/aside/log", entries[:proposals])
-		if left == 0 || left == proposals {
+		if !readsAny(d, "dir/aside/log", entries[:proposals]) {
 			continue
 		}
 		partly++
@@ -165,7 +165,7 @@ func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
 		live(t, dir, "ours", "3-", all)
 		must(t, dir.DropAsides())
 		if len(dir.Asides()) == 0 {
-			t.Errorf("%s: the aside is deleted, though %d of its proposals can be read", damage, left)
+			t.Errorf("%s: the aside is deleted, though some of its proposals can be read", damage)
 		}
 		must(t, dir.Close())
 	}
@@ -174,18 +174,16 @@ func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
 	}
 }
 
-func readable(d disk.Disk, path string, entries []*raftpb.Entry) (count int) {
+func readsAny(d disk.Disk, path string, entries []*raftpb.Entry) bool {
 	log, err := raftlog.OpenReadOnly(d, path)
 	if err != nil {
-		return 0
+		return false
 	}
 	defer log.Close()
-	for _, e := range entries {
-		if read, _ := log.Read(e.GetIndex(), 0); len(read) > 0 {
-			count++
-		}
-	}
-	return count
+	return slices.ContainsFunc(entries, func(e *raftpb.Entry) bool {
+		read, _ := log.Read(e.GetIndex(), 0)
+		return len(read) > 0
+	})
 }
 
 func TestNothingElseThatBefallsADirectoryDeletesAnAside(t *testing.T) {

@@ -23,16 +23,24 @@ func (s story) rivals() (a, b *Node) {
 	return stand("a"), stand("b")
 }
 
-// led returns the share of the next ten seconds in which some node may act.
-func (s story) led() (percent int) {
+// led returns the share of the next ten seconds in which some node may act, and the longest spell of lapses with less
+// than a second between them.
+func (s story) led() (percent int, spell time.Duration) {
 	samples := 0
+	var began, lapsed Time
 	for range 1000 {
 		s.Run(10 * time.Millisecond)
 		if slices.ContainsFunc(s.Nodes, func(n *Node) bool { return len(n.Acting()) > 0 }) {
 			samples++
+			continue
 		}
+		if s.Now()-lapsed > time.Second {
+			began = s.Now()
+		}
+		lapsed = s.Now()
+		spell = max(spell, lapsed-began)
 	}
-	return samples / 10
+	return samples / 10, spell
 }
 
 func TestHoweverLateAHoldersAnswersComeItsShardIsSoonLed(t *testing.T) {
@@ -48,12 +56,18 @@ func TestHoweverLateAHoldersAnswersComeItsShardIsSoonLed(t *testing.T) {
 				*server.To(&a.Machine) = link
 			}
 			s.Run(6 * time.Second)
-			// A holder that lapses now and then, with a second or more between, can lead and is left alone.
+			led, spell := s.led()
+			// The guarantee: 3 s of lateness, and then the ttl. Half a second is for the news to travel, and for the next grant.
+			if spell > 3*time.Second+time.Second+500*time.Millisecond {
+				t.Errorf("the shard lapses again and again for %v", spell)
+			}
+			// A holder that lapses now and then, with a second or more between, can lead and is left alone. No share is
+			// promised for it. This one was set below the worst that had been seen, 79%, to catch a change for the worse.
 			least := 100
 			if link.Delay.Min != link.Delay.Max {
 				least = 67
 			}
-			if led := s.led(); led < least {
+			if led < least {
 				t.Errorf("the shard is led for %d%% of the time", led)
 			}
 		})

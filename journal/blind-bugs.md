@@ -1,4 +1,8 @@
-# Ten bugs chosen blind
+# Bugs chosen blind
+
+Whoever writes a test plants the bugs that it can find. So twice a reviewer chose bugs from the product's source alone, and wrote them down before reading any test.
+
+## Ten in the host
 
 Chosen from the host's source and docs/guarantees.md alone, before any test, harness or earlier planted bug was read.
 If one turns out to be planted already, the first unused reserve takes its place. [What came of them](power-cuts.md#ten-bugs-chosen-blind) is recorded with the power cuts.
@@ -27,3 +31,44 @@ Reserves, in order:
 14. `openData` does not compare the log's writes with the identity's count. A log that has lost its end votes.
 15. `run` returns without waiting for its workers. The old log writer appends while a snapshot is installed.
 16. `answersTo` ignores the id. A server that was wiped takes what was meant for its old id.
+
+## Twelve outside the core
+
+These were chosen at 21dc0bb, from the server, storage, certificates, the sidecar, the coroner and the client. Each was given its package's tests, and
+if those passed, what else seemed likely to find it. That was never the whole of `.ci/run`. **Six of the twelve were found before any test was added.**
+
+| planted bug, in `verify/mutants/host` | what was tried | found by |
+|---|---|---|
+| `operator-speaks-raft` | the transport's tests | `TestOnlyServersOfThisVersionAreWelcomed` |
+| `deleted-key-shows-through` | the store's | `TestTheStoreReadsLikeAMapWhereverAChangeHasGot` |
+| `watch-pulses-unconfirmed` | the server's, and streams end to end | `TestOnlyAConfirmedLeaderServesAStream` |
+| `stray-lease-never-resumes` | the client's | `TestALeaseThatHeldHasEndedStaysEndedAndResumesAsAnother`, which hung |
+| `reads-share-their-answers` | the server's, and the client's large reads | `TestManyLargeReadsAtOnceBreakNoSession`, in which a server panicked |
+| `guard-checks-once` | the client's | `TestGuardLetsNoWriteLandAfterOneWithAHigherToken`: not at the first try, but then in 15 runs of 20, and under the race detector |
+| `chain-brings-its-own-root` | the certificates', and the server's and end-to-end tests of rights | **nothing** |
+| `install-ahead-of-the-log` | the directory's, and 64 seeds of power cuts | **nothing** |
+| `survey-stops-at-damage` | the directory's | **nothing** |
+| `watchdog-stops-at-the-deadline` | every end-to-end test of `hold` | **nothing** |
+| `watchdog-forgets-earlier-doubt` | every end-to-end test of `hold` | **nothing** |
+| `ancestors-lifeline-is-closed` | the client's, and the end-to-end tests of coroners | **nothing** |
+
+Two failures were not counted. `TestWhoMayDoWhat` failed without any bug, because nobody had told it who may revoke a lease. And on overloaded cores one case of
+`TestHoldLetsNoPromotionOutliveItsLease` timed out, with a log in which the promotion had simply succeeded: its fault seems to have come too late, and no watchdog had acted.
+
+The survivors have one thing in common. The tests' stand-ins were better behaved than the real things, and each new test takes one such courtesy away.
+
+| the courtesy | the test without it |
+|---|---|
+| A stranger showed one certificate, and never a chain. | `TestWhatACallerSendsAddsNothingToWhatIsTrusted` |
+| Every entry was synced before a snapshot came. | `TestNoCrashOfAnInstallLeavesTheStateAheadOfTheLog` |
+| An aside's log was whole or gone, and never damaged in the middle. | `TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead` |
+| The stop hook of a frozen `hold` took no time. | `TestAFrozenHoldsStopHookIsLeftItsTime` |
+| No watchdog began with a doubt from an earlier reign. | `TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight` |
+| A node's children were never nodes. | `TestAChildThatIsANodeItselfKeepsItsParentsLeases` |
+
+Three of the finds were poor, and were mended too. The test that hung now fails. `TestOverlappingRaisesNeverLowerTheToken` makes raises meet at the lock, so it does not depend on luck.
+And the large reads all asked for one value, so only the panic had found the third. It is planted in a form that gives wrong answers and does not panic, and
+`TestEachOfManyLargeReadsGetsItsOwnValue` finds that.
+
+All twelve are now found. None of the new tests found a fault in the product. But half of a blind sample survived, so the share of our own planted bugs that is found
+says little about the bugs that nobody has thought of.

@@ -75,6 +75,8 @@ leader's machine could answer only about 7,000 calls a second. Its queues draine
   would have failed at its end. The client now asks once more. It asks for a read again and again, because a node that reads many large values at once is refused for its own unread answers.
 - **That a fleet's return is a matter of credit.** With 1.2 million shards, writes waited for seconds behind the returning nodes' stands in the log, where no window on writes could help.
   Registrations and stands now enter the log only as fast as they leave it (`leader/enrolment.go`).
+- **That only the disks need allowing for.** With the servers 220 ms apart, a relayed write took longer than its target on an idle cluster. The window fell to one for good, and a node's
+  20 writes a second were refused. The targets now allow for two round trips to a majority. That is the least of the last five to ten seconds, as in BBR, so a queue does not excuse itself.
 
 ## What it costs
 

@@ -21,6 +21,7 @@ type Governor struct {
 	gap    time.Duration
 	window float64 // Zero means no limit.
 	credit *pb.Credit
+	path   path
 
 	began  mono.Instant // The interval.
 	lag    leastDelay
@@ -69,6 +70,27 @@ func (l *leastDelay) add(d time.Duration) {
 	}
 }
 
+// A path follows the round trip to a majority that the network alone explains. As in BBR, that is the least of some seconds'.
+type path struct {
+	began        mono.Instant
+	recent, last leastDelay // Since then, and in the stretch before.
+}
+
+const pathStretch = 5 * time.Second
+
+func (p *path) add(now mono.Instant, roundTrip time.Duration) {
+	if now.Sub(p.began) >= pathStretch {
+		*p = path{began: now, last: p.recent}
+	}
+	p.recent.add(roundTrip)
+}
+
+// roundTrip is zero until a whole stretch has shown it, since the first few may all have waited in queues.
+func (p *path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.Duration) }
+
+// Confirmed takes how long a majority took to confirm a leader.
+func (g *Governor) Confirmed(now mono.Instant, roundTrip time.Duration) { g.path.add(now, roundTrip) }
+
 // Lagging takes how long calls are waiting outside the replica.
 func (g *Governor) Lagging(by time.Duration) { g.lag.add(by) }
 
@@ -84,14 +106,14 @@ func (g *Governor) Took(kind pb.Kind, waited time.Duration) {
 	}
 }
 
-// Tick lets time pass. A call may wait for two of the disks' usual commits, which no less load would shorten.
+// Tick lets time pass. A call may wait for two round trips and two of the disks' usual commits, which no less load would shorten.
 func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 	if now.Sub(g.began) < interval {
 		return
 	}
 	g.adjustGap()
 	g.adjustWindow(usualCommit)
-	*g = Governor{gap: g.gap, window: g.window, credit: pb.NewCredit(int(g.window), g.gap), began: now}
+	*g = Governor{gap: g.gap, window: g.window, path: g.path, credit: pb.NewCredit(int(g.window), g.gap), began: now}
 }
 
 func (g *Governor) adjustGap() {
@@ -105,6 +127,7 @@ func (g *Governor) adjustGap() {
 func (g *Governor) adjustWindow(usualCommit time.Duration) {
 	load := 0.0 // One is just enough.
 	for w, target := range targets {
+		target += 2 * g.path.roundTrip()
 		if work(w) != renewing {
 			target += 2 * usualCommit
 		}

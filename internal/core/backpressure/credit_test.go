@@ -53,3 +53,21 @@ func TestOnlyAQueueThatStandsCostsCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestDistanceCostsNoCreditButAQueueAmongTheServersDoes(t *testing.T) {
+	b := &bench{}
+	confirmedIn := func(roundTrip time.Duration) func() {
+		return func() {
+			b.Confirmed(b.now, roundTrip)
+			b.Took(heartbeat, roundTrip)
+			b.Took(write, 2*roundTrip)
+		}
+	}
+	if credit := b.run(15*time.Second, confirmedIn(300*time.Millisecond)); credit != nil {
+		t.Errorf("with servers that are far apart, the credit is {%v}", credit)
+	}
+	b.run(interval, confirmedIn(time.Millisecond))
+	if credit := b.run(pathStretch, confirmedIn(300*time.Millisecond)); credit.GetWindow() != 1 {
+		t.Errorf("with servers that have shown that they are near, the credit is {%v}", credit)
+	}
+}

@@ -75,6 +75,7 @@ func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bo
 	r.confirmedAt = r.Env.Now
 	r.confirmedAsOf = confirmed.begunAt
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
+	r.Requests.Confirmed(r.roundTrip)
 	behind := batch{begunAt: confirmed.begunAt, index: index}
 	for _, c := range confirmed.calls {
 		switch {

@@ -32,6 +32,9 @@ type load struct {
 // Lagging takes how long calls are waiting in the host.
 func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
 
+// Confirmed takes how long a majority took to confirm that we lead.
+func (t *Table) Confirmed(roundTrip time.Duration) { t.load.governor.Confirmed(t.env.Now, roundTrip) }
+
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
 // how long its disks take and is one round trip nearer.
 func (t *Table) took(c *Call) {

@@ -84,7 +84,7 @@ On one machine of 32 cores, one run each.
 | `throttled-leader-lost` | pass | 0 | 458 ms | 0.7 s | 0.6 s | 838 MB |
 | `lagging-voter-leader-lost`, while queued entries were still signs of life | **fail**: the limit is 500 ms | 0 | 547 ms | 0.6 s | 0.03 s | 691 MB |
 
-Since that was mended, the last has been run once, at a tenth of the size. It passed, with an election of 0.18 s and a p99.9 of 151 ms.
+Since that was mended, the last has been run only at a tenth of the size, once in each style. It passed, with a p99.9 of 151 ms when heartbeats keep all leases and 234 ms by name.
 
 ## What is left
 

@@ -30,6 +30,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
+| [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | stands | restarts and clones, `ad15999` |
@@ -43,6 +44,7 @@ in the words of the time. The last column names a commit that has the losing des
 |---|---|---|---|
 | [sessions](sessions.md) | sessions without gRPC | stands; see poller | gRPC streams, `f5e6baf` |
 | [poller](poller.md) | one poller, against goroutines for each connection | stands | goroutines, `783a4ab` |
+| [cheaper-server](cheaper-server.md) | timers that keep time through a collection, fewer entries, and a buffer before Pebble | stands |  |
 | [relay](relay.md) | nodes gather at the leader | see topology | kept off the leader, `2fbe009` |
 | [narrow-links](narrow-links.md) | spread the fleet when the leader's link is full | see topology | spreading by load, `c8e4653` |
 | [topology](topology.md) | leases go straight to the leader, reads and writes by a follower | stands, without its overflow; see credit | gathering, alternating and a plain split, `3771ac5` |

@@ -1,5 +1,5 @@
 // Package codec encodes and decodes messages with generated code (vtprotobuf), which takes about half as long as the
-// protobuf library's reflection. The bytes are the same.
+// protobuf library's reflection. The format is the same.
 //
 // That code does not check that strings are UTF-8, and keeps the fields that it does not know. So what a caller sends is
 // still decoded by the library, once, where it comes in. Everything else is made of what has passed that.

@@ -10,7 +10,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [raft-library](raft-library.md) | etcd's library, with its timers and storage in our hands | stands |  |
 | [joint-consensus](joint-consensus.md) | every reshape goes through joint consensus, with barriers | stands |  |
 | [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
-| [slow-servers](slow-servers.md) | nothing times an election, and a leader yields only to a quicker server | stands | timed elections, `ad15999` |
+| [slow-servers](slow-servers.md) | a leader is judged by whether it is there and what it gets done, and the accused goes last in turn | stands | timed elections, `ad15999`; a list of causes, `254aa6c` |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
 | [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands; extended by in-flight | giving up on a stuck server, `cdf1e9e` |

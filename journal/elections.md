@@ -1,6 +1,6 @@
 # How long to wait for a silent leader
 
-Taking turns and the default of 100 ms stand. The limit on the stretch, and all that times an election, are superseded by [slow-servers.md](slow-servers.md).
+The default of 100 ms stands, and so does an order among the voters. The timed turns, the stretch and all that times an election are superseded by [slow-servers.md](slow-servers.md).
 
 ## The problem
 

@@ -1,75 +1,94 @@
-# Slow servers
+# Slow and sick servers
 
 ## The problem
 
-Hardware usually fails by getting slow, and slowness stopped the cluster for good in three ways.
+Hardware usually fails by getting slow. The first election had fixed limits, and a follower with syncs of 700 ms, or a CPU quota, stopped the cluster for good. The second, at `254aa6c`, timed no
+election and compared disks. But it judged a leader by a list of causes, and grew by a rule for each bad run. Every cause that was not on the list was an outage, with a healthy majority up and connected:
 
-| real servers | at ad15999 | why |
+| fault, on real servers | at `254aa6c` | now |
 |---|---|---|
-| one follower's syncs take 700 ms, and the leader dies | no election ever ended | a candidate gave up after at most 600 ms |
-| every sync takes 300 ms | term 2 to 73, and no renewal | a write that misses a sync waits 600 ms, over the 500 that meant "stalled", and each successor was as slow |
-| followers run 40 ms in 100 | a dead leader was never replaced | every late tick put the campaign off |
+| the leader loses 5% of its packets, under 6 MB/s of writes | it stays; with a fleet, shards are unled for 25 s | replaced; the longest write took 1.1 s. With a fleet, see [what is left](#what-is-left) |
+| it loses only its large packets | it stays, and commits nothing | replaced; no write for 0.6 s |
+| of five servers one is off, one's disk hangs, and the old leader restarts | no leader, for ever | 0.4 s |
+| a follower's link flaps for six minutes; then the leader dies | no renewal for 11.4 s | 0.2 s |
+| all servers are swapped behind a firewall mistake | 400 terms in 30 s, and no way back | no new term; the change waits, and is cancelled |
+| every sync takes 300 ms; 2 s | 0.1 s; 0.1 s without a renewal | 0.2 s; 0.1 s |
+| the leader dies, and one follower's syncs take 700 ms; 2 s | 1.9 s; 5.0 s | 1.3 s; 5.1 s |
+| the leader falls silent, and followers run 40 ms in 100; 10 in 100 | a new leader after 0.2 s; 0.4 s | 0.2 s; 0.6 s |
 
-Each was a fixed number that had been right for the run that prompted it. The simulator's syncs never passed 20 ms.
+Each figure on the right is one run on a busy machine. A healthy leader was also deposed ten times in 13 runs of `main-job.yaml` on four-core machines, for turns of 86 to 159 ms during a garbage collection.
 
-## Elections
+## The rules
 
-**Doubling the wait without limit** is the textbook answer. We worked it through and did not build it. With 700 ms syncs the failed attempts alone take 3 s, and each queues
-more syncs. And after a spell of lost messages the wait stays long just when the network has healed.
+A leader is judged by two questions. **Is it there?** Its links pulse every 20 ms, and wait for no loop, so a long turn is not a death. **Is it getting anything done?** It gossips one figure: how long its
+oldest work has waited for a majority, or its disk has finished nothing. Each server keeps one record of health for each other, and `election.Judge` decides from those alone.
 
-**Not timing elections** was chosen. No clock can tell a slow election from a lost one, but the servers know which it is. Gossip says who has voted for whom, synced or not.
-A candidate stands while a majority may still vote for it, and repeats its request. Its voters hold to it as they would to a leader. One timer is left, and it measures silence.
-That removed the backoff, the rule for rivals, the "pace" and the library's own quorum check.
+1. **Back one server.** That is a leader or a candidate that we have not accused, or else the first in turn of those that a majority could elect. Our gossip gives it our pre-vote.
+2. **Campaign when a majority backs us**, and stand for as long as they can still vote for us.
+3. **Accuse the server that we back** if it is silent for 100 ms, resigns, or finishes nothing for 500 ms plus four times what the disks of the quickest majority need. The accused goes last in turn, everywhere.
+4. **Double both limits at every second accusation.** A calm stretch halves them. An accusation is withdrawn if the leader keeps its term.
 
-## Giving way
+Time in which a server did not run is held against nobody, and a server that runs in slices says how long it is frozen. A leader without a majority steps down after a quarter of a second.
 
-A leader or candidate is passed over when it has waited half a second (a candidate, one timeout) *and* a majority without it is four times quicker. Equal disks can differ by two.
-The comparison is lopsided on purpose. A server is accused only by a wait that it has watched, and its rivals are credited with their worst: the present wait, the last sync, or the
-median of nine. With the same figure on both sides, servers under a CPU quota took each other's freezes for slow disks, and one simulated cluster changed leader a hundred times.
+## Why an election ends
 
-## Silence
+Suppose that a majority stays up and connected, with bounded delays, and that nothing commits. The one among them with the longest log could be elected, so each of them backs somebody, and every moment is
+charged to the server that it backs. So accusations go on, and the limits come to exceed the delays. From then on only an ill server fails its turn, and each that does goes behind that one. It is soon first in turn
+for all of the majority, and has time to be elected and to commit.
 
-A late tick now counts for a quarter of a timeout, so a throttled follower gets there in a few slices. The timeout still stretches at once over a hiccup, to 500 ms. Beyond that
-each silence adds a sixth, without limit. Learning a long silence at once would make the failover after any partition slow.
+The argument assumes that an ill server cannot reorder the turns faster than the sound ones exchange gossip. It may accuse only while it sees a majority, and a candidate is held to whatever the turns do. The
+rules of recovery are outside it: a restarted server still waits for a longer log that is present. The idea is that of Aguilera and others, who elect a leader by counting accusations.
 
-## Results
+## The choices
 
-The scripts that showed the faults, on a busy 32-core machine, one run each, at cdf1e9e:
+**The pre-vote is in gossip, and not Raft's.** The library's is dropped at each heartbeat, so followers could leave a leader that was heard and useless only by agreeing to ignore it first. Now an accuser goes on following,
+and merely backs another. Nothing happens until a majority does, and no message is ever ignored. That removed desertion, pledges, the timed turns, and the hand-over of a slow leader.
 
-| | longest time without a renewal |
+**The disks still count.** With accusations alone, a cluster whose syncs all take 2 s would go through about six elections before the limit fitted, and renew nothing meanwhile. With the allowance it has none.
+
+**No timeout is learnt from silences.** That is how a flapping follower came to wait 11 s. What a server learns by itself is now only rule 4, which a mended link undoes.
+
+**A backlog is not idleness.** We first counted the age of the oldest entry that was not yet stored. A leader in a storm of grants was then accused, and its successor had the same work to do. Entries that are committed no
+longer count, so long as the store keeps finishing some. The price is that a store which is steadily too slow is not a reason to change leaders.
+
+**A reshape waits for its links.** Gossip lists whom each server hears. The joint phase is entered only when every newcomer has links to a majority of both sets, and a leader hands over only to such a server. If that fails
+all the same, the next leader serves for longer before it tries, up to 8 s.
+
+| | at `254aa6c` | now |
+|---|---|---|
+| lines of `election`, `peers` and `latency`, with what moved to `lifecycle` | 1,065 | 1,257 |
+| of which the decision, which has no other inputs and has tests of its own | none | 376 |
+| functions that answer yes or no | 27 | 21 |
+| named constants | 8 | 9 |
+| fields of gossip about elections and disks | 15 | 14 |
+| kinds of Raft message that an election ignores | 4 | none |
+
+So there are fewer rules, but more lines, and we had expected fewer of both.
+
+## The search
+
+`tenure-lab hostile` draws clusters of three to seven in which a bare majority is sound, perhaps slow, and the rest are ill for good; [the evidence](../docs/evidence/testing.md#hostile-clusters) says how. The old rules failed in
+173 of the first 1,500. A first long run of the new ones failed in 21 of its first 37,700. We traced ten of those, and the cures are among the wrong guesses below. Since then, 3 of the first 17,400 fail. In the two that we
+traced, sick leaders followed each other, and writes waited 2.0 to 2.1 s where 2 s is allowed. That run was stopped early, so 100,000 have not been shown.
+
+We then took out one rule at a time, and ran 800 clusters.
+
+| without | the search |
 |---|---|
-| every sync 300 ms; 2 s | 0.1 s; 0.1 s |
-| the leader dies, and one follower's syncs take 700 ms; 2 s | 1.9 s; 5.0 s |
-| the leader falls silent, and followers run 40 ms in 100; 10 in 100 | a new leader after 0.2 s; 0.4 s |
+| the turns; accusations for idleness; doubling; pulses; the running clock; a server's word on its slices | fails, each within 430 seeds |
+| accusing a leader that resigns; a pause before a candidate stands a third time | passes 800. Each was added for a cluster that an earlier draw found, and has a unit test |
+| holding to a candidate; the allowance for disks; withdrawing an accusation; sparing the only server that could lead | passes 800. A story or a unit test fails without each |
 
-On healthy servers the story `election_after_a_crash` is unchanged: 20 ms after a closed connection, and 115 ms after a silence.
+## Wrong guesses
 
-## What the search found in the new rules
-
-The design passed those scripts at the first try, and was wrong in all of these ways. Most showed in fewer than one seed in 10,000. A hostile reviewer found several of the same, and the last two.
-
-- **Two rivals took a slow voter from each other**, for ever, when they could not hear each other. A voter now holds to its candidate.
-- **Pre-votes that never arrived together.** Each retry forgot those that had come, and servers in slices answer at different times.
-- **Everybody stood at once** when the latency was longer than a turn. A pre-candidate now gives way to a better one.
-- **One follower deserted alone**, because it could see a quick server that the others could not. That only cost the leader its majority. They now leave together or not at all.
-- **Writes were refused just before they committed.** With syncs of 2 s no write was ever confirmed. We first let the limit follow the learnt timeout, and then flapping partitions delayed
-  refusals past 2 s. It now follows what is usual for the leader's majority: the median sync, or twelve pauses in a row.
-- **A slow newcomer never kept up**, and then, once it was allowed more lag, seemed to keep up while it was stuck. Its probation now grows with its allowance.
-- **A timeout that never grew**, because two servers' silences overlapped and each was taken for a repeat of the other.
-- **A hung disk counted as quick**, since its median covers only the syncs that end.
-- **A server in a crash loop kept a leader in office**, because each of its restarts began the leader's wait for a majority again. It also kept candidates from waiting for a slower voter.
-
-## A second search
-
-The reviewer then drew 1,500 clusters in which each server of a majority is slow in its own way, and the minority does anything. That found more.
-
-- **A candidate waited for a hung disk's vote**, and its other voter held to it, while a healthy majority could have elected a third server. That one refused the candidate, so it was not counted among the
-  quicker ones. It now is. A server that would give up for this reason also goes last in turn: in one seed of 100,000 it came first, and gave up, 177 times.
-- **Hung disks granted pre-votes**, with which a shorter log raised the term 680 times. A stuck log now promises nothing.
-- **A server in a crash loop won every pre-vote**, since it had the only quick disk. After two restarts it is passed over for a minute, if the others can do without it. We first used the half second
-  for which a restart is excused. But that was over before the others had stored their last vote. We then passed it over in silence, and three seeds in 100,000 stopped: a voter ignored it while another, which
-  saw things differently, deferred to it. Gossip now says whom a server refuses, for this reason as for the others.
-- **A server between two slices was taken for gone**, so the limit on a call fell to 2 s just when a write needed longer.
+- **That a limit should double only when the same server fails twice.** Five servers then needed five terms for each doubling.
+- **That a calm stretch could be judged against the whole limit.** A quick disk behind a lossy link makes the allowance for disks come and go, so the limits were halved and the leader deposed, over and over.
+- **That the allowance for disks could be counted in running time.** A throttled follower then waited 45 s for a leader whose state had hung. It is counted by the clock, and only the first 500 ms in running time.
+- **That a leader which dies falls silent.** One that restarted at once was elected again each time. It is now accused for resigning. Then old gossip, arriving late, looked like a resignation, or like progress, so that is ignored.
+- **That a leader could keep its own backoff for handing over.** The next leader was another that was leaving, and tried at once. Each failure doubled the limits, and soon the cluster served for 10 ms in every 16 s.
+- **That a quick disk makes a quick voter.** Calls were given the time of the quickest majority, though one of those was behind a bad link, and were refused just before they committed.
+- **That a dozen pauses were soon enough to learn from, and that only silences needed the running clock.** A leader stepped down at each freeze of the one follower that it had, and a frozen leader woke, took its followers for gone, and refused every write.
+- **That the search replayed.** Its faults were drawn from the world's own source, so after any change of code a seed was another cluster, and every failure seemed to be cured. They now have a source of their own.
 
 ## At full size
 
@@ -96,8 +115,12 @@ for 5 s, or that keeps a ready one waiting for a minute. The search found the si
 
 ## What is left
 
-Of the second search's 1,500 clusters, 3 still elect nobody, 6 serve but keep electing, and 3 refuse over half their writes. All but one have a server in a crash loop beside a throttled one. In the one that we
-traced, each restart was taken for the cause of the majority's silence, so the timeout never grew to fit the throttled server.
-
-The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused. A leader that loses most of its messages, and still hears a majority,
-stays. A voter that is both slow and throttled can still be taken from one rival by another, if its view makes the first look outclassed. The links between real servers hang up after a second of silence, so servers that are frozen for longer, and never run at the same moment, elect only in the simulator.
+- A lossy leader is replaced in 1 to 2.4 s under a fleet of 1,000, and no shard waits for it. But as a follower it goes on relaying its nodes' writes, and 17,908 were given up in one run. We tried having the
+  leader name the followers that are behind, for nodes to leave. The longest write then took 1.9, 2.3, 2.3, 3.4, 4.9, 5.8, 6.4 and 6.7 s in eight runs of three variants. But moving nodes broke
+  one of the 40 simulated squeezes, so it was not kept.
+- On a machine with far more runnable threads than cores, a healthy leader with one core was still sometimes replaced.
+- Two sick servers that are tried in a row cost half a second each, and a third costs a second.
+- A leader whose messages all come late by a steady amount is accused that much later.
+- A server that has just restarted waits for a longer log that it can hear of, even if the link will not carry the entries.
+- The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused.
+- The links between real servers hang up after a second of silence, so servers that are frozen for longer, and never run at the same moment, elect only in the simulator.

@@ -7,15 +7,15 @@
 //  1. It backs one server: a leader or candidate that it has not accused, or else the first in turn of those that a
 //     majority could elect. Its gossip gives that one its pre-vote.
 //  2. It campaigns when a majority backs it, and stands for as long as they can still vote for it.
-//  3. It accuses the server that it backs, if that falls silent or finishes nothing for too long. The accused goes
-//     last in turn, everywhere.
-//  4. When it accuses a server for the second time, it doubles both limits. A calm stretch halves them.
+//  3. It accuses the server that it backs, if that falls silent, resigns, or finishes nothing for too long. The accused
+//     goes last in turn, everywhere.
+//  4. At every second accusation it doubles both limits, since a successor has done no better. A calm stretch halves them.
 //
-// Why an election ends: suppose that a majority stays up and connected, with delays that are bounded, and that
-// nothing commits. The one among them with the longest log could be elected, so each of them backs somebody, and every
-// moment is charged to the one that it backs. So accusations go on, they fall on the same servers again, and the limits
-// come to exceed the delays. From then on the ill fail their turns and go behind that server, which is first in turn for all
-// of the majority, and has time to be elected and to commit.
+// Why an election ends: suppose that a majority stays up and connected, with bounded delays, and that nothing commits.
+// The one among them with the longest log could be elected, so each of them backs somebody, and every moment is charged
+// to the server that it backs. So accusations go on, and the limits come to exceed the delays. From then on only an ill
+// server fails its turn, and each that does goes behind that one. It is soon first in turn for all of the majority, and
+// has time to be elected and to commit. journal/slow-servers.md has the choices.
 //
 // This file is the decision, and knows nothing but its arguments. elector.go gathers those, and acts on the result.
 package election

@@ -69,7 +69,7 @@ func acceptRepeatsAgree(e *evidence, t *tally) {
 				t.expect(tokenOf(c) == g.token, won, c)
 				same++
 			case c.final() && won.end < c.start && !c.refused(pb.Reason_STALE_INCARNATION):
-				ended := g.lastLive < c.end && min(g.releasedAt, g.entitled().end) < c.end
+				ended := g.lastLive < c.end && min(g.releasedAt, g.revocable, g.entitled().end) < c.end
 				t.expect(ended || slices.ContainsFunc(acquires[claimOf(c.request)], func(a call) bool {
 					return a.start < c.end && requestID(a) > requestID(c) && (tokenOf(a) == g.token || a.unknown())
 				}), won, c, g)

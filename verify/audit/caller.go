@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -44,9 +43,6 @@ var methods = func() map[protoreflect.FullName]protoreflect.MethodDescriptor {
 // emptyReply is the success that has nothing to tell.
 func emptyReply(request proto.Message) proto.Message {
 	method := methods[proto.MessageName(request)]
-	if method == nil { // Bid and Accept are only for sessions.
-		return &emptypb.Empty{}
-	}
 	replyType, err := protoregistry.GlobalTypes.FindMessageByName(method.Output().FullName())
 	must(err)
 	return replyType.New().Interface()

@@ -34,7 +34,7 @@ func onlyInvitedWin(e *evidence, t *tally) {
 	t.remark = fmt.Sprint("met a vacancy: ", reserved)
 }
 
-// A vacancy is a time in which an offered shard was known to have no holder yet, and the grant that ended it.
+// A vacancy is a time in which a shard was known to have no holder yet, and the grant that ended it.
 type vacancy struct {
 	span
 	shard    string
@@ -42,8 +42,8 @@ type vacancy struct {
 	releaser string // The last holder, if it may have released the shard.
 }
 
-func (e *evidence) vacancies() (all []vacancy) {
-	for _, shard := range offeredShards {
+func (e *evidence) vacancies(shards []string) (all []vacancy) {
+	for _, shard := range shards {
 		v := vacancy{span{start: e.loaded.start}, shard, nil, ""}
 		for _, g := range e.shards[shard] {
 			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.releaser})
@@ -60,9 +60,11 @@ func (e *evidence) vacancies() (all []vacancy) {
 
 // vacanciesFilled: candidates that stood once, at the start, are given each vacancy. No document gives a bound,
 // so this allows a ttl and the time limit.
-func vacanciesFilled(e *evidence, t *tally) {
+func vacanciesFilled(e *evidence, t *tally) { e.expectFilled(offeredShards, t) }
+
+func (e *evidence) expectFilled(shards []string, t *tally) {
 	var longest time.Duration
-	for _, v := range e.vacancies() {
+	for _, v := range e.vacancies(shards) {
 		t.expect(e.charged(v.span) <= shortTTL+timeLimit, v.shard, "was vacant", v.span)
 		longest = max(longest, e.charged(v.span))
 	}
@@ -84,7 +86,7 @@ func furthestChosen(e *evidence, t *tally) {
 			bids[b.Shard] = append(bids[b.Shard], bid{c, b.Position})
 		}
 	}
-	for _, v := range where(e.vacancies(), func(v vacancy) bool { return v.next != nil && v.end-v.start < brief && e.undisturbed(v.span) }) {
+	for _, v := range where(e.vacancies(offeredShards), func(v vacancy) bool { return v.next != nil && v.end-v.start < brief && e.undisturbed(v.span) }) {
 		t.expect(slices.ContainsFunc(bids[v.shard], func(b bid) bool {
 			return b.who == v.next.node && b.overlap(span{v.next.notBefore, v.end}) > 0
 		}), v.next, "had not bid for the vacancy", v.span)

@@ -141,9 +141,12 @@ func (c *cluster) destroy() {
 }
 
 // drop silently loses every packet from the one set of addresses to the other, until heal.
-func drop(from, to []string) {
-	run(fmt.Sprintf(`table ip audit { chain in { type filter hook input priority 0; ip saddr {%s} ip daddr {%s} drop; }; }`,
-		strings.Join(from, ","), strings.Join(to, ",")), "nft", "-f", "-")
+func drop(from, to []string) { dropIf("", from, to) }
+
+// dropIf loses only those that match a condition in nft's words.
+func dropIf(condition string, from, to []string) {
+	run(fmt.Sprintf(`table ip audit { chain in { type filter hook input priority 0; ip saddr {%s} ip daddr {%s} %s drop; }; }`,
+		strings.Join(from, ","), strings.Join(to, ","), condition), "nft", "-f", "-")
 }
 
 func cut(a, b []string) {
@@ -152,6 +155,16 @@ func cut(a, b []string) {
 }
 
 func heal() { run("", "nft", "flush", "ruleset") }
+
+// narrow limits the rate at which servers can send to one of them, until widen.
+func narrow(ip, rate string) {
+	run(fmt.Sprintf(`qdisc add dev lo root handle 1: htb
+class add dev lo parent 1: classid 1:1 htb rate %s burst 128k
+qdisc add dev lo parent 1:1 bfifo limit 512k
+filter add dev lo parent 1: protocol ip u32 match ip src 127.0.1.0/24 match ip dst %s flowid 1:1`, rate, ip), "tc", "-batch", "-")
+}
+
+func widen() { run("", "tc", "qdisc", "del", "dev", "lo", "root") }
 
 func run(input, name string, args ...string) {
 	cmd := exec.Command(name, args...)

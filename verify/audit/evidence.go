@@ -42,6 +42,7 @@ type factKind int
 const (
 	acquired factKind = iota
 	read              // With no token, the shard was vacant.
+	readRevoked
 	checked
 	renewed
 	released
@@ -59,6 +60,11 @@ type grant struct {
 	from, to   uint64  // The revisions at which the watch says that it began and ended.
 	lastLive   instant // The start of the last call that found it live.
 	notBefore  instant // The start of the last call that found an earlier token live.
+
+	// A revoked token is stale before its lease has ended.
+	revocable        instant // When it may first have been revoked.
+	revoked          moment  // By when it is known to have been.
+	lastShownRevoked instant
 }
 
 type moment struct {
@@ -157,7 +163,11 @@ func (e *evidence) mergeWrites() {
 func factsOf(k *call) (facts []fact) {
 	c, ok := claimOf(k.request), k.reply != nil
 	shown := func(l *pb.Lease) fact {
-		return fact{k, claim{shard: cmp.Or(c.shard, l.Shard), node: l.Holder, token: l.Token}, read, l.Token != 0}
+		holder := claim{shard: cmp.Or(c.shard, l.Shard), node: l.Holder, token: l.Token}
+		if l.Revoked {
+			return fact{k, holder, readRevoked, false}
+		}
+		return fact{k, holder, read, l.Token != 0}
 	}
 	switch request := k.request.(type) {
 	case *pb.CheckRequest:
@@ -193,7 +203,7 @@ func (f fact) stale() bool {
 func (e *evidence) see(c claim, at moment) *grant {
 	g := e.grants[c.token]
 	if g == nil {
-		g = &grant{claim: c, seen: at, dead: moment{at: never}, releasedAt: never}
+		g = &grant{claim: c, seen: at, dead: moment{at: never}, releasedAt: never, revocable: never, revoked: moment{at: never}}
 		e.grants[c.token] = g
 	}
 	g.incarnation = cmp.Or(g.incarnation, c.incarnation)
@@ -203,7 +213,7 @@ func (e *evidence) see(c claim, at moment) *grant {
 
 func (e *evidence) findGrants() {
 	for _, f := range e.facts {
-		if f.live && (f.kind == acquired || f.kind == read) {
+		if f.live && (f.kind == acquired || f.kind == read) || f.kind == readRevoked {
 			g := e.see(f.claim, moment{f.end, f.call})
 			if request, ok := f.request.(*pb.AcquireRequest); ok {
 				g.ttl, g.acquires = request.Ttl.AsDuration(), append(g.acquires, *f.call)
@@ -236,6 +246,7 @@ func (e *evidence) findEnds() {
 		g := e.grants[token]
 		e.shards[g.shard] = append(e.shards[g.shard], g)
 	}
+	e.findRevocations()
 	for _, f := range e.facts {
 		if g := e.grants[f.token]; g != nil {
 			g.learn(f)
@@ -262,7 +273,7 @@ func (e *evidence) findDeaths() {
 	proofs := groupBy(where(e.calls, is[*pb.DeregisterRequest]), func(c call) claim { return claimOf(c.request) })
 	for _, g := range e.grants {
 		for _, c := range proofs[claim{node: g.node, incarnation: g.incarnation}] {
-			if c.reply != nil {
+			if c.reply != nil && g.revocable > c.end { // A revoked lease may be waited out all the same.
 				g.dead.lower(moment{c.end, c})
 			}
 			if c.reply != nil || c.unknown() {
@@ -274,7 +285,13 @@ func (e *evidence) findDeaths() {
 
 func (g *grant) learn(f fact) {
 	own := g.ownedBy(f.claim)
-	if f.stale() && (own || f.kind == checked) || f.kind == released && f.live {
+	switch stale := f.stale() && (own || f.kind == checked); {
+	case f.kind == readRevoked:
+		g.revoked.lower(moment{f.end, f.call})
+		g.lastShownRevoked = max(g.lastShownRevoked, f.start)
+	case stale && g.revocable < f.end:
+		g.revoked.lower(moment{f.end, f.call})
+	case stale, f.kind == released && f.live:
 		g.dead.lower(moment{f.end, f.call})
 	}
 	if f.kind == released && own && (f.live || f.unknown()) {

@@ -33,7 +33,7 @@ func (e *evidence) expired() (g, next *grant) {
 	for _, shard := range openShards {
 		grants := e.shards[shard]
 		for i := 1; i < len(grants); i++ {
-			if g, next = grants[i-1], grants[i]; g.ttl != 0 && g.releasedAt == never && g.entitled().end > 0 && next.entitled().end > 0 {
+			if g, next = grants[i-1], grants[i]; g.ttl != 0 && min(g.releasedAt, g.revocable) == never && g.entitled().end > 0 && next.entitled().end > 0 {
 				return g, next
 			}
 		}

@@ -25,7 +25,7 @@ func trespass(ctx context.Context, s scribe) {
 			&pb.StandRequest{Node: s.name, Incarnation: other.incarnation}, &pb.BidRequest{Node: s.name, Incarnation: other.incarnation}}
 	}
 	asOperator := []proto.Message{&pb.DrainRequest{Node: s.name}, &pb.MoveRequest{Shard: offeredShards[0], Node: "bidder0"},
-		&pb.TransferRequest{}, &pb.ReshapeRequest{Voters: addresses(s.all()[:3]), DryRun: true}, &pb.CancelRequest{}}
+		&pb.RevokeRequest{Shard: ledger, Token: s.lease.token}, &pb.TransferRequest{}, &pb.ReshapeRequest{Voters: addresses(s.all()[:3]), DryRun: true}, &pb.CancelRequest{}}
 	asReader := []proto.Message{&pb.GetLeaseRequest{Shard: ledger}, &pb.StatusRequest{}}
 
 	foreign := s.authority() + "-foreign"
@@ -45,9 +45,6 @@ func trespass(ctx context.Context, s scribe) {
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		i := pick(impostors)
 		request, way := pick(append(asScribe(), i.barred...)), pick([]way{byGRPC, byJSON, bySession})
-		if methods[proto.MessageName(request)] == nil {
-			way = bySession
-		}
 		open.Go(func() { note(s.recorder, &s.trespasses, i.by(way).try(pick(s.running()), request)) })
 	}
 }

@@ -43,8 +43,12 @@ func (k keeper) keepAll() {
 	k.once(&pb.HeartbeatRequest{Node: k.name, Incarnation: k.incarnation, KeepAll: true, Complete: &pb.TokenRange{Last: math.MaxUint64}})
 }
 
+// keepsAll reports whether a call may have kept all of its node's leases.
 func keepsAll(c call) bool {
 	request, _ := c.request.(*pb.HeartbeatRequest)
+	if reply, ok := c.reply.(*pb.HeartbeatResponse); ok && guardedBySum(c) {
+		return reply.Kept
+	}
 	return request.GetKeepAll()
 }
 

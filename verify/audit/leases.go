@@ -39,7 +39,7 @@ func leaseLasts(e *evidence, t *tally) {
 func leaseExpires(e *evidence, t *tally) {
 	beats := groupBy(where(e.calls, func(c call) bool {
 		request, ok := c.request.(*pb.HeartbeatRequest)
-		return ok && request.Tokens == nil && c.reply != nil
+		return ok && (request.Tokens == nil || guardedBySum(c)) && c.reply != nil
 	}), func(c call) string { return c.who })
 	for _, g := range e.grants {
 		if g.ttl != shortTTL || g.releasedAt < g.dead.at {

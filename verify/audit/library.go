@@ -193,11 +193,15 @@ func (c *cluster) readStateFiles(ctx context.Context) {
 	}
 }
 
-// do records a call of the client package as the plain request that it stands for.
 func (l libraryNode) do(request proto.Message, f func(context.Context) (proto.Message, error)) {
+	l.doAs(l.name(), request, f)
+}
+
+// doAs records a call of the client package as the plain request that it stands for.
+func (r *recorder) doAs(node string, request proto.Message, f func(context.Context) (proto.Message, error)) {
 	ctx, cancel := context.WithTimeout(context.Background(), persisting)
 	defer cancel()
-	k := call{who: l.name(), request: request, span: span{start: now()}}
+	k := call{who: node, request: request, span: span{start: now()}}
 	reply, err := f(ctx)
 	k.end, k.err = now(), err
 	switch refusal := pb.RefusalOf(err); {
@@ -209,7 +213,7 @@ func (l libraryNode) do(request proto.Message, f func(context.Context) (proto.Me
 	default: // The package promises that it had no effect.
 		k.refusal = &pb.Refusal{Reason: pb.Reason_NO_QUORUM, Message: err.Error()}
 	}
-	note(l.recorder, &l.calls, k)
+	note(r, &r.calls, k)
 }
 
 // meddle moves shards and drains nodes. The holders ignore it, and must not be overridden.

@@ -2,8 +2,8 @@
 // and shares no code with the lab or the judge, so that a misreading in one is not repeated in the other.
 //
 // It runs real servers in a network namespace of its own (cluster.go), breaks and reshapes them (script.go)
-// while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go), and records every
-// call (caller.go). Then it holds the record against each promise (checks.go). A check passes only if it met some
+// while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go and others), and records
+// every call (caller.go). Then it holds the record against each promise (checks.go). A check passes only if it met some
 // cases, found no violation, and does find one in each forged copy of the record. See docs/evidence/audit.md.
 package main
 
@@ -22,6 +22,7 @@ import (
 
 var (
 	seed    = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
+	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
 	out     = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
@@ -103,12 +104,16 @@ func workers(ctx context.Context, operator caller, s scribe) []func(context.Cont
 	c := operator.cluster
 	sweeper := newOnlooker(c, "sweeper")
 	all := []func(context.Context){s.pester, c.readStateFiles, sweeper.beat, sweeper.sweep,
-		func(ctx context.Context) { meddle(ctx, operator) }, func(ctx context.Context) { trespass(ctx, s) }}
+		func(ctx context.Context) { meddle(ctx, operator) }, func(ctx context.Context) { revoke(ctx, operator) },
+		func(ctx context.Context) { trespass(ctx, s) }}
 	for i := range plainNodes {
 		all = append(all, newPlainNode(c, i).work)
 	}
 	for i := range keepers {
 		all = append(all, newKeeper(c, i).work)
+	}
+	for i := range pollers {
+		all = append(all, newPoller(c, i).work)
 	}
 	for i := range libraryNodes {
 		all = append(all, newLibraryNode(c, i).work)

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -64,7 +65,7 @@ func metadataLinearizable(e *evidence, t *tally) {
 		Step: func(state, input, _ any) (bool, any) { return state.(register).step(input.(call)) },
 	}
 	calls := append(where(e.calls, isRead), where(e.writes, func(w call) bool {
-		return claimOf(w.request).shard != ledger && (w.reply != nil || w.unknown() || w.refused(pb.Reason_CONFLICT))
+		return !inLedger(w) && (w.reply != nil || w.unknown() || w.refused(pb.Reason_CONFLICT))
 	})...)
 	for key, calls := range groupBy(calls, func(c call) string { return claimOf(c.request).shard + " " + keyOf(c) }) {
 		result := porcupine.CheckOperationsTimeout(model, each(calls, func(c call) porcupine.Operation {
@@ -96,7 +97,9 @@ func repeatsActOnce(e *evidence, t *tally) {
 	}
 }
 
-// ledgerAtEnd returns the scribe's writes, and its keys as they were read after the last crash.
+func inLedger(c call) bool { return slices.Contains(ledgers, claimOf(c.request).shard) }
+
+// ledgerAtEnd returns the writes to the ledgers, and their keys as they were read after the last crash.
 func (e *evidence) ledgerAtEnd() ([]call, map[string]register) {
 	found := map[string]register{}
 	for _, page := range replies[*pb.ListMetaResponse](e.calls) {
@@ -104,7 +107,7 @@ func (e *evidence) ledgerAtEnd() ([]call, map[string]register) {
 			found[item.Key] = register{string(item.Value), item.Revision}
 		}
 	}
-	return where(e.writes, func(w call) bool { return claimOf(w.request).shard == ledger }), found
+	return where(e.writes, inLedger), found
 }
 
 func acknowledgedSurvives(e *evidence, t *tally) {
@@ -119,7 +122,9 @@ func refusedHasNoEffect(e *evidence, t *tally) {
 	reasons := map[pb.Reason]int{}
 	for _, w := range where(writes, func(w call) bool { return w.reply == nil && !w.unknown() }) {
 		t.expect(found[keyOf(w)] == register{}, w, found[keyOf(w)])
-		reasons[w.refusal.Reason]++
+		if w.server != "" {
+			reasons[w.refusal.Reason]++
+		}
 	}
 	t.expect(reasons[pb.Reason_OVERLOADED] > 0, "the flood overloaded nobody")
 	t.remark = fmt.Sprint(reasons)

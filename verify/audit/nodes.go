@@ -23,6 +23,7 @@ var (
 	openShards      = numbered("open/", 16) // Fewer than the nodes that want them.
 	candidateShards = numbered("chosen/", 8)
 	allShards       = append(numbered("open/", 16), candidateShards...)
+	ledgers         = []string{ledger, tardyName} // Each of their keys is written once.
 	keys            = numbered("k", 2)
 
 	values atomic.Uint64

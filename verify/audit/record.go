@@ -96,7 +96,7 @@ type sighting struct {
 	*pb.WatchResponse_Change
 }
 
-// A notice is one that a node on a gRPC session was sent.
+// A notice is one that a node was sent.
 type notice struct {
 	at   instant
 	node string
@@ -113,21 +113,22 @@ type listing struct {
 // A fault is something that the script did, and what the promises allow while it lasts.
 type fault struct {
 	span
-	name    string
-	outage  bool     // A needed majority may be missing.
-	absent  []string // Servers or nodes that are stopped or out of callers' reach.
-	silent  []string // Servers that cannot have a majority, and so must give no final answer.
-	side    []string // Servers that are cut off from all others: they or the others may serve, but not both.
-	wiped   string   // A server whose disk was wiped or rolled back,
-	deadID  uint64   // and the id that it had.
-	ownTime bool     // Not the script's doing: the audit's own process or disk stalled.
+	name     string
+	outage   bool     // A needed majority may be missing.
+	absent   []string // Servers or nodes that are stopped or out of callers' reach.
+	silent   []string // Servers that cannot have a majority, and so must give no final answer.
+	side     []string // Servers that are cut off from all others: they or the others may serve, but not both.
+	wiped    string   // A server whose disk was wiped or rolled back,
+	deadID   uint64   // and the id that it had.
+	renewing bool     // Whatever else is excused, no healthy holder may lapse.
+	ownTime  bool     // Not the script's doing: the audit's own process or disk stalled.
 }
 
 // A record is all that the checks may know.
 type record struct {
 	loaded     span   // While the nodes were at work.
 	calls      []call // In order of start.
-	holds      []hold // As the client package reported them. Those of plain nodes follow from their calls.
+	holds      []hold // As the client package or a poller counted them. Those of plain nodes follow from their calls.
 	trespasses []call // By callers whose certificates do not allow them.
 	sightings  []sighting
 	relists    []span // From a watcher's last message until it was told to list again.
@@ -178,14 +179,20 @@ func (r *record) save(path string) error {
 
 // A recorder is a record that is being written.
 type recorder struct {
-	mu sync.Mutex
+	// From each list to its lock. With one for all, a stream that notes what it hears would queue behind every caller for
+	// each notice or change, and would seem to have been sent nothing for seconds.
+	locks sync.Map
+	done  sync.RWMutex
 	record
 }
 
 // note appends to one of the recorder's lists.
 func note[T any](r *recorder, list *[]T, items ...T) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.done.RLock()
+	defer r.done.RUnlock()
+	lock, _ := r.locks.LoadOrStore(list, new(sync.Mutex))
+	lock.(*sync.Mutex).Lock()
+	defer lock.(*sync.Mutex).Unlock()
 	*list = append(*list, items...)
 }
 
@@ -194,8 +201,8 @@ func (r *recorder) trouble(format string, args ...any) {
 }
 
 func (r *recorder) copy() *record {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.done.Lock()
+	defer r.done.Unlock()
 	c := r.clone()
 	c.sort()
 	return c

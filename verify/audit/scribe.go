@@ -67,8 +67,10 @@ func (s scribe) flood(servers []*server) {
 }
 
 func (s scribe) readBack() {
-	for after, more := "", true; more; more = after != "" {
-		after = ask[*pb.ListMetaResponse](s.caller, &pb.ListMetaRequest{Shard: ledger, After: after}).GetNext()
+	for _, shard := range ledgers {
+		for after, more := "", true; more; more = after != "" {
+			after = ask[*pb.ListMetaResponse](s.caller, &pb.ListMetaRequest{Shard: shard, After: after}).GetNext()
+		}
 	}
 	for _, shard := range allShards {
 		for _, key := range keys {

@@ -35,6 +35,10 @@ func (s *script) play() {
 		s.cutOneLink, s.loseMajority, s.cutNodes, s.transfer, s.wipe, s.stopLeader}
 	s.some(len(common)+1, append(common, s.rollBack))
 	s.flood()
+	s.some(3, []func(){s.delayAnswers, s.chokeLeader, s.outrunVoter})
+	for range *harsh {
+		s.some(6, []func(){s.chokeLeader, s.outrunVoter, s.losePackets, s.losePackets, s.throttleLeader, s.throttleAll})
+	}
 
 	s.cancel()
 	traps := s.layTraps()
@@ -64,7 +68,7 @@ func (s *script) some(n int, faults []func()) {
 // Demands (silent, side) cover only the time in which it certainly was.
 func (s *script) during(f fault, length time.Duration, begin, end func()) {
 	log.Printf("%6.1f s  %s", now().Seconds(), f.name)
-	excuse := fault{name: f.name, outage: f.outage, absent: f.absent, span: span{start: now()}}
+	excuse := fault{name: f.name, outage: f.outage, absent: f.absent, renewing: f.renewing, span: span{start: now()}}
 	begin()
 	demand := fault{name: f.name, silent: f.silent, side: f.side, span: span{start: now()}}
 	time.Sleep(length)

@@ -37,16 +37,13 @@ func leaseLasts(e *evidence, t *tally) {
 // allows a second ttl and the time limit, beyond any time without a majority. That is promised for a node that
 // falls silent. If its heartbeats go on, each new leader may count again, but only one ttl.
 func leaseExpires(e *evidence, t *tally) {
-	beats := groupBy(where(e.calls, func(c call) bool {
-		request, ok := c.request.(*pb.HeartbeatRequest)
-		return ok && (request.Tokens == nil || guardedBySum(c)) && c.reply != nil
-	}), func(c call) string { return c.who })
+	beats := groupBy(where(e.calls, func(c call) bool { return is[*pb.HeartbeatRequest](c) && c.reply != nil }), func(c call) string { return c.who })
 	for _, g := range e.grants {
 		if g.ttl != shortTTL || g.releasedAt < g.dead.at {
 			continue
 		}
 		idle, limit := span{e.lastRenewed(g), g.lastLive}, 2*g.ttl+timeLimit
-		if slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) }) {
+		if slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) && g.ownedBy(claimOf(c.request)) }) {
 			idle.start, limit = max(idle.start, e.termBegan(idle.end)), g.ttl+timeLimit
 		}
 		t.expect(e.charged(idle) <= limit, g, "live but not renewed", idle)

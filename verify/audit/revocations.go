@@ -54,9 +54,10 @@ func (e *evidence) revoked() (all []*grant) {
 }
 
 // revokedIsStale: once a revocation has been answered or seen, no call succeeds with the token, and no read hides it.
+// The client package's reads say only who holds a shard.
 func revokedIsStale(e *evidence, t *tally) {
 	for _, f := range e.facts {
-		if g := e.grants[f.token]; g != nil && f.final() && g.revoked.at < f.start {
+		if g := e.grants[f.token]; g != nil && f.final() && g.revoked.at < f.start && (f.kind != read || f.server != "") {
 			t.expect(!f.live, f.call, g.revoked)
 		}
 	}

@@ -71,13 +71,13 @@ func (a *acceptor) beat(ctx context.Context) {
 }
 
 // bid answers a canvass at random positions, and after a random pause, so that bids arrive in any order.
-func (a *acceptor) bid(shards []string, decline bool) {
+func (a *acceptor) bid(n *pb.Notice, shards []string, decline bool) {
 	if len(shards) == 0 {
 		return
 	}
 	time.Sleep(rand.N(20 * time.Millisecond))
 	a.once(&pb.BidRequest{Node: a.name, Incarnation: a.incarnation.Load(), Bids: each(shards, func(shard string) *pb.BidRequest_Bid {
-		return &pb.BidRequest_Bid{Shard: shard, Position: rand.Uint64N(1000), Decline: decline}
+		return &pb.BidRequest_Bid{Shard: shard, Position: rand.Uint64N(1000), Decline: decline, CanvassedAt: n.Revision}
 	})})
 }
 
@@ -153,7 +153,7 @@ func (a *acceptor) hold(ctx context.Context, request *pb.AcceptRequest, leases [
 func newBidder(ctx context.Context, c *cluster, name string, shards []string) *acceptor {
 	a := newAcceptor(c, name)
 	a.heard = func(n *pb.Notice) {
-		go a.bid(n.Canvass, false)
+		go a.bid(n, n.Canvass, false)
 		if len(n.Invite) == 0 || ctx.Err() != nil {
 			return
 		}
@@ -209,7 +209,7 @@ func intruders(operator caller) []func(context.Context) {
 	named := func(reason string) *acceptor { return newOnlooker(operator.cluster, intruder+reason) }
 	stranger, unfit, declining, drained, ahead := named("stranger"), named("unfit"), named("declining"), named("drained"), named("ahead")
 	unfit.standFor(offeredShards, true)
-	declining.heard = func(n *pb.Notice) { go declining.bid(slices.Concat(n.Canvass, n.Invite), true) }
+	declining.heard = func(n *pb.Notice) { go declining.bid(n, slices.Concat(n.Canvass, n.Invite), true) }
 	declining.standFor(offeredShards, false)
 	operator.persist(&pb.DrainRequest{Node: drained.name})
 	drained.standFor(offeredShards, false)
@@ -257,6 +257,6 @@ func (a *acceptor) wake() {
 // newOnlooker returns a node that bids when canvassed, and ignores its invitations.
 func newOnlooker(c *cluster, name string) *acceptor {
 	a := newAcceptor(c, name)
-	a.heard = func(n *pb.Notice) { go a.bid(n.Canvass, false) }
+	a.heard = func(n *pb.Notice) { go a.bid(n, n.Canvass, false) }
 	return a
 }

@@ -48,7 +48,7 @@ func (p *poller) poll(ctx context.Context) {
 	if n := reply.Notice; n != nil && ctx.Err() == nil {
 		p.hear(n)
 		go p.release(p.forget(n.Yield))
-		go p.bid(n.Canvass, false)
+		go p.bid(n, n.Canvass, false)
 		p.take(n.Invite)
 	}
 }

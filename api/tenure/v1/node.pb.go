@@ -731,7 +731,9 @@ type Notice struct {
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
 	// Finish the work under these tokens, and release them.
-	Yield         []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
+	Yield []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
+	// With a canvass: the leader's revision, for each bid's canvassed_at.
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *Notice) GetYield() []uint64 {
 		return x.Yield
 	}
 	return nil
+}
+
+func (x *Notice) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A BidRequest answers a canvass. Positions are asked for only once a shard is vacant, because one
@@ -1162,8 +1171,11 @@ type BidRequest_Bid struct {
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
 	// comes last, unless the leader has changed since.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Decline       bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Decline  bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
+	// The revision of a canvass that had arrived before the position was read. If the shard has had a holder since, the
+	// position is ignored and asked for again. Without this, a bid that is delayed may count for a later vacancy.
+	CanvassedAt   uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1229,13 @@ func (x *BidRequest_Bid) GetDecline() bool {
 		return x.Decline
 	}
 	return false
+}
+
+func (x *BidRequest_Bid) GetCanvassedAt() uint64 {
+	if x != nil {
+		return x.CanvassedAt
+	}
+	return 0
 }
 
 type ListNodesResponse_Node struct {
@@ -1378,20 +1397,22 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\twithdrawn\x18\x04 \x03(\tR\twithdrawn\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\"\x0f\n" +
-	"\rStandResponse\"P\n" +
+	"\rStandResponse\"l\n" +
 	"\x06Notice\x12\x18\n" +
 	"\acanvass\x18\x01 \x03(\tR\acanvass\x12\x16\n" +
 	"\x06invite\x18\x02 \x03(\tR\x06invite\x12\x14\n" +
-	"\x05yield\x18\x03 \x03(\x04R\x05yield\"\xc4\x01\n" +
+	"\x05yield\x18\x03 \x03(\x04R\x05yield\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xe7\x01\n" +
 	"\n" +
 	"BidRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
-	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1aQ\n" +
+	"\x04bids\x18\x03 \x03(\v2\x19.tenure.v1.BidRequest.BidR\x04bids\x1at\n" +
 	"\x03Bid\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\adecline\x18\x03 \x01(\bR\adecline\"\r\n" +
+	"\adecline\x18\x03 \x01(\bR\adecline\x12!\n" +
+	"\fcanvassed_at\x18\x04 \x01(\x04R\vcanvassedAt\"\r\n" +
 	"\vBidResponse\"V\n" +
 	"\x10ListNodesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +

@@ -727,6 +727,11 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Yield) > 0 {
 		var pksize2 int
 		for _, num := range m.Yield {
@@ -797,6 +802,11 @@ func (m *BidRequest_Bid) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CanvassedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CanvassedAt))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Decline {
 		i--
@@ -1485,6 +1495,9 @@ func (m *Notice) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1504,6 +1517,9 @@ func (m *BidRequest_Bid) SizeVT() (n int) {
 	}
 	if m.Decline {
 		n += 2
+	}
+	if m.CanvassedAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CanvassedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3379,6 +3395,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Yield", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3501,6 +3536,25 @@ func (m *BidRequest_Bid) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Decline = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanvassedAt", wireType)
+			}
+			m.CanvassedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CanvassedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,7 +57,7 @@ func (s *story) play() {
 	case "notice":
 		direct, _ := s.node.routing.Carriers()
 		s.node.Delivered(s.now, direct.Session, &pb.Delivery{Notices: []*pb.Notice{
-			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield")},
+			{Canvass: s.list("canvass"), Invite: s.list("invite"), Yield: s.numbers("yield"), Revision: s.number("revision")},
 		}})
 	case "heartbeats": // shown or hidden, and with them how leases share the node's deadline.
 		s.showsBeats = s.word(0) == "shown"

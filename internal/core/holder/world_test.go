@@ -266,6 +266,9 @@ func describe(call *pb.Call) string {
 		} else {
 			text += fmt.Sprint("=", bid.Position)
 		}
+		if bid.CanvassedAt != 0 {
+			text += fmt.Sprint("@", bid.CanvassedAt)
+		}
 	}
 	return text
 }

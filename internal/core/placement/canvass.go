@@ -24,6 +24,7 @@ type vacancy struct {
 	name     string
 	shard    lease.ShardID
 	releaser lease.NodeID
+	since    uint64 // A revision by which the last holder had gone.
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
@@ -130,7 +131,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	for i, v := range c.bidFor(c.office.ShardsNamed(names), n.ID) {
 		answer := bids[i]
 		b := v.bid(n.ID)
-		if b == nil || !answer.Decline && b.stage != asked {
+		if b == nil || !answer.Decline && !v.wants(b, answer) {
 			continue
 		}
 		c.answered(now, b)
@@ -145,6 +146,13 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 			c.canvass(now, v)
 		}
 	}
+}
+
+// wants reports whether a position is awaited, and is not known to answer an earlier vacancy. The shard may have
+// been led and written to since that one.
+func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
+	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < v.since
+	return b.stage == asked && !outdated
 }
 
 // bidFor returns the vacancy of each shard, or nil unless the node has a bid for it.

@@ -107,6 +107,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
 			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
+			message.Revision = c.office.Revision()
 		case invited:
 			message.Invite = append(slices.Grow(message.Invite, toCome), v.name)
 		}

@@ -95,7 +95,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{name: s.Name, shard: id, releaser: releaser}
+		v = &vacancy{name: s.Name, shard: id, releaser: releaser, since: c.office.Revision()}
 		v.bids = v.room[:0]
 		c.vacancies.add(v)
 	}

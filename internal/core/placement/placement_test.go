@@ -25,6 +25,8 @@ type fleet struct {
 	chooser *Chooser
 	silent  []string
 	told    []string // Since the last expect.
+
+	canvassedAt uint64 // The revision of the last canvass.
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -116,6 +118,7 @@ func (f *fleet) takeNotices() {
 		name := f.office.Node(id).Name
 		for _, shard := range n.Canvass {
 			f.told = append(f.told, name+" canvass "+shard)
+			f.canvassedAt = n.Revision
 		}
 		for _, shard := range n.Invite {
 			f.told = append(f.told, name+" invite "+shard)
@@ -159,6 +162,25 @@ func TestNobodyIsInvitedUntilAllHaveBid(t *testing.T) {
 	if f.acquire("n2", "a"); f.chooser.Progress(f.now).Unled != 0 {
 		t.Error("the shard still counts as unled")
 	}
+}
+
+func TestABidForAnEarlierVacancyDoesNotCount(t *testing.T) {
+	f := canvassed(t)
+	first := f.canvassedAt
+	bid := func(position, canvassedAt uint64) {
+		f.chooser.Bid(f.now, f.office.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Position: position, CanvassedAt: canvassedAt}})
+	}
+	f.bid("a", 3, 2)
+	bid(1, first)
+	f.expect("n1 invite a")
+	f.acquire("n1", "a")
+	f.release("a")
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	bid(1, first) // A copy that was delayed.
+	f.bid("a", 9, 8)
+	f.expect()
+	bid(9, f.canvassedAt)
+	f.expect("n3 invite a")
 }
 
 func TestPositionThenPriorityThenLoad(t *testing.T) {

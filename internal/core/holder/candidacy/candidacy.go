@@ -27,7 +27,7 @@ type Candidate struct {
 	fit       map[string]bool
 	lastStand uint64
 
-	canvassed map[string]bool // The application is finding its position.
+	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
 	bids    map[string]*pb.BidRequest_Bid
 	bidding bool
@@ -40,7 +40,7 @@ type Candidate struct {
 func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table,
-		fit: map[string]bool{}, canvassed: map[string]bool{},
+		fit: map[string]bool{}, canvassed: map[string]uint64{},
 		bids: map[string]*pb.BidRequest_Bid{}, invitations: map[string]bool{},
 	}
 }
@@ -73,15 +73,15 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 }
 
 // Canvassed returns those of the shards whose position the application must now find, and give to Bid.
-func (c *Candidate) Canvassed(shards []string) (wanted []string) {
+func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string) {
 	for _, shard := range shards {
-		switch {
+		switch _, finding := c.canvassed[shard]; {
 		case !c.fit[shard]:
 			c.decline(shard)
 		case !c.positions:
 			c.Bid(shard, 0, true)
-		case !c.canvassed[shard]:
-			c.canvassed[shard] = true
+		case !finding:
+			c.canvassed[shard] = revision
 			wanted = append(wanted, shard)
 		}
 	}
@@ -114,8 +114,8 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 
 // Bid gives the node's position in a shard, or declines if !ok.
 func (c *Candidate) Bid(shard string, position uint64, ok bool) {
+	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard], CanvassedAt: c.canvassed[shard]}
 	delete(c.canvassed, shard)
-	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard]}
 }
 
 func (c *Candidate) decline(shard string) {

@@ -52,6 +52,7 @@ func (d *desk) sendNotices() {
 		switch r, known := d.routes[n]; {
 		case r.mailbox != nil:
 			r.mailbox.Canvass = merge(r.mailbox.Canvass, notice.Canvass)
+			r.mailbox.Revision = max(r.mailbox.Revision, notice.Revision)
 			r.mailbox.Invite = merge(r.mailbox.Invite, notice.Invite)
 			r.mailbox.Yield = merge(r.mailbox.Yield, notice.Yield)
 		case known:

@@ -80,7 +80,7 @@ func (p *poller) count(k call, reply *pb.HeartbeatResponse) {
 	for c, deadline := range p.deadlines {
 		if slices.Contains(k.request.(*pb.HeartbeatRequest).Tokens, c.token) || reply.Kept && now() < deadline {
 			p.deadlines[c] = max(deadline, until)
-			note(p.recorder, &p.holds, hold{span{k.end, until}, c.node, c.shard, c.token})
+			note(p.recorder, &p.holds, hold{span{now(), until}, c.node, c.shard, c.token})
 		}
 	}
 }

@@ -117,17 +117,22 @@ func slownessCostsNoLease(e *evidence, t *tally) {
 	}
 }
 
-// stuckLeaderReplaced: within the time limit of the leader's last being able to commit, some leader acknowledges a write.
+// stuckLeaderReplaced: while a leader is choked, the time limit never passes without some leader acknowledging a write.
 func stuckLeaderReplaced(e *evidence, t *tally) {
 	for _, f := range where(e.faults, func(f fault) bool { return f.name == chokedLeader }) {
-		stuck := span{f.start, f.end}
-		for c := range replies[*pb.WriteResponse](e.calls) {
-			if c.start > f.start+200*time.Millisecond && c.end < stuck.end { // The first few may be small enough to pass.
-				stuck.end = c.end
+		written := []instant{f.start, f.end}
+		for c := range replies[*pb.WriteResponse](e.writes) {
+			if c.within(f.span) {
+				written = append(written, c.end)
 			}
 		}
-		t.expect(e.charged(stuck) <= timeLimit, "nothing was written", stuck)
-		t.remark += fmt.Sprint(e.charged(stuck).Round(time.Millisecond), " ")
+		slices.Sort(written)
+		var longest time.Duration
+		for i := 1; i < len(written); i++ {
+			longest = max(longest, e.charged(span{written[i-1], written[i]}))
+		}
+		t.expect(longest <= timeLimit, "nothing was written for", longest, f.span)
+		t.remark += fmt.Sprint(longest.Round(time.Millisecond), " ")
 	}
 }
 

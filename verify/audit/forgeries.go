@@ -274,7 +274,7 @@ func forgeUndyingAccept(e *evidence) {
 func forgeUndyingWithHeartbeats(e *evidence) {
 	at, request := e.afterwards(), forger.accept(1, "forged")
 	e.accepted(at, request, forgedToken)
-	e.add(at+time.Second, "s1", &pb.HeartbeatRequest{Node: forger.node}, &pb.HeartbeatResponse{})
+	e.add(at+time.Second, "s1", &pb.HeartbeatRequest{Node: forger.node, Incarnation: forger.incarnation}, &pb.HeartbeatResponse{})
 	e.accepted(at+shortTTL+timeLimit+time.Millisecond, request, forgedToken)
 }
 

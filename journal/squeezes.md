@@ -87,6 +87,10 @@ Of the first 200 seeds, 16 broke a rule after those changes.
 
 So the search holds leases to six heartbeats unless it is given `--reached`, which holds them to twenty. CI runs that.
 
+A review found two things more. On later code 7 of the first 100 seeds lose leases, and one of them, seed 25, has the CPU for 19 heartbeats. And the constant latency hides a miss. With
+100 to 400 µs again, and each lane kept in order, seeds 35 and 64 of the first 80 break the bound on the work that waits, with 35 and 37 calls for each node where 32 are allowed.
+With constant latency none of the 80 does. In seed 35 most of those calls are relayed ones, in a second without a leader. That has not been mended, and CI still runs with constant latency.
+
 A write that may not be shed is not timed during the squeeze. If its node has no session that answers, it waits as it would in an outage, and that was seen to last 10 s.
 
 ## In the lab

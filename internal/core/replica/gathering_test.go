@@ -42,3 +42,21 @@ func TestOnlyTheWritesOfACrowdAreGathered(t *testing.T) {
 		t.Errorf("a crowd's candidacies were held back, and made %d entries", n)
 	}
 }
+
+// A list weighs as much as its answer may. Were its call counted so, it would travel apart from the others.
+func TestCallsThatAreRelayedTogetherShareAnEnvelope(t *testing.T) {
+	s := played(t)
+	s.Batching = world.Range{Min: time.Millisecond, Max: time.Millisecond}
+	envelopes, intercept := 0, s.Intercept
+	s.Intercept = func(m *world.Message) world.Fate {
+		envelopes += min(1, len(m.Envelope.Calls))
+		return intercept(m)
+	}
+	for range 8 {
+		s.server("s2").Relay(&pb.Call{Request: &pb.Call_ListMeta{ListMeta: &pb.ListMetaRequest{Shard: shard}}}, func(*pb.Answer) {})
+	}
+	s.Run(100 * time.Millisecond)
+	if envelopes != 1 {
+		t.Errorf("eight lists took %d envelopes", envelopes)
+	}
+}

@@ -53,7 +53,7 @@ func (t *Table) forward(c *Call) {
 	c.InDoubt = c.Kind.Is(pb.Logged)
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
-	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.Kind.Weight<<10)
+	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.SizeVT())
 	relayed := &wire.RelayedCall{Ticket: c.ticket, Session: c.from.session, Call: c.Call, Term: t.role.Term}
 	if t.relay.aheadIn == t.role.Term {
 		relayed.Arrived = int64(c.Arrived.Add(t.relay.ahead))

@@ -98,3 +98,27 @@ func TestAFollowerThatIsOnlySlowIsNoReasonToDial(t *testing.T) {
 		t.Errorf("the node avoided the follower: %t; and dialed %v", avoided, w.dials[dials:])
 	}
 }
+
+// The server can deliver two of the answers at a time, and reads the others in vain.
+func TestReadsThatAreTurnedAwayComeBackAFewAtATime(t *testing.T) {
+	const reads = 64
+	w := warmedUp(t, 1, Config{})
+	for i := range reads {
+		w.node.Submit(w.now, &Op{Call: &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: "a", Key: fmt.Sprint("big", i)}}}})
+	}
+	served, inVain := 0, 0
+	for range 1000 {
+		w.advance(10 * time.Millisecond)
+		for range 2 {
+			if w.answer("", "get big", &pb.Answer{}) {
+				served++
+			}
+		}
+		for w.answer("", "get big", pb.Refuse(pb.Reason_OVERLOADED, "").After(50*time.Millisecond).Answer()) {
+			inVain++
+		}
+	}
+	if served != reads || inVain > 3*reads {
+		t.Errorf("%d of %d reads were served, and %d copies were read in vain", served, reads, inVain)
+	}
+}

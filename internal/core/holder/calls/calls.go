@@ -91,6 +91,7 @@ type Table struct {
 	ready     [classes]queue[*Op]
 	heldUntil [classes]mono.Instant // By a retry hint.
 	budgets   [classes]retryBudget
+	rereads   slowStart
 	streams   streamSet // Those that are open.
 }
 
@@ -219,6 +220,7 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
 	if op.turnedAway {
 		t.hold(now, op.class, refusal)
+		t.rereads.turnedAway(op)
 	}
 	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
 		t.retry(now, op, refusal)
@@ -329,6 +331,7 @@ func (t *Table) finish(now mono.Instant, op *Op, err error) {
 	}
 	if !op.class.AboutLeases() {
 		t.gateOf(op.class).finished(op)
+		t.rereads.finished(op)
 	}
 	if op.purpose.persistent() {
 		i := slices.Index(t.immortal, op)

@@ -115,3 +115,30 @@ func dropFinished(q *queue[*Op]) {
 		q.pop()
 	}
 }
+
+// A slowStart is how many reads that were turned away may be sent again now. Credit cannot pace them, since it counts
+// calls and nobody knows the size of an answer beforehand. Sent together, all would be read again for a few to be delivered.
+type slowStart int
+
+func (s *slowStart) turnedAway(op *Op) {
+	if op.class == reading {
+		*s = 1
+	}
+}
+
+func (s *slowStart) finished(op *Op) {
+	if op.class == reading {
+		*s += 2
+	}
+}
+
+func (s *slowStart) take(op *Op) bool {
+	if op.class != reading || !op.turnedAway {
+		return true
+	}
+	if *s == 0 {
+		return false
+	}
+	*s--
+	return true
+}

@@ -187,7 +187,7 @@ func (t *Table) sendReady(now mono.Instant, c Class, streamFor func(Class) *Stre
 	q := &t.ready[c]
 	for dropFinished(q); q.len() > 0; dropFinished(q) {
 		op, s := q.first(), streamFor(c)
-		if s == nil || !t.budgetAllows(s, op) {
+		if s == nil || !t.budgetAllows(s, op) || !t.rereads.take(op) {
 			return
 		}
 		q.pop()

@@ -230,3 +230,28 @@ invited again. Its answer came while the node's next accept was open, so the nod
 
 **Fix.** The node releases such a grant. The story is `late_accept`. If the late answer is lost too, a node that renews by heartbeats finds the grant by the sum of its tokens, and one that
 renews by name leaves it to run out.
+
+## Half a character cost a node all its leases
+
+**How it showed.** A review of what the generated codecs no longer check. A `List` whose prefix had been cut in the middle of a character got no answer for 10 s. Meanwhile a `Put` waited as long, and a
+lease of 1 s lapsed.
+
+**Cause.** A protobuf string must be UTF-8, so the server could not decode the frame, and hung up. The node sent the call again on whichever session it had left. `Validate` checked names and keys,
+but only the lengths of a prefix, a cursor, an address and a zone.
+
+**Fix.** It checks those too, so the call never leaves the node. `TestNoCallWithAStringThatIsNotUTF8IsValid` finds every string of every call by reflection, and so will cover the next.
+
+## Distance was taken for load
+
+An idle cluster whose servers were 220 ms apart refused one node's 20 writes a second for good. See [credit](credit.md#wrong-guesses).
+
+## A newcomer served its probation while nothing was committed
+
+**How it showed.** A new kind of simulated run (`verify/sim/stranded.go`) was aimed at renewals before a leader's first commit, and found nothing wrong with those. But in 8 of its first 1,500 seeds a
+leader proposed a vote for a newcomer that lacked entries which had been committed for seconds.
+
+**Cause.** A server keeps up if it is not behind the leader's commit index. A leader may now stay for seconds before it takes office, and its commit index stands still meanwhile, so every newcomer
+kept up, even one that the leader's appends never reached. The leader entered the joint configuration in the very step in which it took office, and that cannot be cancelled.
+
+**Fix.** Probation starts when the leader takes office. The story is `no_probation_in_the_interim`. The same runs find a leader that overlooks a revocation, a registration or a deregistration in its log,
+for which there had been no planted bug.

@@ -39,6 +39,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%5 == 2 {
 		_, err = play(seed, brief, trace, verbose)
 	}
+	if err == nil && seed%10 == 4 {
+		_, err = play(seed, stranded, trace, verbose)
+	}
 	if err == nil && seed%10 == 3 {
 		var again Tally
 		again, err = play(seed, forgetful, trace, verbose)
@@ -56,6 +59,7 @@ const (
 	slow              // See slow.go.
 	brief             // Leases are as short as they can be, and so are faults.
 	forgetful         // See forgetful.go.
+	stranded          // See stranded.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -67,6 +71,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == slow {
 		r.drawSlowness()
+	}
+	if v == stranded {
+		r.drawStranding()
 	}
 	if v == forgetful {
 		r.drawForgetfulness()

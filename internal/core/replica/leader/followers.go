@@ -51,6 +51,14 @@ func (f *followers) track() {
 	}
 }
 
+// beginAgain is for a leader that has just taken office. While it committed nothing no server could fall behind, not
+// even one that its appends never reach, so that time is no part of a newcomer's probation.
+func (f *followers) beginAgain() {
+	f.expectedSince = f.Env.Now
+	clear(f.keepingUp)
+	f.track()
+}
+
 func (f *followers) current(id uint64) bool {
 	g := f.Peers.Get(id).Gossip
 	lag, known := f.lag(g.GetStored())

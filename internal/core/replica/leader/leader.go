@@ -109,14 +109,13 @@ func (t *Term) takeOffice() {
 	t.interim.end()
 	t.interim = nil
 	t.readIndex.confirmedAt = t.Env.Now
-	t.followers.expectedSince = t.Env.Now
 	t.reshape.steppedAt = t.Env.Now
 	t.Peers.GossipNow()
 	t.Env.Note(slog.LevelInfo, "took office", "term", t.number)
 	if err := t.desk.office.RaiseRevision(t.Wall()); err != nil {
 		t.Env.Note(slog.LevelError, "this restored cluster will register no node until a server with a right clock leads", "error", err)
 	}
-	t.followers.track()
+	t.followers.beginAgain()
 	t.Requests.Reroute()
 }
 

@@ -304,7 +304,9 @@ func (j *Judge) credit(v View, h Health, limit time.Duration) {
 		return
 	}
 	if v.Now.Sub(h.DoneAsOf) < limit/2 {
-		j.troubled = j.troubled && a.accusedIn != h.Term // If it has kept its term, we were alone in our doubts.
+		// If it keeps its term, we were alone in our doubts. But a rival that has campaigned deposes it, once its disk has synced.
+		rival := func(other Health) bool { return other.Term > h.Term }
+		j.troubled = j.troubled && (a.accusedIn != h.Term || slices.ContainsFunc(v.Servers, rival))
 		a.accusedIn = 0
 	}
 	j.enter(h.ID, account{markedAt: v.Now, accusedIn: a.accusedIn})

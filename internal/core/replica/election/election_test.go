@@ -183,6 +183,20 @@ func TestOneAccuserDeposesNobody(t *testing.T) {
 	}
 }
 
+// With slow disks, a leader may begin work between a rival's campaign and the news of it. Were that to clear it, the
+// limits would never double, and each successor would be accused just too soon.
+func TestAnAccusationStandsOnceARivalHasCampaigned(t *testing.T) {
+	b := newBench(t, 2, leader, none, follower)
+	b.idle[1] = true
+	b.wantAccusationAfter(timing.Stall)
+	b.of(3).Claim = candidate
+	b.of(3).Term = 6
+	b.idle[1] = false
+	if b.run(timing.Tick); !b.troubled {
+		t.Error("the accusation was withdrawn")
+	}
+}
+
 func TestAVoterHoldsToItsCandidate(t *testing.T) {
 	b := newBench(t, 3, electable, candidate, none)
 	b.Vote = 2

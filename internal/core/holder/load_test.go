@@ -122,3 +122,24 @@ func TestReadsThatAreTurnedAwayComeBackAFewAtATime(t *testing.T) {
 		t.Errorf("%d of %d reads were served, and %d copies were read in vain", served, reads, inVain)
 	}
 }
+
+func TestALostCopyDoesNotStrandTheReadsBehindIt(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	for i := range 3 {
+		w.node.Submit(w.now, &Op{Call: &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: "a", Key: fmt.Sprint("big", i)}}}})
+	}
+	w.quiesce()
+	for w.answer("", "get big", pb.Refuse(pb.Reason_OVERLOADED, "").After(50*time.Millisecond).Answer()) {
+	}
+	w.advance(100 * time.Millisecond)
+	w.answer("", "get big", pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "").Answer())
+	served := 0
+	for range 100 {
+		if w.advance(10 * time.Millisecond); w.answer("", "get big", &pb.Answer{}) {
+			served++
+		}
+	}
+	if served != 3 {
+		t.Errorf("%d of 3 reads were served", served)
+	}
+}

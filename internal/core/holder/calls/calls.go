@@ -189,6 +189,7 @@ func (t *Table) enqueue(op *Op) {
 // resend asks for another copy of an Op, on whichever stream is sent to next.
 func (t *Table) resend(op *Op) {
 	if op.purpose != ToProbe {
+		t.rereads.resent(op)
 		t.enqueue(op)
 	}
 }
@@ -220,7 +221,6 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
 	if op.turnedAway {
 		t.hold(now, op.class, refusal)
-		t.rereads.turnedAway(op)
 	}
 	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
 		t.retry(now, op, refusal)

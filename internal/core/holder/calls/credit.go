@@ -120,9 +120,14 @@ func dropFinished(q *queue[*Op]) {
 // calls and nobody knows the size of an answer beforehand. Sent together, all would be read again for a few to be delivered.
 type slowStart int
 
-func (s *slowStart) turnedAway(op *Op) {
-	if op.class == reading {
+// resent makes up for a copy that has come to nothing, so that some read is always on its way or may be sent.
+func (s *slowStart) resent(op *Op) {
+	switch {
+	case op.class != reading:
+	case op.turnedAway:
 		*s = 1
+	default:
+		*s++
 	}
 }
 

@@ -304,8 +304,8 @@ func (j *Judge) credit(v View, h Health, limit time.Duration) {
 		return
 	}
 	if v.Now.Sub(h.DoneAsOf) < limit/2 {
-		// If it keeps its term, we were alone in our doubts. But a rival that has campaigned deposes it, once its disk has synced.
-		rival := func(other Health) bool { return other.Term > h.Term }
+		// If it keeps its term, we were alone in our doubts. But a slow rival that has campaigned will depose it, once it has synced.
+		rival := func(other Health) bool { return other.InTouch && other.Term > h.Term && other.Delay > v.Stall }
 		j.troubled = j.troubled && (a.accusedIn != h.Term || slices.ContainsFunc(v.Servers, rival))
 		a.accusedIn = 0
 	}

@@ -191,6 +191,7 @@ func TestAnAccusationStandsOnceARivalHasCampaigned(t *testing.T) {
 	b.wantAccusationAfter(timing.Stall)
 	b.of(3).Claim = candidate
 	b.of(3).Term = 6
+	b.of(3).Delay = 2 * time.Second
 	b.idle[1] = false
 	if b.run(timing.Tick); !b.troubled {
 		t.Error("the accusation was withdrawn")

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"time"
 
 	"tenure/internal/core/holder"
@@ -48,7 +50,10 @@ type Config struct {
 
 // NoMargin is the [Config.Margin] of a node that has nothing to stop, because it checks [Lease.Held] before each act.
 // Such a node cannot overrun.
-const NoMargin = time.Nanosecond
+const NoMargin time.Duration = math.MinInt64
+
+// minMargin is less than anything takes to stop, and more than a count of seconds or milliseconds that lacks its unit.
+const minMargin = time.Millisecond
 
 // Tuning is for load generators and experiments. The zero value suits a database.
 type Tuning struct {
@@ -111,15 +116,20 @@ func (c *Config) check() error {
 			"or to client.NoMargin if it checks Lease.Held before each act")
 	case c.Margin == NoMargin && c.OnOverrun != nil:
 		return errors.New("Config.OnOverrun needs a Margin to overrun")
+	case c.Margin != NoMargin && c.Margin < minMargin:
+		return fmt.Errorf("Config.Margin is %v, in which nothing stops; give it a unit, as in 2*time.Second", c.Margin)
 	}
 	return nil
 }
+
+// margin is the Margin as a length of time.
+func (c *Config) margin() time.Duration { return max(0, c.Margin) }
 
 func (c *Config) deciding() holder.Config {
 	return holder.Config{
 		Name: c.Name, Address: c.Address, Zone: c.Zone,
 		Servers: c.Cluster.Servers, ClusterID: c.Cluster.ID,
-		TTL: c.TTL, Margin: c.Margin, Positions: c.Position != nil,
+		TTL: c.TTL, Margin: c.margin(), Positions: c.Position != nil,
 		HeartbeatInterval: c.Tuning.HeartbeatInterval, RenewInterval: c.Tuning.RenewInterval,
 		RenewBatch: c.Tuning.RenewBatch, RenewPhase: c.Tuning.RenewPhase, CallTimeout: c.Tuning.CallTimeout,
 	}

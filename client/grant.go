@@ -16,6 +16,7 @@ import (
 // Release, or else when the margin has passed since it ended. Nobody can speak for another's Lease,
 // and that OnLease has returned says nothing, since it may have passed the Lease on.
 type grant struct {
+	shard    string
 	current  *Lease   // Nil if it has ended.
 	stopping []*Lease // Those that have ended, and whose holders may still be acting.
 	shared   bool     // The core renews current by Kept.
@@ -76,7 +77,7 @@ func (n *Node) changeLease(e LeaseEvent) {
 	}
 	token := holder.Token(e.Token)
 	if e.Change == Granted {
-		n.grants[token] = &grant{unclaimed: true}
+		n.grants[token] = &grant{shard: e.Shard, unclaimed: true}
 	}
 	g := n.grants[token]
 	switch e.Change {

@@ -244,6 +244,31 @@ func TestANewLeaseIsNotKeptBehindAnOnLeaseThatIsStuck(t *testing.T) {
 	awaitStale(t, node, "s", receive(t, tokens))
 }
 
+func TestAnOnLeaseThatIsStuckKeepsOnlyItsOwnShardFromAClose(t *testing.T) {
+	c := newCluster(t)
+	leases, unstuck := make(chan *client.Lease), make(chan struct{})
+	node := c.join(t, client.Config{Name: "a", TTL: time.Minute, OnLease: func(l *client.Lease) {
+		leases <- l
+		<-l.Context().Done()
+		if l.Shard() == "stuck" {
+			<-unstuck
+		}
+	}})
+	check(t, node.Stand(patient(t), client.Candidacy{Shard: "stuck"}))
+	stuck := receive(t, leases)
+	check(t, node.Stand(patient(t), client.Candidacy{Shard: "stopped"}))
+	stopped := receive(t, leases)
+
+	closed := make(chan error)
+	go func() { closed <- node.Close(t.Context()) }()
+	other := c.join(t, client.Config{Name: "b"})
+	awaitStale(t, other, "stopped", stopped.Token())
+	check(t, other.Check(patient(t), "stuck", stuck.Token()))
+	close(unstuck)
+	check(t, receive(t, closed))
+	acquire(t, other, "stuck")
+}
+
 // grants is an Observer that passes on each new token.
 type grants chan uint64
 

@@ -79,7 +79,7 @@ func (l *Lease) Held() bool {
 		if until <= 0 {
 			return false
 		}
-		if Now() < deadline.Add(-l.node.cfg.Margin) {
+		if Now() < deadline.Add(-l.node.cfg.margin()) {
 			return true
 		}
 		// Without this, a renewal that is being applied could turn a false into a true.
@@ -258,7 +258,7 @@ func (l *Lease) endWithMargin(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stopBy(l.deadline()) // Before the clock is read, so that the margin follows the last Held that was true.
-	l.stopBy(min(l.deadline(), Now().Add(l.node.cfg.Margin)))
+	l.stopBy(min(l.deadline(), Now().Add(l.node.cfg.margin())))
 	l.tell(cause)
 }
 

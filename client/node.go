@@ -126,6 +126,8 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // candidacies and ends its leases. Their holders then have [Config.Margin] to stop, and can cut that
 // short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
 // finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
+//
+// An OnLease that does not return keeps Close waiting, and its own shard held. So do not wait for Close in one.
 func (n *Node) Close(ctx context.Context) error {
 	defer n.Drop()
 	var stopping []*Lease
@@ -138,6 +140,7 @@ func (n *Node) Close(ctx context.Context) error {
 		}
 		handlers = slices.Collect(maps.Values(n.handlers))
 	})
+	defer time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx) }).Stop()
 	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
 			return fmt.Errorf("wait for OnLease to return: %w", err)
@@ -154,6 +157,27 @@ func (n *Node) Close(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// closeTogether is how long after the margin a closing node's leases wait for each other, and for its open requests.
+const closeTogether = time.Second
+
+// releaseSingly releases each of a closing node's leases as soon as its own holder has stopped. Heartbeats would
+// otherwise keep all of them, unled, behind one OnLease that is stuck.
+func (n *Node) releaseSingly(ctx context.Context) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for token, g := range n.grants {
+		stopping, returned := g.retire(ErrClosed), n.handlers[g.shard]
+		go func() {
+			if returned != nil && await(ctx, returned) != nil {
+				return
+			}
+			if n.awaitStopped(ctx, stopping) == nil {
+				_ = n.release(ctx, token) // It goes on by itself.
+			}
+		}()
+	}
 }
 
 // Drop ends the Node at once and tells nobody, as the loss of its machine would. Its leases run out by themselves.

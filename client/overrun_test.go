@@ -16,6 +16,8 @@ func TestJoinRefusesWhatWouldBeUnsafeOrWouldNotWork(t *testing.T) {
 	plain := client.Cluster{Servers: c.founders}
 	for want, cfg := range map[string]client.Config{
 		"set Config.Margin":       {Cluster: plain},
+		"is 1ns, in which":        {Cluster: plain, Margin: 1},
+		"is 2µs, in which":        {Cluster: plain, Margin: 2000},
 		"needs a Margin":          {Cluster: plain, Margin: client.NoMargin, OnOverrun: client.Die},
 		"only if Config.Work":     {Cluster: plain, Margin: time.Second, Coroner: client.Coroner{Program: "tenure"}},
 		"cannot use Cluster.Dial": {Cluster: c.way(), Margin: time.Second, Work: client.DiesWithProcess},

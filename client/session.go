@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net"
 
@@ -59,8 +60,11 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 	go s.sendAll(ctx, conn)
 	in := bufio.NewReaderSize(conn, sessionBuffer)
 	buf := make([]byte, 0, sessionBuffer)
-	for {
+	for greeted := false; ; greeted = true {
 		delivery, err := readDelivery(in, buf)
+		if err != nil && !greeted && n.cfg.Cluster.TLS == nil {
+			return fmt.Errorf("%w before it had said anything; if it uses certificates, this node needs its own", err)
+		}
 		if err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ func (n *Node) Will() Will {
 	defer n.mu.Unlock()
 	w := Will{Node: n.cfg.Name, Incarnation: n.Incarnation(), ClusterID: n.servers.GetClusterId(), Certs: n.cfg.Cluster.Certs}
 	if n.cfg.Work != DiesWithProcess {
-		w.Margin = n.cfg.Margin
+		w.Margin = n.cfg.margin()
 	}
 	for _, server := range n.servers.GetServers() {
 		w.Servers = append(w.Servers, server.Address)

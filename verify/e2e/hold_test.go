@@ -103,6 +103,7 @@ func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
 		"the database dies":      {monitored, func(c *cluster, _ *process) { os.WriteFile(c.dir+"/dead", nil, 0o600) }, "a demote"},
 		"hold is asked to stop":  {nil, func(_ *cluster, a *process) { a.signal(syscall.SIGTERM); a.succeeds() }, "a demote"},
 		"hold is killed":         {nil, func(_ *cluster, a *process) { a.kill() }, "a stop"},
+		"killed; stop mistyped":  {[]string{"--stop", "no-such-command"}, func(_ *cluster, a *process) { a.signal(syscall.SIGKILL) }, "a demote"},
 		"hold is frozen":         {nil, func(_ *cluster, a *process) { a.freeze() }, "a stop"},
 		"the watchdog is killed": {nil, func(_ *cluster, a *process) { a.signalBelow(syscall.SIGKILL, "tenure watchdog") }, "a demote"},
 	} {

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -109,7 +110,19 @@ func (db database) keepDown() {
 
 // stop runs the stop hook until it succeeds. There is nothing harder to fall back on, so an attempt that is
 // only slow gets twice as long the next time.
-func (db database) stop() {
+func (db database) stop() { db.stopTelling(func() {}) }
+
+// stopOrDemote is stop for a database that nobody has tried to demote. The stop hook is seldom run, so a mistake in it
+// may show only now, while the demote hook is known to work.
+func (db database) stopOrDemote() {
+	var demoting sync.WaitGroup
+	defer demoting.Wait()
+	db.stopTelling(sync.OnceFunc(func() {
+		demoting.Go(func() { _ = db.attempt("demote", db.Demote, db.DemoteTime) }) // Only a stop is believed.
+	}))
+}
+
+func (db database) stopTelling(failed func()) {
 	for patience := db.StopTime; ; time.Sleep(retryEvery) {
 		began := time.Now()
 		err := db.attempt("stop", db.Stop, patience)
@@ -117,6 +130,7 @@ func (db database) stop() {
 			return
 		}
 		patience = max(patience, 2*time.Since(began))
+		failed()
 		db.log().Error("the stop hook failed, and the database may still be leading", "error", err)
 	}
 }

@@ -72,7 +72,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		return now >= c.DoubtUntil && promotion.over.happened() && (now >= promoteBy || !promotion.outOfSight())
 	}
 	last := safe()
-	db.stop()
+	db.stopOrDemote()
 	for !last {
 		last = safe()
 		db.under(0).keepDown()

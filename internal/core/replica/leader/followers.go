@@ -125,7 +125,7 @@ func (f *followers) walledIn(s *pb.Server, h membership.Health) bool {
 	case change == nil, s.Leaving:
 		return false
 	case change.Phase == pb.Change_CATCHING_UP:
-		return s.Joining && !h.Reaches(change.From, change.To)
+		return s.Joining && !h.FitsIn(change, f.keepsUp)
 	}
 	return !h.Reaches(membership.Deciders(f.State.Members.Config())...)
 }

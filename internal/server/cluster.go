@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -53,17 +54,47 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 		return nil, refusal
 	}
 	// Only a leader has any use for sightings, so let any other server redirect first.
-	if _, err := s.Status(ctx, &pb.StatusRequest{}); err != nil {
+	cluster, err := s.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
 		return nil, err
 	}
 	sightings := make([]membership.Sighting, len(r.Voters))
+	unfit := make([]error, len(r.Voters))
 	var looking sync.WaitGroup
 	for i, address := range r.Voters {
-		looking.Go(func() { sightings[i] = s.sight(ctx, address) })
+		looking.Go(func() {
+			sightings[i] = s.sight(ctx, address)
+			unfit[i] = s.vet(ctx, sightings[i], &pb.Configuration{Servers: cluster.Servers})
+		})
 	}
 	looking.Wait()
+	if err := cmp.Or(unfit...); err != nil {
+		return nil, err
+	}
 	answer, err := s.ask(ctx, replica.Request{Call: call, Sightings: sightings})
 	return answer.GetReshape(), err
+}
+
+// vet refuses a server that answers, but could not serve under the address that the configuration has or would have
+// for it. That is the address which nodes are told, and Raft's traffic, on another port, never tries it.
+func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.Configuration) error {
+	found := seen.Found.GetServer()
+	if found == nil {
+		return nil
+	}
+	if own := s.description().Version; seen.Found.Version != own {
+		return pb.Refuse(pb.Reason_INVALID, "%s runs format %s of Tenure and this cluster format %s, which cannot be mixed", seen.Address, seen.Found.Version, own)
+	}
+	member := config.Server(found.Id)
+	recorded := cmp.Or(member, found.ReachedAt(seen.Address)).Address
+	switch {
+	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
+		return nil
+	case member != nil:
+		return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but is a member at %s; to change its address, start it on an empty directory under another name",
+			found.Name, seen.Address, recorded)
+	}
+	return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but not at %s, where it would send nodes; correct its --advertise", found.Name, seen.Address, recorded)
 }
 
 // sight asks whatever is at an address to describe itself.

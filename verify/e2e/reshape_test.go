@@ -3,12 +3,16 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -98,6 +102,44 @@ func TestABadReshapeChangesNothing(t *testing.T) {
 	matches(t, dry.stderr.String(), "warning: 4 voters")
 	equal(t, c.status().Config, uint64(1))
 	equal(t, c.servers[3].describe().Stage, pb.Description_SPARE)
+}
+
+// Raft's own traffic would not notice, and once the old servers had retired no node could reach the cluster.
+func TestAServerMustAnswerAtTheAddressThatNodesAreTold(t *testing.T) {
+	c := newCluster(t).steady()
+	at := addresses(c.spares(3))
+	c.env = append(c.env, "TENURE_ADVERTISE="+c.subnet+"4:17500")
+	astray := c.spares(1)[0].address()
+	c.tenure("cluster", "init", "--timeout=2s", at[0], at[1], astray).fails("s4 answers at .* but not at .*:17500")
+	c.init(at...).succeeds()
+	c.tenure("cluster", "replace", "s1", astray).fails("s4 answers at .* but not at .*:17500")
+
+	moved := c.servers[2]
+	moved.kill()
+	c.env = nil
+	moved.host = c.subnet + "33"
+	moved.start()
+	c.tenure("cluster", "replace", "s3", moved.address()).fails("but is a member at " + at[2])
+	equal(t, c.status().Config, uint64(1))
+}
+
+// A stranger is a spare of another release.
+type stranger struct {
+	pb.UnimplementedClusterServiceServer
+}
+
+func (stranger) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+	return &pb.Description{Server: &pb.Server{Id: 7, Name: "old", Address: ":17400"}, Stage: pb.Description_SPARE, Version: "4"}, nil
+}
+
+func TestANewcomerOfAnotherFormatIsRefused(t *testing.T) {
+	c := newCluster(t).founded()
+	address := c.subnet + "99:17400"
+	old := grpc.NewServer()
+	pb.RegisterClusterServiceServer(old, stranger{})
+	go old.Serve(must(net.Listen("tcp", address)))
+	defer old.Stop()
+	c.tenure("cluster", "replace", "s1", address, "--dry-run").fails("runs format 4 of Tenure")
 }
 
 func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -27,6 +28,9 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := o.checkAdvertised(ctx, founders); err != nil {
+		return nil, err
+	}
 	for _, f := range founders {
 		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Reserve, &pb.ReserveRequest{Configuration: config}); err != nil {
 			return nil, fmt.Errorf("reserve %s (init is safe to run again): %w", f.Address, err)
@@ -42,6 +46,20 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 		return nil, fmt.Errorf("cluster %s is founded, but has no leader yet; can its servers reach each other's Raft ports? %w", config.ClusterId, err)
 	}
 	return status, nil
+}
+
+// checkAdvertised refuses a founder that does not answer at the address which nodes would be told.
+func (o *Operator) checkAdvertised(ctx context.Context, founders []Finding) error {
+	var advertised []string
+	for _, f := range founders {
+		advertised = append(advertised, f.Server.ReachedAt(f.Address).Address)
+	}
+	for i, there := range o.describe(ctx, advertised, o.patience) {
+		if f := founders[i]; there.GetServer().GetId() != f.Server.Id {
+			return fmt.Errorf("%s answers at %s, but not at %s, where it would send nodes; correct its --advertise", f.Server.Name, f.Address, there.Address)
+		}
+	}
+	return nil
 }
 
 // planFounding returns the cluster's configuration, and the servers that have yet to start on it.
@@ -76,7 +94,7 @@ func planFounding(found []Finding) (config *pb.Configuration, founders []Finding
 	}), nil
 }
 
-// distinct refuses findings that are not each of a different server.
+// distinct refuses findings that are not each of a different server, or not all of one format.
 func distinct(found []Finding) error {
 	var silent []error
 	for _, f := range found {
@@ -94,6 +112,8 @@ func distinct(found []Finding) error {
 				return fmt.Errorf("%s and %s are the same server; name each once", b.Address, a.Address)
 			case a.Server.Name == b.Server.Name:
 				return fmt.Errorf("%s and %s are both named %s; restart one with another --name", b.Address, a.Address, a.Server.Name)
+			case a.Version != b.Version:
+				return fmt.Errorf("%s runs format %s of Tenure and %s format %s, which cannot be mixed", b.Address, b.Version, a.Address, a.Version)
 			}
 		}
 	}
@@ -142,6 +162,10 @@ func firstConfiguration(found []Finding) (*pb.Configuration, error) {
 		voter.Role = pb.Voter
 		config.Servers = append(config.Servers, voter)
 	}
+	if local := slices.IndexFunc(config.Servers, onLoopback); local >= 0 && slices.ContainsFunc(config.Servers, beyondLoopback) {
+		return nil, fmt.Errorf("the other servers would look for %s at %s, on their own machines; give it an address that they can reach",
+			config.Servers[local].Name, config.Servers[local].Address)
+	}
 	slices.SortFunc(config.Servers, func(a, b *pb.Server) int { return cmp.Compare(a.Id, b.Id) })
 	var ids []byte
 	for _, s := range config.Servers {
@@ -151,3 +175,11 @@ func firstConfiguration(found []Finding) (*pb.Configuration, error) {
 	config.ClusterId = hex.EncodeToString(digest[:8])
 	return config, nil
 }
+
+func onLoopback(s *pb.Server) bool {
+	host, _, _ := net.SplitHostPort(s.Address)
+	ip := net.ParseIP(host)
+	return slices.Contains([]string{"", "localhost"}, host) || ip.IsLoopback() || ip.IsUnspecified()
+}
+
+func beyondLoopback(s *pb.Server) bool { return !onLoopback(s) }

@@ -51,7 +51,7 @@ and merely backs another. Nothing happens until a majority does, and no message 
 **A backlog is not idleness.** We first counted the age of the oldest entry that was not yet stored. A leader in a storm of grants was then accused, and its successor had the same work to do. Entries that are committed no
 longer count, so long as the store keeps finishing some. The price is that a store which is steadily too slow is not a reason to change leaders.
 
-**A reshape waits for its links.** Gossip lists whom each server hears. The joint phase is entered only when every newcomer has links to a majority of both sets, and a leader hands over only to such a server. If that fails
+**A reshape waits for its links.** Gossip lists whom each server hears. The joint phase is entered only when every newcomer has links to a majority of both sets, and a leader hands over only to such a server. If that fails We tried asking for a link with every running new voter, since a swap with one link missing leaves three servers that cannot bear the loss of their leader. Seed 42 of the simulator then had a reshape that never ended, though a majority was well. So the change goes on, and the status names the link and counts one of its ends as failed.
 all the same, the next leader serves for longer before it tries, up to 8 s.
 
 | | at `254aa6c` | now |

@@ -47,14 +47,6 @@ func (h Health) Reaches(sets ...[]*pb.Server) bool {
 	return Margin(func(id uint64) bool { return !contains(h.CutFrom, id) }, sets...) >= 0
 }
 
-// FitsIn reports whether a newcomer has the links that a change needs of it. An operator's newcomer needs one with
-// every running voter that it will serve beside: without it the new voters would bear one failure fewer than they
-// seem to. A repair makes do with majorities, since nobody is watching it and it can only add to what there is.
-func (h Health) FitsIn(c *pb.Change, keepingUp func(id uint64) bool) bool {
-	needed := func(s *pb.Server) bool { return contains(c.To, s.Id) && keepingUp(s.Id) }
-	return h.Reaches(c.From, c.To) && (c.Repair || !slices.ContainsFunc(h.CutFrom, needed))
-}
-
 // Next returns the step that the leader should propose now, or nil. If instead it reports handOver,
 // leadership must first move into the new set: a leader that has left cannot propose the last barrier.
 func (s State) Next(now mono.Instant, leader uint64, health func(id uint64) Health) (step *wire.Step, handOver bool) {
@@ -82,7 +74,7 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 	if sameIDs(to, c.From) {
 		return s.Step(wire.Step_CANCEL)
 	}
-	if step := s.aim(wire.Step_RETARGET, c.To, to); step != nil || !mayEnter(now, c, health) {
+	if step := s.aim(wire.Step_RETARGET, c.To, to); step != nil || !mayEnter(now, c.From, c.To, health) {
 		return step
 	}
 	return s.Step(wire.Step_ENTER)
@@ -91,10 +83,10 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 // mayEnter is the health check before the point of no return. The joint configuration commits on the
 // old majority alone, and if the new one is not there, nothing ever commits again. That the leader
 // reaches the newcomers is not enough, since they will have to do without it.
-func mayEnter(now mono.Instant, c *pb.Change, health func(id uint64) Health) bool {
+func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
+	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !health(s.Id).Reaches(from, to) }
 	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
-	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !health(s.Id).FitsIn(c, keepingUp) }
-	return !slices.ContainsFunc(without(c.To, c.From), unready) && Margin(keepingUp, c.From, c.To) >= 0
+	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from, to) >= 0
 }
 
 // replaceLost swaps each server that lost its data for the spare in its place.
@@ -124,7 +116,7 @@ func letGo(now mono.Instant, c *pb.Change, health func(id uint64) Health) []*pb.
 	}
 	keptWaiting := func(s *pb.Server) bool { return health(s.Id).MayVote(now.Add(-holdUpTime)) }
 	ready := reverting(func(standIn, _ Health) bool { return !standIn.MayVote(now) })
-	if c.Repair && slices.ContainsFunc(without(c.To, c.From), keptWaiting) && mayEnter(now, &pb.Change{From: c.From, To: ready, Repair: true}, health) {
+	if c.Repair && slices.ContainsFunc(without(c.To, c.From), keptWaiting) && mayEnter(now, c.From, ready, health) {
 		return ready
 	}
 	// An operator asked for a server at that address, so their change waits unless the voter is back.

@@ -105,6 +105,8 @@ func (s *script) play(c command) {
 				s.say("%s: %s", p.Name, p.Reason)
 			}
 		}
+	case "tolerates":
+		s.say("%d more may fail", s.Leader().Status().Cluster.Tolerates)
 	case "downloads":
 		for line := range strings.Lines(s.trace.String()) {
 			if words := strings.Fields(line); strings.Contains(line, "fetches a snapshot") {

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -125,9 +126,33 @@ func (f *followers) walledIn(s *pb.Server, h membership.Health) bool {
 	case change == nil, s.Leaving:
 		return false
 	case change.Phase == pb.Change_CATCHING_UP:
-		return s.Joining && !h.FitsIn(change, f.keepsUp)
+		return s.Joining && !h.Reaches(change.From, change.To)
 	}
 	return !h.Reaches(membership.Deciders(f.State.Members.Config())...)
+}
+
+// missingLinks returns the running voters with which a running voter has no link. The leader's own work does not need
+// those links, so nothing else shows that they are missing until it has been lost.
+func (f *followers) missingLinks(id uint64) (others []*pb.Server) {
+	config := f.State.Members.Config()
+	runs := func(s *pb.Server) bool { return s.GetRole() == pb.Voter && f.keepsUp(s.Id) && f.Peers.Live(s.Id) }
+	if !runs(config.Server(id)) {
+		return nil
+	}
+	for _, s := range config.Servers {
+		if runs(s) && !f.Peers.Linked(id, s.Id) {
+			others = append(others, s)
+		}
+	}
+	return others
+}
+
+// tolerated counts one end of each missing link as having failed already, so that the rest all reach each other.
+func (f *followers) tolerated() int {
+	sound := func(id uint64) bool {
+		return f.keepsUp(id) && !slices.ContainsFunc(f.missingLinks(id), func(s *pb.Server) bool { return s.Id < id })
+	}
+	return max(0, membership.Margin(sound, membership.Deciders(f.State.Members.Config())...))
 }
 
 func (f *followers) progress(s *pb.Server) *pb.Progress {
@@ -143,10 +168,13 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
-	switch {
+	switch missing := f.missingLinks(s.Id); {
 	case p.Ready && f.walledIn(s, health):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)
+	case missing != nil && f.State.Members.Change() == nil: // During one, only what holds it up is named.
+		p.Ready = false
+		p.Reason = "it has no link with " + listLinks(missing)
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"

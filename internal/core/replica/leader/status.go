@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/membership"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/state"
 )
@@ -34,7 +33,7 @@ func (d *desk) status() *pb.StatusResponse {
 	status := &pb.StatusResponse{
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
-		Tolerates: uint32(max(0, membership.Margin(d.followers.keepsUp, membership.Deciders(config)...))),
+		Tolerates: uint32(d.followers.tolerated()),
 		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}

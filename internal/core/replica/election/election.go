@@ -314,10 +314,12 @@ func (j *Judge) credit(v View, h Health, limit time.Duration) {
 
 // accuse includes the first half of rule 4.
 func (j *Judge) accuse(h Health) {
-	if j.troubled {
-		j.doublings = min(j.doublings+1, maxDoublings)
+	if h.Silence != membership.Forever { // A closed connection is no sign that a limit was too short.
+		if j.troubled {
+			j.doublings = min(j.doublings+1, maxDoublings)
+		}
+		j.troubled = !j.troubled
 	}
-	j.troubled = !j.troubled
 	j.calm = 0
 	id := h.ID
 	j.enter(id, account{markedAt: j.accounts[id].markedAt, accusedIn: max(h.Term, 1)})

@@ -247,6 +247,17 @@ func TestTheLimitsDoubleWhenSuccessorsDoNoBetterAndComeDownAgain(t *testing.T) {
 	b.wantAccusationAfter(timing.Stall)
 }
 
+func TestLeadersThatCloseTheirConnectionsDoubleNothing(t *testing.T) {
+	b := newBench(t, 5, electable, electable, electable, electable, none)
+	for id := range uint64(4) {
+		sound := *b.of(id + 1)
+		b.lose(id + 1)
+		b.wantAccusationAfter(timing.Tick)
+		*b.of(id + 1) = sound
+	}
+	b.wantAccusationAfter(timing.Stall - timing.Tick)
+}
+
 // The argument that an election ends needs all to agree on who is first, once they have heard each other.
 func TestJudgesThatHaveHeardEachOtherBackTheSameServer(t *testing.T) {
 	for seed := range uint64(200) {

@@ -27,6 +27,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [revoke](revoke.md) | the leader revokes the leases of a holder that is late or will not yield, and waits them out | stands | one good answer ends lateness, `1f8c28a` |
 | [other-languages](other-languages.md) | a simple client releases no orphans, and gets its notices with its heartbeats | stands |  |
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
+| [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |

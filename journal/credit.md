@@ -73,6 +73,8 @@ leader's machine could answer only about 7,000 calls a second. Its queues draine
 - **That the sockets are where a server falls behind.** On a machine with cores to spare it is the loop. The gap now follows the inbox too.
 - **That a write which is refused after a second is its caller's to deal with.** One that has waited through a long election is too old when a leader appears, and a third of an outage's writes
   would have failed at its end. The client now asks once more. It asks for a read again and again, because a node that reads many large values at once is refused for its own unread answers.
+- **That the halving window was only for overload.** It had also paced the reads that were refused for their node's unread answers. Without it 64 large reads were all sent again after each hint, and 992 copies were
+  read in vain. They now come back by a slow start. Our first lost count of a copy that came to nothing, and stranded the reads behind it, in 4 of 20,000 simulated seeds.
 - **That a fleet's return is a matter of credit.** With 1.2 million shards, writes waited for seconds behind the returning nodes' stands in the log, where no window on writes could help.
   Registrations and stands now enter the log only as fast as they leave it (`leader/enrolment.go`).
 - **That only the disks need allowing for.** With the servers 220 ms apart, a relayed write took longer than its target on an idle cluster. The window fell to one for good, and a node's

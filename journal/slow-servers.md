@@ -69,7 +69,13 @@ So there are fewer rules, but more lines, and we had expected fewer of both.
 
 `tenure-lab hostile` draws clusters of three to seven in which a bare majority is sound, perhaps slow, and the rest are ill for good; [the evidence](../docs/evidence/testing.md#hostile-clusters) says how. The old rules failed in
 173 of the first 1,500. A first long run of the new ones failed in 21 of its first 37,700. We traced ten of those, and the cures are among the wrong guesses below. Since then, 3 of the first 17,400 fail. In the two that we
-traced, sick leaders followed each other, and writes waited 2.0 to 2.1 s where 2 s is allowed. That run was stopped early, so 100,000 have not been shown.
+traced, sick leaders followed each other, and writes waited 2.0 to 2.1 s where 2 s is allowed. That run was stopped early.
+
+A whole run of 100,000 then had 10 failures, and two were holes in the argument. A needed voter's syncs took 2.3 s. Each leader took office just after it was accused, which withdrew the accusation, and was deposed
+2.3 s later by the campaign already under way. So the limits never doubled, and no write succeeded for 39 s. An accusation now stands once a slow rival has campaigned. We first let any later term keep it standing, and two
+of 35,000 seeds of the simulator then served too late after their turmoil. With the cure 8 of the 100,000 fail; we have not traced those.
+
+Two other seeds showed the price of doubling. A run of crashes had brought a voter to five doublings, and it waited 3.2 s for the next dead leader. A closed connection is no sign that a limit was too short, so it no longer counts.
 
 We then took out one rule at a time, and ran 800 clusters.
 

@@ -30,7 +30,7 @@ The issue was to choose it from real machines, with slack. The longest that a he
 
 | | |
 |---|--:|
-| the main job, in the runs that passed | 0.6 s |
+| the main job, in the last five runs that passed | 0.6 s |
 | the same on the slowest machines | 1.4 s |
 | every server at a quarter of its CPU | 1.9 s |
 | at a tenth | 5.1 s |

@@ -66,6 +66,7 @@ var checks = []check{
 	newCheck("learner-then-joint", learnerThenJoint, forgeLeap),
 	newCheck("one-change-at-a-time", oneChangeAtATime, forgeOverlap),
 	newCheck("changes-survive", changesSurvive, forgeLostChange),
+	newCheck("reshape-awaits-links", reshapeAwaitsLinks, forgeHastyReshape),
 	newCheck("one-leader-a-term", oneLeaderATerm, forgeSecondLeader),
 	newCheck("status-current", statusCurrent, forgeStaleStatus),
 	newCheck("no-majority-no-answer", noMajorityNoAnswer, forgeSilenced, forgeCutOffRelay, forgeLateRelay, forgeRetiredRelay, forgeRemovedAnswer),

@@ -174,6 +174,10 @@ func forgeLostChange(e *evidence) {
 	e.rewriteHistory(func(h *pb.HistoryResponse) { h.Changes = h.Changes[:len(h.Changes)-1] })
 }
 
+func forgeHastyReshape(e *evidence) {
+	e.add(e.faultNamed(firewalled).end-2, "s1", &pb.StatusRequest{}, &pb.StatusResponse{})
+}
+
 func forgeSecondLeader(e *evidence) {
 	c := e.statuses[0]
 	e.add(c.end, "forged", c.request, &pb.StatusResponse{Leader: "forged", Term: c.reply.(*pb.StatusResponse).Term})

@@ -88,6 +88,18 @@ func changesSurvive(e *evidence, t *tally) {
 	}
 }
 
+// reshapeAwaitsLinks: newcomers that cannot reach a majority of the old voters stay learners.
+func reshapeAwaitsLinks(e *evidence, t *tally) {
+	f := e.faultNamed(firewalled)
+	during := where(e.statuses, func(c call) bool { return c.within(f.span) })
+	accepted := first(e.calls, func(c call) bool { return c.start > f.start && is[*pb.ReshapeRequest](c) && c.reply != nil })
+	for c, status := range replies[*pb.StatusResponse](during) {
+		if c.start > accepted.end {
+			t.expect(status.Change.GetPhase() == pb.Change_CATCHING_UP, c)
+		}
+	}
+}
+
 func oneLeaderATerm(e *evidence, t *tally) {
 	terms := groupBy(e.statuses, func(c call) uint64 { return c.reply.(*pb.StatusResponse).Term })
 	for _, calls := range terms {

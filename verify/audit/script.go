@@ -16,6 +16,7 @@ const (
 	calmTime  = 1500 * time.Millisecond
 
 	foundersGone   = "every founder is switched off"
+	firewalled     = "the newcomers reach only the leader"
 	unawareReturns = "a server returns that never heard of its removal"
 )
 
@@ -31,11 +32,12 @@ type script struct {
 func (s *script) play() {
 	s.voters = s.all()
 	time.Sleep(calmTime)
+	s.some(1, []func(){s.chokeLeader}) // Before any trouble has taught the servers patience. The harsh rounds try it afterwards.
 	common := []func(){s.killLeader, s.killAll, s.pauseLeader, s.isolateLeader, s.deafenLeader, s.muteLeader,
 		s.cutOneLink, s.loseMajority, s.cutNodes, s.transfer, s.wipe, s.stopLeader}
 	s.some(len(common)+1, append(common, s.rollBack))
 	s.flood()
-	s.some(3, []func(){s.delayAnswers, s.chokeLeader, s.outrunVoter})
+	s.some(2, []func(){s.delayAnswers, s.outrunVoter})
 	for range *harsh {
 		s.some(6, []func(){s.chokeLeader, s.outrunVoter, s.losePackets, s.losePackets, s.throttleLeader, s.throttleAll})
 	}
@@ -54,6 +56,7 @@ func (s *script) play() {
 		s.kill(without(s.running(), s.voters...)...)
 		s.reshape(append(s.spares(3), s.voters[:2*s.rand.IntN(2)]...), t)
 	}
+	s.reshapeBehindFirewall()
 }
 
 // some plays n of the faults, in a random order.
@@ -330,6 +333,17 @@ func (s *script) reshape(voters []*server, t trap) {
 	s.settle()
 	note(s.recorder, &s.faults, fault{span: span{now(), never}, name: "removed", silent: names(removed...)})
 	time.Sleep(calmTime)
+}
+
+// reshapeBehindFirewall gives newcomers ample time to catch up, while they have no link with the followers.
+func (s *script) reshapeBehindFirewall() {
+	s.kill(without(s.running(), s.voters...)...)
+	_, followers := s.roles()
+	spares := s.spares(3)
+	s.during(fault{name: firewalled}, 2*faultTime, func() { cut(ips(spares...), ips(followers...)); s.begin(spares) }, func() {})
+	heal()
+	s.voters = spares
+	s.settle()
 }
 
 // swapBehindItsBack replaces every voter while one is cut off, switches off the two that know, and lets the

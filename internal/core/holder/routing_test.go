@@ -71,6 +71,33 @@ func TestHeartbeatsDoNotWaitForTheNextProbeOfASlowFollower(t *testing.T) {
 	}
 }
 
+// Nor must it once the follower has recovered unnoticed, and the leader falls silent without closing its connection.
+func TestALateAnswerHasASlowFollowerTriedAgainAtOnce(t *testing.T) {
+	const step, lag = 10 * time.Millisecond, 2 * time.Second
+	for slowFor := 20 * time.Second; slowFor < 25*time.Second; slowFor += 500 * time.Millisecond {
+		w, _ := newWorld(1, Config{Servers: []string{"s1"}, TTL: 2 * time.Second})
+		w.advance(20 * time.Second)
+		leader, follower := w.carriers()
+		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
+		w.states[leader], w.states[follower] = "up", holding
+		arrived := map[*pb.Call]mono.Instant{}
+		for range slowFor / step {
+			w.advance(step)
+			w.answerLate(follower, lag, arrived)
+		}
+		w.answerLate(follower, 0, arrived)
+
+		w.states[leader], w.states[follower] = silent, "up"
+		renewed := false
+		w.tap = func(out *Effects) {
+			renewed = renewed || slices.ContainsFunc(out.Finished, func(op *Op) bool { return op.Err == nil })
+		}
+		if w.advance(1200 * time.Millisecond); !renewed {
+			t.Errorf("after %v of slowness, no heartbeat was answered in 1.2 s", slowFor)
+		}
+	}
+}
+
 // answerLate has a server that holds calls answer those that it has had for lag.
 func (w *world) answerLate(server string, lag time.Duration, arrived map[*pb.Call]mono.Instant) {
 	for _, l := range w.links {

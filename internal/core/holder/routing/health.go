@@ -121,10 +121,14 @@ func (r *Router) judgeWaits(now mono.Instant) {
 }
 
 // beginTrial uses a heartbeat, which waits for no disk and is never shed, and which renews by whichever way it arrives.
-// A session that owes one already is sent no other.
+// A session that owes one already is sent no other. A suspected one is probed at once: it may have recovered, and if it
+// was very slow its next turn is further off than a short lease can wait.
 func (r *Router) beginTrial(now mono.Instant) {
 	beating := false
 	for _, s := range r.open {
+		if s.suspected {
+			s.reprobeAt = min(s.reprobeAt, max(now, s.retryAt))
+		}
 		if !s.healthy() || s.trial.open {
 			continue
 		}

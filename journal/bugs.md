@@ -255,3 +255,20 @@ kept up, even one that the leader's appends never reached. The leader entered th
 
 **Fix.** Probation starts when the leader takes office. The story is `no_probation_in_the_interim`. The same runs find a leader that overlooks a revocation, a registration or a deregistration in its log,
 for which there had been no planted bug.
+
+## A session that had been slow was not tried in time
+
+**How it showed.** The simulator lets a holder lose its lease, so long as nobody else gets it too soon. A new search requires that healthy holders, with a ttl of 2 s, keep theirs through four faults in a
+row, each of a minority: `go test ./verify/sim/world -run NoMinority -steady 400`. Five clusters of 400 failed. In one, the leader had merely been paused.
+
+**Cause.** An earlier fault had left the node's second session suspected, with round trips of seconds. Such a session is probed only once in two of its round trips, and takes no part in a trial. The wait before the
+first session is suspected grows with the slowest session too. So a node sent nothing for over 2 s on a session that had long recovered.
+
+**Fix.** A late answer has every suspected session probed at once. The test is `TestALateAnswerHasASlowFollowerTriedAgainAtOnce`.
+
+**What is left.** Three of the 400 still fail, so the search is not part of CI.
+
+- In seeds 221 and 335 the ill servers lose half of their messages. They answer some calls and refuse others late, and the node stays with them.
+- In seed 376 three servers of seven hang while their ports still accept connections. Each dial that is accepted gets about a second to itself, and the node drew one of those.
+- If the session that was slow has died as well, it goes on counting as one that answers, and the node is slow to dial a third. We tried to forget a session's slowness once another had answered since.
+  That left this case as it was, so we took it out.

@@ -89,7 +89,17 @@ So the search holds leases to six heartbeats unless it is given `--reached`, whi
 
 A review found two things more. On later code 7 of the first 100 seeds lose leases, and one of them, seed 25, has the CPU for 19 heartbeats. And the constant latency hides a miss. With
 100 to 400 µs again, and each lane kept in order, seeds 35 and 64 of the first 80 break the bound on the work that waits, with 35 and 37 calls for each node where 32 are allowed.
-With constant latency none of the 80 does. In seed 35 most of those calls are relayed ones, in a second without a leader. That has not been mended, and CI still runs with constant latency.
+With constant latency none of the 80 does. In seed 35 most of those calls are relayed ones, in a second without a leader.
+
+The window had begun at 512, where it holds back only the busiest node, and needed four slow intervals to reach the rest. And a new leader began with none. The latency varies again. Of the first 120 seeds, held to six heartbeats:
+
+| first window | a new leader's | too much waits | leases are lost | calm is late |
+|---|---|--:|--:|--:|
+| 512 | none | 2 | 5 | 0 |
+| 32 | none | 0 | 5 | 1 |
+| **32** | **its predecessor's** | 0 | 4 | 1 |
+
+First windows of 64 and 128 each left one of the two. The late one, seed 88, has an election just after its squeeze. The price is that the busiest node is held back harder by a brief queue.
 
 A write that may not be shed is not timed during the squeeze. If its node has no session that answers, it waits as it would in an outage, and that was seen to last 10 s.
 

@@ -37,9 +37,9 @@ const (
 	minGap, maxGap     = 20 * time.Millisecond, pb.MaxGap
 	gapRises, gapFalls = 1.5, 0.8
 
-	// The first window is what the busiest of 4,000 nodes has open when a write takes its target. Beyond twice that there
-	// is no limit but the pb.WriteWindow.
-	firstWindow = pb.WriteWindow / 2
+	// The first window must hold most nodes back soon, since all that gets in meanwhile is a backlog. The usual one of 4,000 has a
+	// few calls open when they take their target. Beyond the pb.WriteWindow there is no other limit.
+	firstWindow = 32
 	// It is cut by at most this factor in an interval, and grows by at most this one: from 1 to no limit in two seconds.
 	windowFalls, windowRises = 0.25, 1.5
 )
@@ -90,6 +90,9 @@ func (p *path) roundTrip() time.Duration { return min(p.recent.Duration, p.last.
 
 // Confirmed takes how long a majority took to confirm a leader.
 func (g *Governor) Confirmed(now mono.Instant, roundTrip time.Duration) { g.path.add(now, roundTrip) }
+
+// Inherit takes the window that the last leader gave. Its successor has the same fleet, and its backlog besides.
+func (g *Governor) Inherit(window uint32) { g.window = float64(window) }
 
 // Lagging takes how long calls are waiting outside the replica.
 func (g *Governor) Lagging(by time.Duration) { g.lag.add(by) }

@@ -71,3 +71,14 @@ func TestDistanceCostsNoCreditButAQueueAmongTheServersDoes(t *testing.T) {
 		t.Errorf("with servers that have shown that they are near, the credit is {%v}", credit)
 	}
 }
+
+func TestANewLeaderOpensItsPredecessorsWindowByDegrees(t *testing.T) {
+	b := &bench{}
+	b.Inherit(2)
+	if credit := b.run(interval, func() {}); credit.GetWindow() != 3 {
+		t.Errorf("at first the credit is {%v}", credit)
+	}
+	if credit := b.run(2*time.Second, func() {}); credit != nil {
+		t.Errorf("in the end the credit is {%v}", credit)
+	}
+}

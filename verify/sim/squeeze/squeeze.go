@@ -29,7 +29,8 @@ const (
 )
 
 var datacentre = world.Physics{
-	Latency:  world.Range{Min: 250 * time.Microsecond}, // Always the same, so that lanes keep their order, as TCP's do.
+	Latency:  world.Range{Min: 100 * time.Microsecond, Max: 400 * time.Microsecond},
+	InOrder:  true,
 	Sync:     world.Range{Min: 500 * time.Microsecond, Max: 2 * time.Millisecond},
 	Save:     world.Range{Min: time.Millisecond, Max: 4 * time.Millisecond},
 	Download: world.Calm.Download, FlushEvery: 5 * time.Second, KeepEntries: 1 << 20, LimitEntries: 1 << 20,

@@ -27,7 +27,7 @@ type Link struct {
 	// What each lane but Control can carry, unless it is zero. The rest queues.
 	BytesPerSecond int
 
-	freeAt [wire.Lanes]Time
+	freeAt, arrivesAt [wire.Lanes]Time
 }
 
 func (l *Link) sound() bool  { return !l.Cut && !l.NoEntries && l.steady() }
@@ -120,7 +120,12 @@ func (w *World) carry(m *Message) {
 	if w.Chance(w.Straggling) {
 		late += w.Draw(w.Straggle)
 	}
-	w.After(w.Draw(w.Latency)+late, func() {
+	takes := w.Draw(w.Latency) + late
+	if w.InOrder {
+		takes = max(takes, link.arrivesAt[m.Lane]-w.now)
+		link.arrivesAt[m.Lane] = w.now + takes
+	}
+	w.After(takes, func() {
 		if late == 0 || purges == w.purges {
 			w.arrive(m)
 		}

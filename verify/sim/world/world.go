@@ -51,6 +51,7 @@ func (r Range) plus(other Range) Range { return Range{r.Min + other.Min, r.Max +
 // Physics says how the world behaves in good health. It may be changed at any moment.
 type Physics struct {
 	Latency Range // One way, between any two machines.
+	InOrder bool  // No envelope overtakes another in its lane, as with TCP.
 	// The chances that an envelope is lost, that it comes twice, and that a copy is late by Straggle.
 	Loss, Duplication, Straggling float64
 	Straggle                      Range

@@ -190,6 +190,7 @@ func (t *Table) Follow(role consensus.Role, unserved []*Call) {
 // Lead notes that this server has won a term.
 func (t *Table) Lead(local Leader) {
 	t.local = local
+	t.load.governor.Inherit(t.load.Credit.GetWindow())
 	t.relay.ledTerm = t.role.Term
 	clear(t.relay.served)
 }

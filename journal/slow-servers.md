@@ -119,11 +119,32 @@ Larger sizes only move the limit. A follower that is slower still, or already fa
 A repair whose newcomer had gone waited for ever, and so did every later one. Nobody has asked for a repair, so nobody will cancel it. It now lets go of a newcomer that is silent
 for 5 s, or that keeps a ready one waiting for a minute. The search found the sibling in an operator's change: a voter is swapped for the spare at its address, and then comes back.
 
+## A lossy follower
+
+A lossy leader is replaced in 1 to 2.4 s under a fleet of 1,000, and no shard waits for it. But as a follower it went on relaying its nodes' writes, and 17,908 were given up in one run and 19,528 in another.
+A node judges a session by heartbeats, which are relayed on a nearly empty lane and so get through. The lane of reads and writes was seconds behind, and `OUTCOME_UNKNOWN` suspects nobody.
+
+In each run below the leader loses 5% of its packets to and from the other servers, under 1,000 nodes and 5,000 writes a second, on a machine that was busy with other work. Runs last 40 s, or 16 s where marked *.
+
+| a node leaves a follower | the longest write in each run | |
+|---|---|---|
+| that the leader names as behind (three variants) | 1.9, 2.3, 2.3, 3.4, 4.9, 5.8, 6.4, 6.7 s | broke one of the 40 simulated squeezes, and changes the protocol |
+| that keeps any call for 1 s | 2.7, 2.6 s | slow disks would send the whole fleet to the leader |
+| that keeps a call, and then a probe, while another server sets no limit | 1.5 s | sent more to a cluster that was slow or silent everywhere |
+| the same, but only if a later call has overtaken it | 2.9 s, given up, given up, given up\*, 2.0 s\* | once the round trip has grown no trial is held, so nothing overtakes |
+| that keeps both while another session has no trial open, and nobody asks for a gap | 2.7\*, 1.8\*, 4.4 s\* | broke a squeeze: 1.51 times the calm rate of messages, where 1.5 is allowed |
+| **the same, with no probe during its own trial** | **1.4, 1.4, 2.6 s** | kept; no write given up, and no squeeze broken |
+
+The probe is what tells a stuck lane from a slow disk: it stands behind the writes, and waits for no disk itself. We guessed that a narrow window would tell overload from loss, but the leader
+counts a relayed call's whole age, so a stuck follower narrows the window too. Only the gap speaks of CPU alone. The write of 4.4 s had another cause: its node had suspected the next leader
+for the last one's slowness, and would not probe it again for over 2 s. The last row also probes a suspected session as soon as it tells of a new term.
+
+The run of 2.6 s misses the 2 s that we want. Its leader took 2.2 s to replace; we did not trace the rest of that write's wait. `lossy-leader.yaml` passed in its one run at a tenth of the size, with a longest wait of 0.8 s.
+There only the loss of all large packets deposed the leader.
+
 ## What is left
 
-- A lossy leader is replaced in 1 to 2.4 s under a fleet of 1,000, and no shard waits for it. But as a follower it goes on relaying its nodes' writes, and 17,908 were given up in one run. We tried having the
-  leader name the followers that are behind, for nodes to leave. The longest write then took 1.9, 2.3, 2.3, 3.4, 4.9, 5.8, 6.4 and 6.7 s in eight runs of three variants. But moving nodes broke
-  one of the 40 simulated squeezes, so it was not kept.
+- A write that waits for a lossy leader to be replaced, and is then relayed by it, can still take over 2 s.
 - On a machine with far more runnable threads than cores, a healthy leader with one core was still sometimes replaced.
 - Two sick servers that are tried in a row cost half a second each, and a third costs a second.
 - A leader whose messages all come late by a steady amount is accused that much later.

@@ -1,6 +1,6 @@
 # The leader loses one in twenty of the packets to and from the other servers, and then its successor loses all the large
-# ones. Each must give way to a server that can commit. It does not pass yet: the old leader goes on relaying writes over its
-# bad link, and some are given up. See docs/guarantees.md.
+# ones. Each must give way to a server that can commit. Nodes must then write round it, since it would relay
+# over the same bad link. It has passed once at a tenth of this size, and has not been run in full.
 #   bin/tenure-lab run workloads/fleet/lossy-leader.yaml --style riding
 name: lossy-leader
 seed: 1

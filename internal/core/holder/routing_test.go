@@ -45,6 +45,11 @@ func TestASlowFollowerIsLeftUntilItRecovers(t *testing.T) {
 
 // A follower that has been very slow is probed seldom, and that must not hold up the heartbeats once it is all that is left.
 func TestHeartbeatsDoNotWaitForTheNextProbeOfASlowFollower(t *testing.T) {
+	t.Run("the leader dies", func(t *testing.T) { loseAllButASlowFollower(t, (*world).elect) })
+	t.Run("the node is cut from the leader", func(t *testing.T) { loseAllButASlowFollower(t, func(*world, string) {}) })
+}
+
+func loseAllButASlowFollower(t *testing.T, then func(w *world, follower string)) {
 	const step, lag = 10 * time.Millisecond, 2 * time.Second
 	for slowFor := 20 * time.Second; slowFor < 25*time.Second; slowFor += 500 * time.Millisecond {
 		w, _ := newWorld(1, Config{Servers: []string{"s1"}})
@@ -59,7 +64,7 @@ func TestHeartbeatsDoNotWaitForTheNextProbeOfASlowFollower(t *testing.T) {
 		}
 
 		w.states[leader], w.states[follower] = down, "up"
-		w.elect(follower)
+		then(w, follower)
 		w.advance(step)
 		renewed := false
 		w.tap = func(out *Effects) {

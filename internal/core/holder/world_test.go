@@ -49,6 +49,7 @@ const (
 	mute     = "mute"     // It accepts connections, and says nothing.
 	down     = "down"     // Connections are refused.
 	holding  = "holding"  // It accepts connections and calls, and answers later.
+	choked   = "choked"   // Its lane for reads and writes is stuck, so it holds probes too.
 	noQuorum = "noquorum" // It refuses every call.
 	idle     = "idle"     // It is not serving.
 	foreign  = "foreign"  // It belongs to another cluster.
@@ -328,7 +329,7 @@ func (w *world) view(server string) *pb.View {
 
 func (w *world) reflex(state string, view *pb.View, call *pb.Call) *pb.Answer {
 	switch {
-	case state == holding:
+	case state == holding, state == choked && call.GetGetLease() != nil:
 	case state == noQuorum:
 		return pb.Refuse(pb.Reason_NO_QUORUM, "").After(time.Second).Answer()
 	case !view.Serving:

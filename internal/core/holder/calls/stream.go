@@ -203,8 +203,10 @@ func (t *Table) budgetAllows(s *Stream, op *Op) bool {
 }
 
 // Probe puts a call on a stream at once, in a message of its own. Only the stream's account hears of its answer.
-func (t *Table) Probe(now mono.Instant, s *Stream, call *pb.Call) {
-	t.pack(&parcel{}, s, t.copyFor(now, s, &Op{Call: call, purpose: ToProbe, class: reading}))
+func (t *Table) Probe(now mono.Instant, s *Stream, call *pb.Call) *Op {
+	op := &Op{Call: call, purpose: ToProbe, class: reading}
+	t.pack(&parcel{}, s, t.copyFor(now, s, op))
+	return op
 }
 
 // copyFor returns the next copy of op and of any renewals that are merged with it, and notes when it was sent and that s

@@ -157,9 +157,15 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 			other.probeAt = now // Or an idle one could be dead for seconds, and found out only when it is needed.
 		}
 	}
+	if view.Term > s.view.GetTerm() {
+		s.reprobeAt = now // If it is suspected, the last leader may have been to blame.
+	}
 	s.view = view
 	s.member = r.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= r.term {
+		if view.Term > r.term {
+			r.detour = detour{termBegan: now}
+		}
 		r.leader = view.Leader
 		r.term = view.Term
 	}
@@ -211,7 +217,7 @@ func (s *session) stays() bool {
 // lacks reports whether a server should carry a route's calls, and there is no session to it.
 func (r *Router) lacks(server *pb.Server) bool {
 	wanted := server.Id == r.follower || server.Id == r.leader && !server.Leaving
-	return wanted && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
+	return wanted && !r.avoids(server.Id) && r.count(func(s *session) bool { return s.view.GetServer() == server.Id }) == 0
 }
 
 func (r *Router) needs() need {

@@ -150,6 +150,9 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	if s.trial.open && c.Sent >= s.trial.asked {
 		s.trial = trial{}
 	}
+	if c.Op == s.sounding.probe {
+		s.sounding.probe = nil
+	}
 	switch refusal.GetReason() {
 	case pb.Reason_OUTCOME_UNKNOWN:
 		return
@@ -210,8 +213,8 @@ func (r *Router) probeIdle(now mono.Instant) {
 }
 
 // probe sends a read that goes all the way to the leader. A heartbeat would draw the leader's notices after it.
-func (r *Router) probe(now mono.Instant, s *session) {
-	r.calls.Probe(now, s.stream, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
+func (r *Router) probe(now mono.Instant, s *session) *calls.Op {
+	return r.calls.Probe(now, s.stream, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: r.calls.Node()}}})
 }
 
 func (r *Router) nextProbe(now mono.Instant) mono.Instant {

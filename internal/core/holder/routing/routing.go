@@ -1,8 +1,8 @@
 // Package routing says which server a node's calls go to. A node keeps two sessions. Calls about its leases go
 // straight to the leader, so that a follower's failure does not delay them.
 // Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
-// Either session carries everything when the other is suspected (health.go). Sessions are opened as they are needed
-// (dialing.go).
+// Either session carries everything when the other is suspected (health.go) or stuck (detour.go). Sessions are opened as
+// they are needed (dialing.go).
 //
 // It never looks at what a call asks or wins, so nothing here can make two holders.
 package routing
@@ -76,6 +76,7 @@ type Router struct {
 	leader, term uint64 // From the view with the highest term.
 	follower     uint64 // The one that should relay for this node, or zero.
 	basePatience time.Duration
+	detour       detour
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -105,6 +106,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 // Route judges the sessions, opens any that is needed, and sends the calls that are ready.
 func (r *Router) Route(now mono.Instant) {
 	r.judgeWaits(now)
+	r.tendDetour(now)
 	r.chooseCarriers(now)
 	r.prune()
 	r.probeIdle(now)
@@ -123,6 +125,8 @@ func (r *Router) rank(s *session, way route) int {
 	case !s.healthy():
 		return 1
 	case s.view.Term < r.term: // It may be the leader whose death caused the election.
+		return 2
+	case r.avoids(s.view.Server):
 		return 2
 	case way == direct && r.leads(s), way == relayed && s.view.Server == r.follower:
 		return 5

@@ -22,6 +22,7 @@ type session struct {
 	slow       bool // It has answered since it was suspected, but too late to be trusted again.
 	roundTrips roundTrips
 	trial      trial
+	sounding   sounding     // See detour.go.
 	retryAt    mono.Instant // While suspected, it is sent nothing before this.
 	probeAt    mono.Instant
 	reprobeAt  mono.Instant // In place of that, while suspected. It may be seconds away, and must not hold up a renewal.

@@ -1,0 +1,122 @@
+package holder
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
+func (w *world) writeThrough(period time.Duration, answering func(server string) bool) (longest time.Duration) {
+	const step = 10 * time.Millisecond
+	var writes []*Op
+	for i := range period / step {
+		if i%10 == 0 {
+			writes = append(writes, put(fmt.Sprint("k", i), 1))
+			w.node.Submit(w.now, writes[len(writes)-1])
+		}
+		w.advance(step)
+		for _, server := range []string{"s1", "s2", "s3"} {
+			for answering(server) && w.answer(server, "put", &pb.Answer{}) {
+			}
+		}
+	}
+	for _, op := range writes {
+		if op.Err != nil {
+			return period
+		} else if op.Ended == 0 {
+			longest = max(longest, w.now.Sub(op.Started))
+		} else {
+			longest = max(longest, op.Ended.Sub(op.Started))
+		}
+	}
+	return longest
+}
+
+func TestWritesLeaveAFollowerThatRelaysOnlyHeartbeats(t *testing.T) {
+	for seed := range uint64(10) {
+		w := warmedUp(t, seed, Config{})
+		_, follower := w.carriers()
+		w.states[follower] = choked
+		dials := len(w.dials)
+		if longest := w.writeThrough(9*time.Second, func(server string) bool { return server != follower }); longest > time.Second {
+			t.Errorf("seed %d: a write waited %v", seed, longest)
+		}
+
+		w.states[follower] = "up"
+		w.writeThrough(15*time.Second, func(string) bool { return true })
+		if _, carrier := w.carriers(); carrier != follower || len(w.dials) > dials {
+			t.Errorf("seed %d: %s has mended, and the node writes through %s, having dialed %v", seed, follower, carrier, w.dials[dials:])
+		}
+	}
+}
+
+func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
+	causes := map[string]func(w *world, follower string){
+		"the disks are slow": func(*world, string) {},
+		"the cluster is overloaded": func(w *world, follower string) {
+			w.credit = pb.NewCredit(0, 50*time.Millisecond)
+			w.states[follower] = choked
+		},
+	}
+	for name, strike := range causes {
+		w := warmedUp(t, 1, Config{})
+		_, follower := w.carriers()
+		strike(w, follower)
+		probes := 0
+		w.tap = func(out *Effects) {
+			for _, send := range out.Sends {
+				for _, call := range send.Calls.Calls {
+					if call.GetGetLease() != nil {
+						probes++
+					}
+				}
+			}
+		}
+		w.writeThrough(5*time.Second, func(string) bool { return false })
+		if _, carrier := w.carriers(); carrier != follower || probes > 5 {
+			t.Errorf("%s: the node has sent %d probes, and writes through %s, not %s", name, probes, carrier, follower)
+		}
+	}
+}
+
+// The follower's link to the next leader may be sound.
+func TestADetourEndsWithTheTerm(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	leader, follower := w.carriers()
+	w.states[follower] = choked
+	w.writeThrough(2*time.Second, func(server string) bool { return server != follower })
+	w.states[follower] = "up"
+	w.elect(leader)
+	w.writeThrough(time.Second, func(string) bool { return true })
+	if _, carrier := w.carriers(); carrier != follower {
+		t.Errorf("the node writes through %s, not %s", carrier, follower)
+	}
+}
+
+// A node may have no other way round the old leader.
+func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
+	const step, lag = 10 * time.Millisecond, 1500 * time.Millisecond
+	for slowFor := 10 * time.Second; slowFor < 15*time.Second; slowFor += 500 * time.Millisecond {
+		w := warmedUp(t, 1, Config{})
+		leader, follower := w.carriers()
+		w.states = map[string]string{"s1": down, "s2": down, "s3": down}
+		w.states[leader], w.states[follower] = "up", holding
+		arrived := map[*pb.Call]mono.Instant{}
+		for range slowFor / step {
+			w.advance(step)
+			w.answerLate(follower, lag, arrived)
+		}
+
+		w.states[follower] = "up"
+		w.advance(step)
+		w.elect(follower)
+		w.advance(step)
+		if carrier, _ := w.carriers(); carrier != follower {
+			t.Errorf("after %v of slowness %s leads, and is still suspected", slowFor, follower)
+		}
+	}
+}

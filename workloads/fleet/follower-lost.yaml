@@ -1,4 +1,5 @@
 # A follower loses power, and later one is cut from the leader. Renewals do not go by way of followers, so they should not notice.
+#   bin/tenure-lab run workloads/fleet/follower-lost.yaml
 name: follower-lost
 seed: 1
 duration_s: 35

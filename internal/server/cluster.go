@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,7 +69,12 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 		})
 	}
 	looking.Wait()
-	if err := cmp.Or(unfit...); err != nil {
+	// A server of another cluster explains any other oddity, and the plan refuses it.
+	foreign := func(seen membership.Sighting) bool {
+		theirs := seen.Found.GetConfiguration().GetClusterId()
+		return theirs != "" && theirs != s.description().Configuration.GetClusterId() && seen.Found.Stage != pb.Description_SPARE
+	}
+	if err := cmp.Or(unfit...); err != nil && !slices.ContainsFunc(sightings, foreign) {
 		return nil, err
 	}
 	answer, err := s.ask(ctx, replica.Request{Call: call, Sightings: sightings})

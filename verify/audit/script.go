@@ -32,12 +32,12 @@ type script struct {
 func (s *script) play() {
 	s.voters = s.all()
 	time.Sleep(calmTime)
-	s.some(1, []func(){s.chokeLeader}) // Before any trouble has taught the servers patience. The harsh rounds try it afterwards.
+	s.some(1, []func(){s.chokeLeader}) // Both before and after trouble has taught the servers patience.
 	common := []func(){s.killLeader, s.killAll, s.pauseLeader, s.isolateLeader, s.deafenLeader, s.muteLeader,
 		s.cutOneLink, s.loseMajority, s.cutNodes, s.transfer, s.wipe, s.stopLeader}
 	s.some(len(common)+1, append(common, s.rollBack))
 	s.flood()
-	s.some(2, []func(){s.delayAnswers, s.outrunVoter})
+	s.some(3, []func(){s.delayAnswers, s.chokeLeader, s.outrunVoter})
 	for range *harsh {
 		s.some(6, []func(){s.chokeLeader, s.outrunVoter, s.losePackets, s.losePackets, s.throttleLeader, s.throttleAll})
 	}

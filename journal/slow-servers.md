@@ -135,7 +135,7 @@ In each run below the leader loses 5% of its packets to and from the other serve
 | that keeps both while another session has no trial open, and nobody asks for a gap | 2.7\*, 1.8\*, 4.4 s\* | broke a squeeze: 1.51 times the calm rate of messages, where 1.5 is allowed |
 | **the same, with no probe during its own trial** | **1.4, 1.4, 2.6 s** | kept; no write given up, and no squeeze broken |
 
-The probe is what tells a stuck lane from a slow disk: it stands behind the writes, and waits for no disk itself. We guessed that a narrow window would tell overload from loss, but the leader
+The probe is what tells a stuck lane from a slow disk: it stands behind the writes, and waits for no commit itself. It does wait for the leader's store, as a review showed, and one hiccup of that would have sent every node's writes to the leader. So a second probe now goes by the other session, and only that must be answered. The figures above are from before that. We guessed that a narrow window would tell overload from loss, but the leader
 counts a relayed call's whole age, so a stuck follower narrows the window too. Only the gap speaks of CPU alone. The write of 4.4 s had another cause: its node had suspected the next leader
 for the last one's slowness, and would not probe it again for over 2 s. The last row also probes a suspected session as soon as it tells of a new term.
 

@@ -57,6 +57,9 @@ func TestWritesLeaveAFollowerThatRelaysOnlyHeartbeats(t *testing.T) {
 func TestWritesStayWithAFollowerThatIsNotToBlame(t *testing.T) {
 	causes := map[string]func(w *world, follower string){
 		"the disks are slow": func(*world, string) {},
+		"the leader's store is behind": func(w *world, _ string) {
+			w.states["s1"], w.states["s2"], w.states["s3"] = choked, choked, choked
+		},
 		"the cluster is overloaded": func(w *world, follower string) {
 			w.credit = pb.NewCredit(0, 50*time.Millisecond)
 			w.states[follower] = choked

@@ -8,14 +8,15 @@ import (
 )
 
 // A follower whose link to the leader loses packets passes every trial, because heartbeats are relayed on a lane of
-// their own, which is nearly empty. A probe shares the lane of reads and writes, and waits for no disk. So a follower that
-// has kept a call for some time is sent a probe, and is avoided if it keeps that too.
+// their own, which is nearly empty. A probe shares the lane of reads and writes, and waits for no commit. So a follower that
+// has kept a call for some time is sent a probe. If it keeps that too, another session is sent one, since both would wait for
+// a leader whose store is behind. The follower is avoided if only that is answered.
 //
 // That is done only while another session is healthy and no server is short of CPU. It opens no
 // session, and the copies that it moves are paid for from the retry budget.
 const (
-	// A call may wait this long before the probe is sent, and the probe this long, each plus the other session's round trip.
-	soundAfter, stuckAfter = 200 * time.Millisecond, 400 * time.Millisecond
+	// The wait before each of those three steps.
+	soundAfter = 200 * time.Millisecond
 	// Slow disks make every write late, and must not bring a probe for each.
 	soundEvery = time.Second
 	// The lane empties once the nodes have left, so no probe could tell that the link has mended. They try it again
@@ -32,8 +33,8 @@ type detour struct {
 
 // A sounding is the last probe that was sent after a late call.
 type sounding struct {
-	probe *calls.Op // Nil once it has been answered.
-	sent  mono.Instant
+	probe *calls.Op    // Nil once it has been answered.
+	at    mono.Instant // When it was sent, or answered.
 }
 
 func (r *Router) avoids(server uint64) bool { return server == r.detour.around }
@@ -52,12 +53,24 @@ func (r *Router) tendDetour(now mono.Instant) {
 	switch {
 	case other == nil:
 	case s.sounding.probe != nil:
-		if r.alarm.Due(now, max(s.sounding.sent, d.termBegan).Add(stuckAfter+other.roundTrip())) {
-			d.around, d.until = s.view.Server, now.Add(r.between(minDetour, maxDetour))
-		}
+		r.compareSoundings(now, s, other)
 	case s.trial.open: // It may be late with everything, which the trial will show.
-	case r.alarm.Due(now, max(s.stream.OwedSince().Add(soundAfter+other.roundTrip()), s.sounding.sent.Add(soundEvery))):
+	case r.alarm.Due(now, max(s.stream.OwedSince().Add(soundAfter+other.roundTrip()), s.sounding.at.Add(soundEvery))):
 		s.sounding = sounding{r.probe(now, s), now}
+	}
+}
+
+// compareSoundings is for a follower that owes the answer to a probe.
+func (r *Router) compareSoundings(now mono.Instant, s, other *session) {
+	d := &r.detour
+	switch since := max(s.sounding.at, d.termBegan); {
+	case other.sounding.probe != nil:
+	case other.sounding.at <= since:
+		if r.alarm.Due(now, since.Add(soundAfter)) {
+			other.sounding = sounding{r.probe(now, other), now}
+		}
+	case r.alarm.Due(now, other.sounding.at.Add(soundAfter+other.roundTrip())):
+		d.around, d.until = s.view.Server, now.Add(r.between(minDetour, maxDetour))
 	}
 }
 

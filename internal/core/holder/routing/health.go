@@ -151,7 +151,7 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		s.trial = trial{}
 	}
 	if c.Op == s.sounding.probe {
-		s.sounding.probe = nil
+		s.sounding = sounding{at: now}
 	}
 	switch refusal.GetReason() {
 	case pb.Reason_OUTCOME_UNKNOWN:

@@ -109,7 +109,7 @@ func (f *pythonFleet) mend() {
 	}
 }
 
-// moveAll returns a while after the node has acted on every shard.
+// moveAll returns a while after the node has acted on every shard, or two have held one. A client that breaks the rules may never do the first.
 func (f *pythonFleet) moveAll(node string) {
 	f.t.Helper()
 	o := f.operator()
@@ -125,7 +125,8 @@ func (f *pythonFleet) moveAll(node string) {
 				o.Leases.Move(f.t.Context(), &pb.MoveRequest{Shard: shard, Node: node}) // It is refused until the node is live.
 			}
 		}
-		return len(unmoved) == 0
+		_, shared := f.judge()
+		return len(unmoved) == 0 || shared != nil
 	})
 	time.Sleep(time.Second)
 }

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"syscall"
 )
@@ -64,6 +65,10 @@ func isolate() int {
 
 // play runs the script under load, and returns what was seen.
 func play(dir string) *record {
+	// On few cores, marking the record takes seconds, and holds up some of the nodes and not the watch for stalls.
+	// So garbage is left alone for as long as it fits, which is about one run.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
 	r := &recorder{}
 	c := newCluster(r, dir)
 	defer c.destroy()

@@ -1,7 +1,7 @@
 // Package backpressure keeps what waits at a server bounded.
 //
-// The first means is credit (credit.go), with which a server that is behind has its sessions send less. Nodes that keep
-// to it are refused nothing. The second is for callers that do not, and bounds memory. A call passes four queues, and each
+// The first means is credit (credit.go), with which a server that is behind has its sessions send less. The second bounds
+// memory, against callers that ignore their credit and answers too large for it to count. A call passes four queues, and each
 // has one rule here:
 //
 //	inbox ──▶ open calls ──▶ log ──▶ unsent answers

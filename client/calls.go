@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
@@ -49,11 +51,31 @@ func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error
 			return nil, uncertain(why)
 		}
 	}
-	if w.op.Err != nil && w.op.Uncertain() {
-		return nil, uncertain(w.op.Err)
+	err := w.op.Err
+	if refusal, _ := err.(*pb.Refusal); refusal.GetForgotten() {
+		err = ErrForgotten // The refusal would match ErrSuperseded, which ends a Node.
 	}
-	return w, w.op.Err
+	if err != nil && w.op.Uncertain() {
+		return nil, uncertain(err)
+	}
+	return w, err
 }
+
+// insist is run for an Op that means the same under any incarnation, and so starts it again if the node had been forgotten.
+func (n *Node) insist(ctx context.Context, start func(Instant) *Op) (*waiter, error) {
+	for {
+		w, err := n.run(ctx, start)
+		if !errors.Is(err, ErrForgotten) {
+			return w, err
+		}
+		if err := sleep(ctx, rejoinTime); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// rejoinTime is about how long it takes to register again.
+const rejoinTime = 50 * time.Millisecond
 
 // Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or its time is up
 // (see [Tuning]). It fills in only the request id of a write. A call that would win or end this

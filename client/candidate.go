@@ -30,7 +30,7 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 		all[i] = &pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
 	}
 	for some := range slices.Chunk(all, pb.MaxShards) {
-		if _, err := n.run(ctx, func(now Instant) *Op { return n.core.Stand(now, some, nil) }); err != nil {
+		if _, err := n.insist(ctx, func(now Instant) *Op { return n.core.Stand(now, some, nil) }); err != nil {
 			return err
 		}
 	}
@@ -40,7 +40,7 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 // Withdraw ends candidacies. It does not release a lease that the node has.
 func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
 	for some := range slices.Chunk(slices.Clone(shards), pb.MaxShards) {
-		if _, err := n.run(ctx, func(now Instant) *Op { return n.core.Stand(now, nil, some) }); err != nil {
+		if _, err := n.insist(ctx, func(now Instant) *Op { return n.core.Stand(now, nil, some) }); err != nil {
 			return err
 		}
 	}

@@ -52,6 +52,8 @@ var (
 	ErrNotFound error = pb.Refuse(pb.Reason_NOT_FOUND, "not found")
 	// ErrConflict means that a key was not at the revision that a write required.
 	ErrConflict error = pb.Refuse(pb.Reason_CONFLICT, "the revision does not match")
+	// ErrQuotaExceeded means that the cluster has no room for a put. The lease is unharmed, and deletes still work.
+	ErrQuotaExceeded error = pb.Refuse(pb.Reason_QUOTA_EXCEEDED, "the cluster has no room")
 	// ErrOverloaded means that the cluster, or the node itself, has too much to do.
 	ErrOverloaded error = pb.Refuse(pb.Reason_OVERLOADED, "overloaded")
 	// ErrRevisionGone means that the leader no longer has the changes after that revision: it is old, or
@@ -70,6 +72,9 @@ var (
 	ErrNoAnswer = holder.ErrNoAnswer
 	// ErrClosed means that the Node or Router was closed.
 	ErrClosed = holder.ErrClosed
+	// ErrForgotten ends a call that was made in the node's name while the cluster had forgotten it. The node had no lease by then.
+	// It registers and stands again by itself.
+	ErrForgotten = holder.ErrForgotten
 	// ErrLapsed means that the lease was not renewed in time.
 	ErrLapsed = errors.New("the lease was not renewed in time")
 	// ErrReleased means that the lease was released.
@@ -87,7 +92,8 @@ func uncertain(err error) error {
 // Cluster says how to find and reach the servers. At least one of Servers, Discovery and StateFile
 // must lead to a server.
 type Cluster struct {
-	// Servers are addresses to start from, as host:port. Any one that runs is enough, even a retired one.
+	// Servers are addresses to start from, as host:port, or a host alone for port 7400. Any one that runs is enough, even
+	// a retired one.
 	Servers []string
 	// Discovery is asked for more addresses whenever no known server answers.
 	Discovery Source

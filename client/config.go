@@ -40,9 +40,11 @@ type Config struct {
 	// neither returned nor released it. The Margin was too short, or the process was frozen, and another node may be
 	// about to lead. That is always logged as an error. If the work dies with the process, set this to [Die].
 	OnOverrun func(*Lease)
-	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
-	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
-	// result before ctx ends, declines the shard this time. Nil means that every position is zero.
+	// Position reports how far the node's replica of a shard has got; a vacant shard goes to the furthest
+	// candidate. Rebalancing asks while the shard is held, and asks its holder too, whose position
+	// is that of its latest write. It is called for many shards at once, each on its own goroutine.
+	// An error, or no result before ctx ends, declines the shard this time.
+	// Nil means that every position is zero.
 	Position func(ctx context.Context, shard string) (uint64, error)
 
 	Tuning Tuning

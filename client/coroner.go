@@ -96,12 +96,12 @@ func (n *Node) keepCoroner(first *coroner.Coroner) {
 	}
 }
 
-// keepTold gives the coroner each new list of servers, and returns how it ended.
+// keepTold gives the coroner each new will, and returns how it ended.
 func (n *Node) keepTold(c *coroner.Coroner) error {
 	defer context.AfterFunc(n.life, c.Kill)()
 	for {
 		select {
-		case <-n.reshaped:
+		case <-n.newWill:
 			c.Tell(n.Will())
 		case err := <-c.Exited():
 			return err

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"reflect"
+	"runtime"
 	"slices"
 	"time"
 
@@ -229,4 +231,15 @@ func (n *Node) lead(l *Lease) {
 		defer context.AfterFunc(l.Context(), func() { n.watchForOverrun(l, returned) })()
 	}
 	n.cfg.OnLease(l)
+}
+
+// withinOnLease reports whether lead is among the callers. OnLease takes no context that could say so.
+func withinOnLease() bool {
+	lead := runtime.FuncForPC(reflect.ValueOf((*Node).lead).Pointer()).Name()
+	for skip := 1; ; skip++ {
+		pc, _, _, ok := runtime.Caller(skip)
+		if !ok || runtime.FuncForPC(pc).Name() == lead {
+			return ok
+		}
+	}
 }

@@ -269,6 +269,27 @@ func TestAnOnLeaseThatIsStuckKeepsOnlyItsOwnShardFromAClose(t *testing.T) {
 	acquire(t, other, "stuck")
 }
 
+func TestOnLeaseMayCloseItsNodeAndKeepsItsShardUntilItReturns(t *testing.T) {
+	c := newCluster(t)
+	nodes, tokens, demoted := make(chan *client.Node, 1), make(chan uint64), make(chan struct{})
+	node := c.join(t, client.Config{Name: "a", TTL: time.Minute, OnLease: func(l *client.Lease) {
+		if err := (<-nodes).Close(l.Context()); err != nil || l.Held() {
+			t.Errorf("Close returned %v, and the lease is held: %v", err, l.Held())
+		}
+		tokens <- l.Token()
+		<-demoted
+	}})
+	nodes <- node
+	check(t, node.Stand(patient(t), client.Candidacy{Shard: "orders"}))
+	token := receive(t, tokens)
+
+	other := c.join(t, client.Config{Name: "b"})
+	check(t, other.Check(patient(t), "orders", token))
+	close(demoted)
+	receive(t, node.Done())
+	acquire(t, other, "orders")
+}
+
 // grants is an Observer that passes on each new token.
 type grants chan uint64
 

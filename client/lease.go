@@ -48,7 +48,7 @@ const shared = math.MaxInt64
 // it fails, a grant that comes late is released.
 func (n *Node) Acquire(ctx context.Context, shard string) (*Lease, error) {
 	for ctx.Err() == nil {
-		w, err := n.run(ctx, func(now Instant) *Op { return n.core.Acquire(now, shard) })
+		w, err := n.insist(ctx, func(now Instant) *Op { return n.core.Acquire(now, shard) })
 		switch {
 		case err != nil:
 			return nil, err
@@ -140,7 +140,7 @@ func (l *Lease) Context() context.Context {
 	return l.ctx
 }
 
-// Yield is closed when an operator is moving the shard or draining the node. Finish the work in
+// Yield is closed when the shard is being moved or rebalanced, or the node drained. Finish the work in
 // hand and Release; the lease is not taken away meanwhile.
 func (l *Lease) Yield() <-chan struct{} {
 	l.mu.Lock()

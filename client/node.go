@@ -23,12 +23,12 @@ import (
 // the lock, tells the deciding core, and carries out the effects, none of which blocks.
 type Node struct {
 	cfg         Config
-	incarnation holder.Incarnation // Set before joined is closed.
+	incarnation atomic.Uint64 // Set before joined is closed.
 	joined      chan struct{}
 	life        context.Context // Ends with the Node, and with the same cause.
 	end         context.CancelCauseFunc
 	file        *stateFile
-	reshaped    mailbox.Bell   // Rung when servers has changed.
+	newWill     mailbox.Bell   // Rung when the servers or the incarnation have changed.
 	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 
 	kept    atomic.Int64 // The deadline of the Leases that share one.
@@ -84,7 +84,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
+		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}), newWill: mailbox.NewBell(),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
 	}
@@ -112,8 +112,9 @@ func withTrouble(err, trouble error) error {
 // Name is the name that the node joined with.
 func (n *Node) Name() string { return n.cfg.Name }
 
-// Incarnation tells this process from others that have had the node's name.
-func (n *Node) Incarnation() uint64 { return uint64(n.incarnation) }
+// Incarnation tells this process from others that have had the node's name. It rises if the cluster forgets the node
+// while that is cut off: the Node then registers and stands again by itself.
+func (n *Node) Incarnation() uint64 { return n.incarnation.Load() }
 
 // Done is closed when the Node has ended, and with it every lease.
 func (n *Node) Done() <-chan struct{} { return n.life.Done() }
@@ -127,9 +128,9 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
 // finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
 //
-// An OnLease that does not return keeps Close waiting, and its own shard held. So do not wait for Close in one.
+// An OnLease that does not return keeps Close waiting, and its own shard held. Called from within one, Close would be waiting
+// for itself, so it returns nil as soon as the leases have ended. The rest follows by itself, and [Node.Done] says when.
 func (n *Node) Close(ctx context.Context) error {
-	defer n.Drop()
 	var stopping []*Lease
 	var handlers []chan struct{}
 	n.step(func(now Instant) {
@@ -140,6 +141,15 @@ func (n *Node) Close(ctx context.Context) error {
 		}
 		handlers = slices.Collect(maps.Values(n.handlers))
 	})
+	if len(handlers) > 0 && withinOnLease() {
+		go n.finishClosing(context.WithoutCancel(ctx), stopping, handlers) // It may be the lease's own, which has just ended.
+		return nil
+	}
+	return n.finishClosing(ctx, stopping, handlers)
+}
+
+func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}) error {
+	defer n.Drop()
 	defer time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx) }).Stop()
 	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
@@ -220,7 +230,7 @@ func (n *Node) step(event func(now Instant)) {
 	}
 	if out.Save != nil {
 		n.servers = out.Save
-		n.reshaped.Ring()
+		n.newWill.Ring()
 		n.file.save(out.Save)
 	}
 	if out.Discover {
@@ -230,13 +240,19 @@ func (n *Node) step(event func(now Instant)) {
 		n.complain(now, err)
 	}
 	n.setTimer(now, out.Wake)
-
-	if n.incarnation == 0 && n.core.Incarnation() != 0 {
-		n.incarnation = n.core.Incarnation()
-		close(n.joined)
-	}
+	n.noteIncarnation()
 	if err := n.core.Err(); err != nil {
 		n.end(err)
+	}
+}
+
+func (n *Node) noteIncarnation() {
+	switch before := n.incarnation.Swap(uint64(n.core.Incarnation())); {
+	case before == n.Incarnation():
+	case before == 0:
+		close(n.joined)
+	default:
+		n.newWill.Ring()
 	}
 }
 

@@ -42,6 +42,7 @@ func (c *Cluster) open() (_ *stateFile, known *pb.Configuration, err error) {
 			return nil, nil, err
 		}
 	}
+	c.Servers = pb.WithPorts(c.Servers)
 	for _, address := range c.Servers {
 		if err := checkAddress(address); err != nil {
 			return nil, nil, fmt.Errorf("the list of servers: %w", err)

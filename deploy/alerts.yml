@@ -59,6 +59,33 @@ groups:
         annotations:
           summary: A reshape is past the point of cancelling, and has not finished.
 
+      - alert: TenureQuotaExceeded
+        expr: max by (job) (max_over_time(tenure_quota_exceeded[2m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Puts are being refused for want of room. Leases go on.
+
+      - alert: TenureQuotaNear
+        expr: max by (job) (tenure_quota_used_bytes / tenure_quota_bytes) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The state takes {{ $value | humanizePercentage }} of its quota.
+
+      - alert: TenureDiskFilling
+        expr: tenure_disk_free_bytes < 2 * tenure_disk_reserve_bytes
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is close to its reserve.
+
+      - alert: TenureUpgradeUnfinished
+        expr: min by (job) (tenure_build_newest_version) > max by (job) (tenure_cluster_version)
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: Every server has known version {{ $value }} for a day, and it has not been turned on.
+
       - alert: TenureFillingSlowly
         expr: max by (job) (max_over_time(tenure_granting_saturated_seconds[10m])) > 10
         labels: {severity: ticket}
@@ -98,4 +125,4 @@ groups:
         expr: tenure_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires within 14 days.
+          summary: The certificate of {{ $labels.instance }}, or an authority that it trusts, expires within 14 days.

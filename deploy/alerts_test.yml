@@ -27,6 +27,13 @@ tests:
       - {series: 'tenure_credit_window{job="tenure", instance="s1"}', values: 0x9 512 0x19}
       - {series: 'tenure_disk_stalled{job="tenure", instance="s1"}', values: 0x9 1 0x19}
       - {series: 'tenure_certificate_expiry_timestamp_seconds{job="tenure", instance="s1"}', values: 31536000x30}
+      - {series: 'tenure_quota_exceeded{job="tenure", instance="s2"}', values: 0x30}
+      - {series: 'tenure_quota_bytes{job="tenure", instance="s2"}', values: 1000x30}
+      - {series: 'tenure_quota_used_bytes{job="tenure", instance="s2"}', values: 790x30}
+      - {series: 'tenure_disk_free_bytes{job="tenure", instance="s1"}', values: 5000x30}
+      - {series: 'tenure_disk_reserve_bytes{job="tenure", instance="s1"}', values: 1000x30}
+      - {series: 'tenure_build_newest_version{job="tenure", instance="s1"}', values: 7x30}
+      - {series: 'tenure_cluster_version{job="tenure", instance="s1"}', values: 6x30}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
 
@@ -54,6 +61,11 @@ tests:
       - {series: 'tenure_log_sync_seconds_bucket{job="tenure", instance="s2", le="0.128"}', values: 0+900x30}
       - {series: 'tenure_log_sync_seconds_bucket{job="tenure", instance="s2", le="+Inf"}', values: 0+1000x30}
       - {series: 'tenure_certificate_expiry_timestamp_seconds{job="tenure", instance="s1"}', values: 86400x30}
+      - {series: 'tenure_quota_exceeded{job="tenure", instance="s1"}', values: 0x18 1 0x10}
+      - {series: 'tenure_quota_bytes{job="tenure", instance="s1"}', values: 1000x30}
+      - {series: 'tenure_quota_used_bytes{job="tenure", instance="s1"}', values: 810x30}
+      - {series: 'tenure_disk_free_bytes{job="tenure", instance="s1"}', values: 1900x30}
+      - {series: 'tenure_disk_reserve_bytes{job="tenure", instance="s1"}', values: 1000x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -66,9 +78,23 @@ tests:
           - {labels: '{alertname="TenureRefusingCalls"}', value: 1}
           - {labels: '{alertname="TenureHoldingBackWrites"}', value: 1}
           - {labels: '{alertname="TenureChangeStuck"}', value: 1}
+          - {labels: '{alertname="TenureQuotaExceeded"}', value: 1}
+          - {labels: '{alertname="TenureQuotaNear"}', value: 1}
+          - {labels: '{alertname="TenureDiskFilling"}', value: 1}
           - {labels: '{alertname="TenureFillingSlowly"}', value: 1}
           - {labels: '{alertname="TenureLearnerNotCatchingUp"}', value: 1}
           - {labels: '{alertname="TenureVoterBehind"}', value: 2}
           - {labels: '{alertname="TenureDiskSlow"}', value: 2}
           - {labels: '{alertname="TenureLeaderFlapping"}', value: 1}
           - {labels: '{alertname="TenureCertificateExpiring"}', value: 1}
+
+  - name: an upgrade may be left open for a day
+    interval: 4m
+    input_series:
+      - {series: 'tenure_build_newest_version{job="tenure", instance="s1"}', values: 7x380}
+      - {series: 'tenure_cluster_version{job="tenure", instance="s1"}', values: 6x380}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 23h, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="TenureUpgradeUnfinished"}', value: 1}]

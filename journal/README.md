@@ -10,6 +10,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [raft-library](raft-library.md) | etcd's library, with its timers and storage in our hands | stands |  |
 | [joint-consensus](joint-consensus.md) | every reshape goes through joint consensus, with barriers | stands |  |
 | [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
+| [accusations](accusations.md) | a leader is judged by the age of its work, the accused is benched, and each limit doubles apart | stands | every second accusation doubles both, `e249da6` |
 | [slow-servers](slow-servers.md) | a leader is judged by whether it is there and what it gets done, and the accused goes last in turn | stands | timed elections, `ad15999`; a list of causes, `254aa6c` |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
@@ -27,17 +28,22 @@ in the words of the time. The last column names a commit that has the losing des
 | [revoke](revoke.md) | the leader revokes the leases of a holder that is late or will not yield, and waits them out | stands | one good answer ends lateness, `1f8c28a` |
 | [other-languages](other-languages.md) | a simple client releases no orphans, and gets its notices with its heartbeats | stands |  |
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
+| [last-seen](last-seen.md) | a new leader goes on with a silent node's count, from what a majority remembers | stands |  |
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
+| [rebalancing](rebalancing.md) | even out by chains of moves, check that the target has caught up, and canvass all the same | stands | single moves, and the first replica, `23f3428` |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
 | [client-leases](client-leases.md) | what a node is told about its lease | stands |  |
 | [hold](hold.md) | a watchdog beside each database | in part; see two-primaries-under-hold |  |
 | [postgres](postgres.md) | the example seals by a reload, rejoins by a history of tokens, and keeps strangers out by a charter | stands | restarts and clones, `ad15999` |
+| [postgres-adopt](postgres-adopt.md) | two witnesses against an old copy of a PostgreSQL node, a latch against `pg_ctl`, and one command for every disaster | stands | a latch in `postgresql.conf`, `17fe836` |
+| [postgres-administration](postgres-administration.md) | a limit is lowered inside the promote hook, and a primary proves that it can commit by committing | stands |  |
 | [two-primaries-under-hold](two-primaries-under-hold.md) | no release while a promotion may take effect | stands |  |
 | [strays](strays.md) | a reign ends when an abandoned demotion stirs | stands | waiting for it to end, `285c75f` |
 | [safe-defaults](safe-defaults.md) | the margin is required, the coroner is asked for, and a file has one guard | stands |  |
+| [forgetting](forgetting.md) | only what has no lease is forgotten or retired, and the store paces the deletion | stands | unpaced deletion, `7ad346a` |
 
 ## Reaching the leader
 
@@ -54,6 +60,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
+| [callers](callers.md) | each caller has an account and a share; a certificate can be banned | stands |  |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 
 ## Disks
@@ -65,6 +72,9 @@ in the words of the time. The last column names a commit that has the losing des
 | [snapshots](snapshots.md) | a newcomer pulls a checkpoint from a follower | stands |  |
 | [damaged-disks](damaged-disks.md) | telling a crash from rot or a copy | stands |  |
 | [set-aside](set-aside.md) | when data that was set aside may be deleted | stands |  |
+| [quota](quota.md) | the state is counted in the background, and the leader's verdict goes in the log | stands | an exact total, which was measured and not built |
+| [keyspace](keyspace.md) | etcd's keys are a second keyspace, run in the store, and a call names the effort that it may cost | stands | |
+| [versions](versions.md) | the version is in the configuration, and an operator raises it | stands |  |
 | [restores](restores.md) | what a restored cluster may count from | stands |  |
 
 ## The house
@@ -74,6 +84,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [replica-parts](replica-parts.md) | the replica in parts | stands | one type, `cdf1e9e` |
 | [holder-parts](holder-parts.md) | the holder in parts | stands | one type, `09362dd` |
 | [observing](observing.md) | watching a server without slowing it | stands; our own histogram is gone | our histogram, `2327fa7` |
+| [overview](overview.md) | lists are filtered beside the loop, and the leader times failovers from the last renewal | stands |  |
 
 ## Proof
 
@@ -87,10 +98,12 @@ in the words of the time. The last column names a commit that has the losing des
 | [outside-the-core](outside-the-core.md) | tests that walk a list, for the host, the commands and the client | stands |  |
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |
+| [long-runs](long-runs.md) | a run of hours thins its journals while they are written, and keeps one server throughout | stands |  |
 | [fleet](fleet.md) | a fleet whose processes never talk | stands |  |
 | [faults](faults.md) | real faults that leave nothing behind | stands |  |
 | [clocks](clocks.md) | judging machines whose clocks differ | stands |  |
 | [many-machines](many-machines.md) | runs on many machines that anybody can repeat | stands |  |
+| [compatibility](compatibility.md) | other projects' suites and a real etcd as tests, and moving Patroni by a copy and a pause | stands |  |
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |

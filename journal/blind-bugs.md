@@ -1,6 +1,6 @@
 # Bugs chosen blind
 
-Whoever writes a test plants the bugs that it can find. So twice a reviewer chose bugs from the product's source alone, and wrote them down before reading any test.
+Whoever writes a test plants the bugs that it can find. So three times a reviewer chose bugs from the product's source alone, and wrote them down before reading any test.
 
 ## Ten in the host
 
@@ -72,3 +72,35 @@ And the large reads all asked for one value, so only the panic had found the thi
 
 All twelve are now found. None of the new tests found a fault in the product. But half of a blind sample survived, so the share of our own planted bugs that is found
 says little about the bugs that nobody has thought of.
+
+## Eight in the newer core
+
+These were chosen at 2ddfb87, from the count that outlives a leader, forgetting, the quota and versions. The reviewer had seen the names of the tests' and planted bugs' files, and the account in
+[last-seen](last-seen.md), but none of their contents. Each bug was given the tests under `internal/core` and `verify/sim`, and the simulator's first 5,000 seeds, where `make mutants` allows 30,000.
+One that survived those was also given the end-to-end tests of its subject. **Six of the eight were found before any test was added,** four of them by the simulator.
+
+| planted bug | tests | the simulator |
+|---|---|---|
+| `forgotten-record-stays` | `TestNothingIsLeftOfAForgottenNodeAndARetiredShard` | seed 2 |
+| `reshape-lowers-the-version` | the story `upgrade_waits_for_every_member` | seed 35 |
+| `refused-put-empties-its-key` | the story `quota_stops_only_puts` | seed 38 |
+| `only-heartbeats-named` | nothing | seed 288 |
+| `first-dead-is-displaced` | the story `shares` | nothing |
+| `retire-erases-neighbours` | `TestARetiredShardLosesItsMetadataAndNoOtherDoes`, end to end | nothing |
+| `reported-doubts-ignored` | **nothing** | **nothing** |
+| `old-report-counts` | **nothing** | **nothing** |
+
+Both survivors expire a lease early. Each needs a last renewal that the next leader never heard of, and then a silent holder. The stories `count_takes_a_reporters_doubts` and `count_needs_this_terms_reports` now find them.
+
+So the simulator says little about package `lastseen`. A throwaway search was aimed at it: random stories with one lease, in which a renewal is followed by the leader's death, among lost, held and repeated messages,
+restarts, transfers and reshapes. It found the two survivors within 17 and 158 stories. Without a planted bug, 8,000 stories with 84,882 renewals ended no lease early. It had no rollbacks, pauses or drifting clocks, and is not in the repository.
+
+The same reading found five real faults, which no test or search had. Most lay between two features that were each tested alone.
+
+| fault | its test |
+|---|---|
+| A bid that wants no answer was counted into its caller's share and never out, so a long session would in the end be refused every grant. | `TestACallThatWantsNoAnswerIsNotLeftOpenInItsCallersShare` |
+| A shard that was yielded after its move was forgotten went to [a replica that was behind](rebalancing.md#has-the-target-caught-up). | `TestAShardThatIsYieldedAfterItsMoveHasEndedGoesToNoReplicaThatIsBehind` |
+| A restored cluster whose leader's clock was slow ended a lease of the keyspace, looked for the window that a backup leaves out, and took its state for corrupt. | `TestARestoredKeyspaceDoesNotChangeBeforeItsRevisionIsRaised` |
+| A count of the state that met a stalled disk [put off the next](quota.md) for four times as long. | the story `stalled_count_does_not_put_off_the_next` |
+| A page of the keyspace's events could be larger than a frame between servers, which drops it every time. | `TestAPageOfEventsFitsInAFrame` |

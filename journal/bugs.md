@@ -266,9 +266,17 @@ first session is suspected grows with the slowest session too. So a node sent no
 
 **Fix.** A late answer has every suspected session probed at once. The test is `TestALateAnswerHasASlowFollowerTriedAgainAtOnce`.
 
-**What is left.** Three of the 400 still fail, so the search is not part of CI.
+**Later.** Three of the 400 still failed. A session that had been slow and then died stretched the wait for a third server beyond the lease. And a relay that lost a node's renewals, while it answered other calls,
+was never suspected. Now no renewal is waited for beyond a third of the ttl, or 600 ms, unless a server is short of CPU.
 
-- In seeds 221 and 335 the ill servers lose half of their messages. They answer some calls and refuse others late, and the node stays with them.
-- In seed 376 three servers of seven hang while their ports still accept connections. Each dial that is accepted gets about a second to itself, and the node drew one of those.
-- If the session that was slow has died as well, it goes on counting as one that answers, and the node is slow to dial a third. We tried to forget a session's slowness once another had answered since.
-  That left this case as it was, so we took it out.
+**What is left.** About one of the 400 still fails, a different one after each change, so the search is not part of CI. The leader loses half of its messages, and yet commits often enough to stay. Nothing sends a relayed
+renewal again, as TCP would, so each session that the node tries has only an even chance or less.
+
+## A write stayed with a dead follower until the next heartbeat
+
+**Symptom.** In `follower-lost.yaml` a few writes waited 630 to 840 ms, where 500 is allowed. It happened only under load.
+
+**Cause.** We printed each node's suspicions. The follower was on trial, the leader was healthy and not on trial, and 700 ms passed. A session that owes a renewal when a trial begins is sent no other. Its answer
+is then to an earlier call than the follower owes, and so is no evidence against that. A node with few leases sent the leader nothing more until its next heartbeat. Our first guess, that a busy leader had been suspected too, was wrong.
+
+**Fix.** Such an answer begins another trial, as soon as the session owes no renewal. Our first fix looked only once, and missed a session that owed two. The test is `TestAWriteLeavesADeadFollowerThoughTheLeaderWasBusy`.

@@ -39,7 +39,7 @@ It cannot cut some of the nodes, which share their machine's address, and refuse
 
 ## What was run
 
-So far only rehearsals: each story of `workloads/machines` once, shrunk to 60 nodes and 1,200 shards, with a network namespace for each machine and four cores for all of them.
+First came rehearsals: each story of `workloads/machines` once, shrunk to 60 nodes and 1,200 shards, with a network namespace for each machine and four cores for all of them.
 In none did the hosts disagree.
 
 | story | hosts, parts | longest wait | verdict |
@@ -49,3 +49,19 @@ In none did the hosts disagree.
 | `new-cluster`, with TLS | 9, 4 | 130 ms | pass |
 | `three-five-seven`, with TLS | 10, 2 | 1,901 ms | pass, with little to spare |
 | `slow-servers` | 3, 1 | endless | failed as it does on one machine: the servers of that day elected no leader under a quota |
+
+Since then the lab has played [18 runs on real machines](../docs/evidence/scale-runs.md), on up to 600, with no change to it. No two hosts disagreed. It measured 600 clocks to within 11 ms, and judged their records in seconds.
+
+## What rehearsing found, and what it could not
+
+Large clusters are scarce, so we rehearsed `new-cluster.yaml` on 19 machines, and again after each change of build. That found a fault in the client, and a new default quota that would have refused the state.
+We also ran 991 parts on 16 machines, to see that loading and judging bear so many.
+
+We took those rehearsals to predict the large run, since the servers see the same nodes and the same calls. That was wrong: it failed on 400 machines and on 600. The servers' tunnels dropped thousands of packets there, and
+next to none with ten peers. An earlier build had passed a gentler story on 400, with servers of eight cores, so we cannot say how much of the difference is the code's. The lab does not record drops or stolen CPU. A shell loop beside it did, and without that the
+failure would have looked like a fault in elections. To rehearse a large run, narrow the links with `--packets`.
+
+The same thing [gave way on 300 machines](narrow-links.md). Sharing the fleet among the followers removed it while all is well, but a node's only answer to a late follower is still to go to the leader, and nothing tells it that a link is full.
+
+Two things about running it. A part that starts while the last run's first host is still up refuses to join, so end that one first. And a record that lacks one machine's part reads as hundreds of violations, for tokens that nobody asked for;
+believe none of them while it also says `incomplete-record`.

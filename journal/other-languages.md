@@ -37,3 +37,12 @@ A second test gives the same client the old rule, and must see two holders.
 At first that one left the race to chance. It took 8 to 30 s in twelve runs, because the careless node usually found out from its next heartbeats before a successor had been chosen.
 With moves that wait for each other it failed to find the fault in 5 runs of 12, on a crowded machine. Now each of one node's grants is made to arrive just ahead of a heartbeat's answer, and
 that node then hears nothing for most of a ttl. Both tests have that fault, and the old rule failed within 4 to 9 s in ten runs of ten.
+
+## Stale mail
+
+The test of the page's client failed 3 times in 16 on crowded cores: one node, which the test makes deaf for 1.6 s after each accept, never led anything. I guessed that its own queue of notices was backing up. A trace showed that queue empty.
+The node was invited while it was deaf, and passed over. The leader kept the invitation in its mailbox and handed it over when it came back, so it accepted in vain, went deaf again, and missed the next. Any polling node that returned from a
+silence was given such mail. The leader now drops the invitations that no longer stand as it empties the mailbox, and the same test passed 24 times in 24.
+
+The client also registers again when it has been forgotten. My first version drew a new request id for that, and failed 2 runs in 14: a late copy of the first registration took the name, and `if_unknown` was then refused. It now keeps one id,
+as the Go client does, and passed 40 in 40.

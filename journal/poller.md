@@ -15,7 +15,7 @@ All speak the same frames to the same sessions, and pass the same tests. All are
 
 | | how it works | lines |
 |---|---|---|
-| **poller** | one goroutine for every eight cores reads all that is ready, every 1 or 2 ms; three for every four cores write | about 400 |
+| **poller** | one goroutine for every eight cores reads all that is ready, every 1 or 2 ms; three for every four cores write ([now two](failover.md#the-grants)) | about 400 |
 | goroutines | each connection has a reader and a writer, and the runtime polls | 208 |
 | shared writers | each connection has a reader; the writers are a pool like the poller's | about 300 |
 | two readers | the poller, with two readers on four cores | one changed |

@@ -123,7 +123,7 @@ The first three runs had 7 faults of each kind, and the last two had 21 switchov
 | a switchover | 0.57, 0.79, 0.65, 0.74, 0.59 | 0.71, 0.75, 0.76, 0.71, 0.74 |
 
 Two premises are left. A node that is put back from an older copy of itself cannot be told from one that was only switched off. And a node in the middle of a rewind cannot promise, since promises are read through its server; if the
-primary is lost for good just then, the third node has every row and is not promoted. Both want a command by which an operator says which directory is the truth.
+primary is lost for good just then, the third node has every row and is not promoted. Both want a command by which an operator says which directory is the truth. [They have it now](postgres-adopt.md).
 
 ## Why it is no longer a shell script
 
@@ -140,7 +140,7 @@ One switchover, from the logs, on a busy machine:
 | PostgreSQL promotes | 31 |
 | the standbys connect, and are streaming the new timeline | 23 |
 
-They stream from the start of the WAL segment, up to 16 MB, before they can acknowledge anything new. A lost machine adds what is left of the ttl. The medians are in the [README](../examples/postgres/README.md#how-long-commits-stop):
+They stream from the start of the WAL segment, up to 16 MB, before they can acknowledge anything new. A lost machine adds what is left of the ttl. The medians, with no load balancer, were
 1.16 s for a lost machine, 0.19 s for a killed postmaster, and 0.23 s for a switchover, against Patroni's 8.4, 2.9 and 3.8 s at best. With 2 GB of rows they were within 0.07 s of those. That is with little written since the last checkpoint.
 On a busy machine, the first switchover after loading those rows took 0.97 s. The benchmark's light writes seldom leave an old primary ahead, so it does not time a rewind, which no commit waits for.
 

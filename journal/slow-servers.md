@@ -20,6 +20,8 @@ Each figure on the right is one run on a busy machine. A healthy leader was also
 
 ## The rules
 
+Rule 4 and the measure of idleness have since been replaced; [accusations.md](accusations.md) has how, and traces the failures that are left untraced below.
+
 A leader is judged by two questions. **Is it there?** Its links pulse every 20 ms, and wait for no loop, so a long turn is not a death. **Is it getting anything done?** It gossips one figure: how long its
 oldest work has waited for a majority, or its disk has finished nothing. Each server keeps one record of health for each other, and `election.Judge` decides from those alone.
 
@@ -146,7 +148,7 @@ There only the loss of all large packets deposed the leader.
 
 - A write that waits for a lossy leader to be replaced, and is then relayed by it, can still take over 2 s.
 - On a machine with far more runnable threads than cores, a healthy leader with one core was still sometimes replaced.
-- Two sick servers that are tried in a row cost half a second each, and a third costs a second.
+- Two sick servers that are tried in a row cost half a second each, and so does a third.
 - A leader whose messages all come late by a steady amount is accused that much later.
 - A server that has just restarted waits for a longer log that it can hear of, even if the link will not carry the entries.
 - The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Starts three Tenure servers and three PostgreSQL nodes on this machine. Ctrl-C stops and removes them.
+# docs/operate/postgres.md says how to run them on three.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 
@@ -9,7 +10,7 @@ if [ "${1:-}" != --staged ]; then
 		exit 1
 	fi
 	dir=$(mktemp -d -t tenure-postgres-XXXXXX)
-	(cd "$here/../.." && go build -o "$dir/" ./cmd/tenure && go build -o "$dir/tenure-postgres" ./examples/postgres)
+	(cd "$here/../.." && go build -o "$dir/" ./cmd/tenure ./cmd/tenure-postgres)
 	cp "$here/run.sh" "$dir"
 	as=()
 	if [ "$(id -u)" = 0 ]; then # PostgreSQL refuses to run as root.
@@ -57,8 +58,8 @@ PostgreSQL is up, and the status page is at $(jq -r .status_page <<<"$cluster")/
 
   export TENURE_SERVERS=$TENURE_SERVERS PATH=$here:\$PATH
   psql '$url' -c "insert into notes values ('hello') returning inet_server_port()"
-  tenure lease get postgres
-  tenure lease move postgres pg2                        # A planned switchover.
+  tenure-postgres status
+  tenure-postgres switchover pg2                        # A planned switchover.
   kill -9 \$(head -1 $here/pg2/data/postmaster.pid)     # An unplanned one.
 
 END

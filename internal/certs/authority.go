@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -76,6 +77,8 @@ type Request struct {
 	Name string
 	// Hosts are a server's names and addresses besides loopback. Tenure ignores them; curl does not.
 	Hosts []string
+	// Prefixes are those of the keys that the role Etcd may use. It needs one at least, and no other role has any.
+	Prefixes []string
 	// Lifetime is a year if it is zero.
 	Lifetime time.Duration
 }
@@ -83,7 +86,13 @@ type Request struct {
 // Issue writes a new key and its certificate to dir, in place of any that are there.
 func (a *Authority) Issue(dir string, r Request) error {
 	if !r.Role.known() {
-		return fmt.Errorf("%q is not a role; choose server, operator, node or reader", r.Role)
+		return fmt.Errorf("%q is not a role; choose server, operator, node, reader or etcd", r.Role)
+	}
+	if (r.Role == Etcd) != (len(r.Prefixes) > 0) {
+		return errors.New("the role etcd needs a prefix, and no other role can have one")
+	}
+	if slices.Contains(r.Prefixes, "") { // As a shell gives for a variable that is not set.
+		return errors.New("an empty prefix would allow every key; an operator's certificate is for that")
 	}
 	if refusal := pb.ValidName(string(r.Role), r.Name); refusal != nil {
 		return refusal
@@ -102,6 +111,9 @@ func (r Request) template(now time.Time) *x509.Certificate {
 		NotAfter:    now.Add(cmp.Or(r.Lifetime, defaultLifetime)),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, prefix := range r.Prefixes {
+		t.URIs = append(t.URIs, prefixURI(prefix))
 	}
 	if r.Role != Server {
 		return t

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"net"
@@ -124,7 +125,9 @@ func TestOrdinaryClientsCanVerifyAServerByHost(t *testing.T) {
 	server := must(Load(issue(t, a, Request{Role: Server, Name: "s1", Hosts: []string{"s1.example", "10.0.0.1"}})))
 	for host, good := range map[string]bool{"localhost": true, "s1.example": true, "10.0.0.1": true, "s2.example": false} {
 		client := presenting(issue(t, a, Request{Role: Reader, Name: "curl"}))
-		client.InsecureSkipVerify, client.ServerName, client.RootCAs = false, host, must(parseAuthorities(a.trusted))
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(a.trusted)
+		client.InsecureSkipVerify, client.ServerName, client.RootCAs = false, host, roots
 		if _, _, err := handshake(client, server.ServerConfig()); (err == nil) != good {
 			t.Errorf("as %s: %v", host, err)
 		}
@@ -182,9 +185,9 @@ func TestAnAuthorityIsNeverReplaced(t *testing.T) {
 func TestWhoMayDoWhat(t *testing.T) {
 	callers := []Caller{{}, {Role: Reader, Name: "n1"}, {Role: Node, Name: "n1"}, {Role: Node, Name: "n2"}, {Role: Operator, Name: "n1"}, {Role: Server, Name: "n1"}}
 	allowed := map[string][]Caller{
-		"get_lease check get_meta list_meta list_leases list_nodes status history":        callers[1:],
-		"register deregister heartbeat stand bid acquire accept renew release put delete": callers[2:3],
-		"move revoke drain reshape cancel transfer":                                       callers[4:],
+		"get_lease check get_meta list_meta list_shards list_leases list_nodes status history overview bans":          callers[1:],
+		"register deregister heartbeat stand bid acquire accept renew release put delete":                             callers[2:3],
+		"move revoke retire drain forget reshape cancel transfer upgrade purge rebalance plan_rebalance ban keyspace": callers[4:],
 	}
 	want := map[string][]Caller{}
 	for kinds, callers := range allowed {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type credentials struct {
 	authorities *x509.CertPool
 	own         tls.Certificate
 	owner       Caller
+	// When the first of the authorities expires, or of the certificates between them and ours.
+	authorityExpires time.Time
 }
 
 // Load opens a directory such as Authority.Issue writes.
@@ -60,6 +63,22 @@ func Load(dir string) (*Store, error) {
 // Owner returns whom the store's own certificate names.
 func (s *Store) Owner() Caller { return s.credentials().owner }
 
+// AuthorityExpires returns when the first authority does, of those that the store trusts or is vouched for by.
+func (s *Store) AuthorityExpires() time.Time { return s.credentials().authorityExpires }
+
+// ReadOwner returns whom the certificate in a directory names. It needs no key, and verifies nothing.
+func ReadOwner(dir string) (Caller, error) {
+	text, err := os.ReadFile(filepath.Join(dir, CertFile))
+	if err != nil {
+		return Caller{}, err
+	}
+	chain, err := parseCertificates(text)
+	if err != nil {
+		return Caller{}, fmt.Errorf("%s in %s: %w", CertFile, dir, err)
+	}
+	return ownerOf(chain[0])
+}
+
 // ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
 func (s *Store) ServerConfig() *tls.Config {
 	c := baseConfig()
@@ -68,6 +87,21 @@ func (s *Store) ServerConfig() *tls.Config {
 	c.VerifyConnection = func(state tls.ConnectionState) error {
 		_, err := s.credentials().verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
 		return err
+	}
+	return c
+}
+
+// ProbeConfig is ServerConfig for a port that health probes use too. It also accepts a caller with no certificate,
+// of whom CallerOf names nobody.
+func (s *Store) ProbeConfig() *tls.Config {
+	c := s.ServerConfig()
+	verify := c.VerifyConnection
+	c.ClientAuth = tls.RequestClientCert
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return verify(state)
 	}
 	return c
 }
@@ -144,10 +178,15 @@ func readCredentials(dir string) (*credentials, error) {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
 	c := &credentials{pem: append(authorities, own.Leaf.Raw...), own: own}
-	c.authorities, err = parseAuthorities(authorities)
+	roots, err := parseCertificates(authorities)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
+	c.authorities = x509.NewCertPool()
+	for _, root := range roots {
+		c.authorities.AddCert(root)
+	}
+	c.authorityExpires = slices.MinFunc(append(roots, chain[1:]...), func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	// Files that we would refuse from another are from two different rotations, or out of date.
 	c.owner, err = c.verify(chain, x509.ExtKeyUsageClientAuth)
 	if err != nil {
@@ -156,9 +195,8 @@ func readCredentials(dir string) (*credentials, error) {
 	return c, nil
 }
 
-// parseAuthorities differs from CertPool.AppendCertsFromPEM in refusing a file that is cut short.
-func parseAuthorities(text []byte) (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
+// parseCertificates differs from CertPool.AppendCertsFromPEM in refusing a file that is cut short.
+func parseCertificates(text []byte) (all []*x509.Certificate, err error) {
 	for {
 		block, rest := pem.Decode(text)
 		if block == nil {
@@ -168,10 +206,10 @@ func parseAuthorities(text []byte) (*x509.CertPool, error) {
 		if err != nil {
 			return nil, err
 		}
-		pool.AddCert(cert)
+		all = append(all, cert)
 		text = bytes.TrimSpace(rest)
 		if len(text) == 0 {
-			return pool, nil
+			return all, nil
 		}
 	}
 }

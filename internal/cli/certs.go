@@ -18,6 +18,9 @@ type certsCommands struct {
 
 	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers, an operator and a reader."`
 	Issue certsIssue `cmd:"" help:"Make or renew certificates for a role."`
+	Ban   certsBan   `cmd:"" help:"Cut off the certificates of one role and name, and end their connections."`
+	Unban certsUnban `cmd:"" help:"Lift a ban."`
+	Bans  certsBans  `cmd:"" help:"List the bans."`
 }
 
 type certsInit struct {
@@ -45,8 +48,9 @@ func (c *certsInit) Run(p *program) error {
 }
 
 type certsIssue struct {
-	Role  certs.Role `arg:"" enum:"server,operator,node,reader" help:"One of ${enum}."`
-	Names []string   `arg:"" name:"name" help:"A node may act only under the name in its certificate."`
+	Role   certs.Role `arg:"" enum:"server,operator,node,reader,etcd" help:"One of ${enum}."`
+	Names  []string   `arg:"" name:"name" help:"A node may act only under the name in its certificate."`
+	Prefix []string   `env:"TENURE_ISSUE_PREFIX" sep:"none" placeholder:"PREFIX" help:"For the role etcd: it may use the keys that begin so. Repeat it for more."`
 }
 
 func (c *certsIssue) Run(p *program) error {
@@ -55,7 +59,7 @@ func (c *certsIssue) Run(p *program) error {
 	if err != nil {
 		return fmt.Errorf("%w; give --dir, or make one with `tenure certs init`", err)
 	}
-	return flags.issue(p, authority, flags.place(c.Role, c.Names))
+	return flags.issue(p, authority, flags.place(c.Role, c.Names), c.Prefix...)
 }
 
 type issued struct {
@@ -74,10 +78,10 @@ func (c *certsCommands) place(role certs.Role, names []string) (wanted []issued)
 	return wanted
 }
 
-func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []issued) error {
+func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []issued, prefixes ...string) error {
 	t := newTable("ROLE", "NAME", "DIRECTORY")
 	for _, w := range wanted {
-		if err := authority.Issue(w.Dir, certs.Request{Role: w.Role, Name: w.Name, Hosts: c.Hosts, Lifetime: c.Lifetime}); err != nil {
+		if err := authority.Issue(w.Dir, certs.Request{Role: w.Role, Name: w.Name, Hosts: c.Hosts, Prefixes: prefixes, Lifetime: c.Lifetime}); err != nil {
 			return err
 		}
 		t.add(w.Role, w.Name, w.Dir)

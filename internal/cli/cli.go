@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -27,19 +28,23 @@ import (
 
 // A program is one run of tenure.
 type program struct {
-	Servers   []string      `placeholder:"ADDR" help:"Where to ask. Any one server that runs is enough (default: those of 'tenure dev')."`
-	Discovery string        `placeholder:"SOURCE" help:"Where to look if none answers: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
-	Certs     string        `placeholder:"DIR" help:"A directory from 'tenure certs', for mutual TLS."`
-	Insecure  bool          `help:"Serve plain text beyond loopback, to anybody."`
-	Timeout   time.Duration `default:"5s" help:"How long to keep trying each request."`
-	JSON      bool          `help:"Print the result as JSON."`
+	Servers     []string      `placeholder:"ADDR" help:"Where to ask. Any one server that runs is enough, and the port is 7400 unless given (default: those of 'tenure dev')."`
+	Discovery   string        `placeholder:"SOURCE" help:"Where to look if none answers: dns:HOST:PORT, srv:NAME, file:PATH or a URL."`
+	Certs       string        `placeholder:"DIR" help:"A directory from 'tenure certs', for mutual TLS."`
+	Insecure    bool          `help:"Serve plain text beyond loopback, to anybody."`
+	Timeout     time.Duration `default:"5s" help:"How long to keep trying each request."`
+	JSON        bool          `help:"Print the result as JSON."`
+	Config      configFile    `placeholder:"FILE" help:"A YAML file of flags and their values. Variables and the command line come before it."`
+	ShowVersion versionFlag   `name:"version" env:"-" help:"Print the version, and do nothing else."`
 
 	Dev          dev             `cmd:"" help:"Run three servers and some sample nodes on this machine."`
 	Serve        serve           `cmd:"" help:"Run a server."`
 	Cluster      clusterCommands `cmd:"" help:"Found, inspect and reshape the cluster of servers."`
+	Health       health          `cmd:"" help:"Say whether the cluster serves, in a word and in the exit code."`
 	Lease        leaseCommands   `cmd:"" help:"See who holds each shard, and move shards."`
 	Node         nodeCommands    `cmd:"" help:"See and drain the database nodes."`
-	Meta         metaCommands    `cmd:"" help:"Read the keys that holders keep under their shards."`
+	Meta         metaCommands    `cmd:"" help:"Read and delete the keys that holders keep under their shards."`
+	Etcd         etcdCommands    `cmd:"" help:"Move from etcd."`
 	Hold         holdCommand     `cmd:"" help:"Keep leases for a database, and promote and demote it with shell commands."`
 	Watchdog     watchdog        `cmd:"" hidden:""`
 	Promoter     promoter        `cmd:"" hidden:""`
@@ -48,7 +53,8 @@ type program struct {
 	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`
 	Vouch        vouchCommand    `cmd:"" help:"Let a stopped server keep its id after its data directory was moved."`
-	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS."`
+	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS, and ban them."`
+	Completion   completion      `cmd:"" help:"Print a script with which a shell completes commands and flags."`
 	Version      version         `cmd:"" help:"Print the version of this program and of its formats."`
 
 	stdin          io.Reader
@@ -81,8 +87,10 @@ func (p *program) run(ctx context.Context, args []string) int {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}),
 		kong.Writers(p.stdout, p.stderr),
 		kong.BindFor(ctx),
+		kong.Bind(p),
 		kong.BindToProvider(p.connect),
 	)
+	kongplete.Complete(parser) // If a shell is asking, this answers it and exits.
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
@@ -107,7 +115,7 @@ func (p *program) run(ctx context.Context, args []string) int {
 
 // cluster says how to reach the servers, as the flags have it.
 func (p *program) cluster() (c client.Cluster, err error) {
-	c.Servers = p.Servers
+	c.Servers = pb.WithPorts(p.Servers)
 	if p.Discovery != "" {
 		if c.Discovery, err = client.ParseSource(p.Discovery); err != nil {
 			return c, err

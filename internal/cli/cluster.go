@@ -22,6 +22,7 @@ type clusterCommands struct {
 	Cancel   clusterCancel   `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
 	History  clusterHistory  `cmd:"" help:"List the latest changes."`
 	Transfer clusterTransfer `cmd:"" help:"Hand leadership to another voter."`
+	Upgrade  clusterUpgrade  `cmd:"" help:"Turn on the version that every server's build now knows. There is no way back."`
 	Publish  clusterPublish  `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 
@@ -39,9 +40,6 @@ func (c *clusterInit) Run(ctx context.Context, p *program) error {
 	if err != nil {
 		return err
 	}
-	if len(c.Addresses)%2 == 0 {
-		p.say("warning: %d voters survive no more failures than %d", len(c.Addresses), len(c.Addresses)-1)
-	}
 	return p.printStatus(status)
 }
 
@@ -49,53 +47,24 @@ type clusterStatus struct{}
 
 func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
-	if err == nil {
-		if !p.JSON {
-			defer p.explainAsides(o.SurveyLive(ctx, status, surveyPatience), asidesBesideALeader)
-		}
-		return p.printStatus(status)
+	if err != nil {
+		return p.explainNoLeader(ctx, o, err)
 	}
-	if r := pb.RefusalOf(err); r != nil && !r.Reason.Transient() {
-		return err
+	if !p.JSON {
+		defer p.explainAsides(o.SurveyLive(ctx, status, surveyPatience), asidesBesideALeader)
 	}
-	found := o.Survey(ctx, surveyPatience)
-	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
-	switch {
-	case slices.ContainsFunc(found, hasAsides):
-		p.explainAsides(found, asidesWithNoLeader)
-		return errors.New("no leader answers, and servers have set their data aside")
-	case !slices.ContainsFunc(found, mayHaveServed):
-		return errors.New("these servers belong to no cluster. Found one with `tenure cluster init`, or give a member's address as --servers")
-	case slices.ContainsFunc(found, hasServed) && slices.ContainsFunc(found, isSpare):
-		p.say("%s", sparesBesideAMember)
-		return errors.New("no leader answers, and some of the servers have no data")
-	}
-	return err
+	return p.printStatus(status)
 }
-
-const sparesBesideAMember = `There is a cluster already, so do not found another. If a spare should be a member, see that its disk is mounted and that its
---data-dir is right, and start it again. If a majority has lost its data, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + `
-on those that have some, and ` + "`tenure restore`" + ` the file that reaches furthest into new directories.
-`
-
-func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration == nil }
-
-// hasServed leaves out a founder that an interrupted init has only reserved.
-func hasServed(f operator.Finding) bool {
-	return f.GetAppliedIndex() > 0 || f.GetConfiguration().GetNumber() > 1
-}
-
-// mayHaveServed includes a server that does not answer, which may have the only copy.
-func mayHaveServed(f operator.Finding) bool { return f.Err != nil || hasServed(f) }
 
 const surveyPatience = time.Second
 
 func (p *program) printStatus(s *pb.StatusResponse) error {
+	defer p.warn(s.Warnings)
 	return p.print(s, statusSummary(s), serverTable(s))
 }
 
 func serverTable(s *pb.StatusResponse) *table {
-	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE")
+	t := newTable("SERVER", "ADDRESS", "ZONE", "ROLE", "STATE", "BUILD")
 	byName := func(a, b *pb.Server) int { return strings.Compare(a.Name, b.Name) }
 	for _, server := range slices.SortedStableFunc(slices.Values(s.Servers), byName) {
 		role := server.Role
@@ -105,7 +74,7 @@ func serverTable(s *pb.StatusResponse) *table {
 		case server.Leaving:
 			role += ",leaving"
 		}
-		t.add(server.Name, server.Address, server.Zone, role, stateOf(s, server))
+		t.add(server.Name, server.Address, server.Zone, role, stateOf(s, server), describeBuild(buildOf(s, server)))
 	}
 	return t
 }
@@ -114,9 +83,13 @@ func statusSummary(s *pb.StatusResponse) string {
 	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
 		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
 		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
+	summary += versionSummary(s) + quotaSummary(s)
 	if saturated := s.Granting.GetSaturated().AsDuration(); saturated >= time.Second {
 		summary += fmt.Sprintf("filling slowly: the leader has been granting as fast as it can for %v, at %s a second\n",
 			saturated.Round(time.Second), count(s.Granting.Rate, "shard"))
+	}
+	if s.Rebalancing.GetOnceRate()+s.Rebalancing.GetAutomaticRate() > 0 {
+		summary += describeRebalancing(s.Rebalancing) + "\n"
 	}
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
@@ -131,7 +104,7 @@ func stateOf(s *pb.StatusResponse, server *pb.Server) string {
 	case i < 0:
 		return ""
 	case !s.Progress[i].Live:
-		return "not heard from"
+		return strings.TrimSuffix("not heard from; "+s.Progress[i].Reason, "; ")
 	case server.Name == s.Leader:
 		return "leader"
 	}
@@ -203,13 +176,14 @@ func (clusterHistory) Run(ctx context.Context, p *program, o *operator.Operator)
 	if err != nil {
 		return err
 	}
-	t := newTable("CHANGE", "ENDED AT", "PHASE", "BY", "VOTERS")
+	t := newTable("CHANGE", "BEGAN", "TOOK", "ENDED AT CONFIG", "PHASE", "BY", "VOTERS")
 	for _, c := range history.Changes {
-		ended := ""
+		var ended, took string
 		if !c.InFlight() {
+			took = brief(c.EndTime.AsTime().Sub(c.BeginTime.AsTime()))
 			ended = fmt.Sprint(c.EndedAt)
 		}
-		t.add(c.Id, ended, words(c.Phase), c.By, describeChange(c))
+		t.add(c.Id, clockTime(c.BeginTime), took, ended, words(c.Phase), c.By, describeChange(c))
 	}
 	return p.print(history, t)
 }

@@ -208,7 +208,7 @@ func welcome(ctx context.Context, p *program, o *operator.Operator, dir string, 
 	if err != nil {
 		return err
 	}
-	leases, err := listLeases(ctx, o, "")
+	leases, err := listLeases(ctx, o, &pb.ListLeasesRequest{})
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
 )
@@ -14,11 +16,14 @@ import (
 const pollEvery = 50 * time.Millisecond
 
 type leaseCommands struct {
-	Get    leaseGet    `cmd:"" help:"Show who holds a shard."`
-	List   leaseList   `cmd:"" help:"List the shards and their holders."`
-	Watch  leaseWatch  `cmd:"" help:"List the holders, and then every change as it happens."`
-	Move   leaseMove   `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
-	Revoke leaseRevoke `cmd:"" help:"Take a shard from a holder that will not yield: renew its lease no more, and wait the ttl out."`
+	Get       leaseGet       `cmd:"" help:"Show who holds a shard, its candidates, and why it is unled if it is."`
+	List      leaseList      `cmd:"" help:"List the shards and their holders."`
+	Failovers leaseFailovers `cmd:"" help:"List the latest failovers, and how long each took."`
+	Watch     leaseWatch     `cmd:"" help:"List the holders, and then every change as it happens."`
+	Move      leaseMove      `cmd:"" help:"Ask a shard's holder to hand it to another candidate."`
+	Revoke    leaseRevoke    `cmd:"" help:"Take a shard from a holder that will not yield: renew its lease no more, and wait the ttl out."`
+	Retire    leaseRetire    `cmd:"" help:"Delete shards that are no longer wanted, with their candidacies and all of their metadata."`
+	Rebalance leaseRebalance `cmd:"" help:"Move shards to the candidates with the highest priority, and even out the load."`
 }
 
 type leaseGet struct {
@@ -26,30 +31,86 @@ type leaseGet struct {
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: true})
 	if err != nil {
 		return err
 	}
-	return p.print(lease, leaseTable(lease))
+	parts := []any{leaseTable(lease)}
+	if lease.Trouble != "" {
+		parts = append(parts, "", describeTrouble(lease))
+	}
+	if len(lease.Candidates) > 0 {
+		parts = append(parts, "", candidateTable(lease))
+	}
+	return p.print(lease, parts...)
+}
+
+func describeTrouble(l *pb.Lease) string {
+	if l.VacantFor == nil {
+		return l.Trouble
+	}
+	return fmt.Sprintf("vacant for %s: %s", brief(l.VacantFor.AsDuration()), l.Trouble)
+}
+
+func candidateTable(l *pb.Lease) *table {
+	t := newTable("CANDIDATE", "STATE", "PRIORITY", "ZONE")
+	for _, c := range l.Candidates {
+		t.add(c.Node, words(c.State), c.Priority, c.Zone)
+	}
+	return t
 }
 
 type prefixFlag struct {
 	Prefix string `help:"Only the names that begin with this."`
 }
 
-type leaseList struct{ prefixFlag }
+type leaseList struct {
+	prefixFlag
+	// TENURE_NODE is the name of a node under hold, and would be set on every database machine.
+	Node  string `env:"-" help:"Only the leases that this node holds."`
+	Unled bool   `help:"Only the shards that are vacant or revoked, each with the reason."`
+}
 
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	leases, err := listLeases(ctx, o, c.Prefix)
+	leases, err := listLeases(ctx, o, &pb.ListLeasesRequest{Prefix: c.Prefix, Node: c.Node, Unled: c.Unled})
 	if err != nil {
 		return err
 	}
-	return p.print(&pb.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
+	if !c.Unled {
+		return p.print(&pb.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
+	}
+	if len(leases) > maxExplained {
+		p.say("only the first %d are explained; narrow the list with --prefix", maxExplained)
+	}
+	if err := explainEach(ctx, o, leases[:min(len(leases), maxExplained)]); err != nil {
+		return err
+	}
+	t := newTable("SHARD", "WHY")
+	for _, l := range leases {
+		t.add(l.Shard, describeTrouble(l))
+	}
+	return p.print(&pb.ListLeasesResponse{Leases: leases}, t)
 }
 
-func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*pb.Lease, error) {
+// Each explanation is a call, and a leader with more unled shards than this has better things to do.
+const maxExplained = 1000
+
+func explainEach(ctx context.Context, o *operator.Operator, leases []*pb.Lease) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(16)
+	for i, l := range leases {
+		calls.Go(func() (err error) {
+			leases[i], err = o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: l.Shard, Explain: true})
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func listLeases(ctx context.Context, o *operator.Operator, request *pb.ListLeasesRequest) ([]*pb.Lease, error) {
 	return allPages((*pb.ListLeasesResponse).GetLeases, func(after string) (*pb.ListLeasesResponse, error) {
-		return o.Leases.List(ctx, &pb.ListLeasesRequest{Prefix: prefix, After: after})
+		request.After = after
+		return o.Leases.List(ctx, request)
 	})
 }
 

@@ -9,8 +9,16 @@ import (
 )
 
 type metaCommands struct {
-	Get  metaGet  `cmd:"" help:"Write a key's value, exactly as it is stored."`
-	List metaList `cmd:"" help:"List a shard's keys."`
+	Get    metaGet    `cmd:"" help:"Write a key's value, exactly as it is stored."`
+	List   metaList   `cmd:"" help:"List a shard's keys."`
+	Shards metaShards `cmd:"" help:"List the shards that have metadata, even those that no node stands for any more."`
+	Delete metaDelete `cmd:"" help:"Delete keys of a shard to make room, whoever holds it."`
+}
+
+// hasKeys reports whether any key of the shard begins with prefix.
+func hasKeys(ctx context.Context, o *operator.Operator, shard, prefix string) (bool, error) {
+	page, err := o.Meta.List(ctx, &pb.ListMetaRequest{Shard: shard, Prefix: prefix, Limit: 1})
+	return len(page.GetItems()) > 0, err
 }
 
 type metaGet struct {
@@ -26,8 +34,7 @@ func (c *metaGet) Run(ctx context.Context, p *program, o *operator.Operator) err
 	if p.JSON {
 		return p.print(item)
 	}
-	_, err = p.stdout.Write(item.Value)
-	return err
+	return p.printValue(item.Value)
 }
 
 type metaList struct {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,11 +12,15 @@ import (
 )
 
 type nodeCommands struct {
-	List  nodeList  `cmd:"" help:"List the database nodes."`
-	Drain nodeDrain `cmd:"" help:"Move every shard off a node, and grant it no more."`
+	List   nodeList   `cmd:"" help:"List the database nodes."`
+	Drain  nodeDrain  `cmd:"" help:"Move every shard off a node, and grant it no more."`
+	Forget nodeForget `cmd:"" help:"Delete a dead node and its candidacies, once its leases have run out."`
 }
 
-type nodeList struct{ prefixFlag }
+type nodeList struct {
+	prefixFlag
+	Silent bool `help:"Only those that are not live."`
+}
 
 func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) error {
 	nodes, err := allPages((*pb.ListNodesResponse).GetNodes, func(after string) (*pb.ListNodesResponse, error) {
@@ -23,6 +28,9 @@ func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) er
 	})
 	if err != nil {
 		return err
+	}
+	if c.Silent {
+		nodes = slices.DeleteFunc(nodes, (*pb.ListNodesResponse_Node).GetLive)
 	}
 	t := newTable("NODE", "STATE", "LEASES", "CANDIDACIES", "INCARNATION", "ZONE", "ADDRESS")
 	for _, n := range nodes {
@@ -91,15 +99,13 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 }
 
 func (c *nodeDrain) explainStranded(ctx context.Context, o *operator.Operator) error {
-	leases, err := listLeases(ctx, o, "")
+	leases, err := listLeases(ctx, o, &pb.ListLeasesRequest{Node: c.Node})
 	if err != nil {
 		return err
 	}
 	var stranded []string
 	for _, l := range leases {
-		if l.Holder == c.Node {
-			stranded = append(stranded, l.Shard)
-		}
+		stranded = append(stranded, l.Shard)
 	}
 	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it",
 		c.Node, count(len(stranded), "stranded shard"), strings.Join(stranded, " "))

@@ -22,7 +22,7 @@ type clusterReshape struct {
 }
 
 func (c *clusterReshape) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	begun, err := o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: c.Voters, DryRun: c.DryRun, IfConfig: c.IfConfig})
+	begun, err := o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: pb.WithPorts(c.Voters), DryRun: c.DryRun, IfConfig: c.IfConfig})
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ type clusterReplace struct {
 }
 
 func (c *clusterReplace) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	return c.amend(ctx, p, o, operator.Edit{Remove: []string{c.Old}, Add: []string{c.Address}})
+	return c.amend(ctx, p, o, operator.Edit{Remove: []string{c.Old}, Add: []string{pb.WithPort(c.Address)}})
 }
 
 type clusterAdd struct {
@@ -45,7 +45,7 @@ type clusterAdd struct {
 }
 
 func (c *clusterAdd) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	return c.amend(ctx, p, o, operator.Edit{Add: c.Addresses})
+	return c.amend(ctx, p, o, operator.Edit{Add: pb.WithPorts(c.Addresses)})
 }
 
 type clusterRemove struct {
@@ -67,9 +67,7 @@ func (f *reshapeFlags) amend(ctx context.Context, p *program, o *operator.Operat
 
 // follow takes a reshape from the leader's first answer to its end.
 func (f *reshapeFlags) follow(ctx context.Context, p *program, o *operator.Operator, r *pb.ReshapeResponse) (err error) {
-	for _, warning := range r.Warnings {
-		p.say("warning: %s", warning)
-	}
+	p.warn(r.Warnings)
 	switch {
 	case !r.Change.InFlight():
 		return p.print(r, "the voters already are "+names(r.Change.GetTo()))

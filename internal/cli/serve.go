@@ -25,19 +25,29 @@ type serve struct {
 	Advertise     string `placeholder:"ADDR" help:"How others reach --listen, if not as it is."`
 	RaftAdvertise string `placeholder:"ADDR" help:"How others reach --raft-listen."`
 	HTTPAdvertise string `placeholder:"ADDR" help:"How others reach --http-listen."`
+	EtcdListen    string `placeholder:"ADDR" help:"Serve the part of etcd's API that coordination uses, as gRPC and JSON (default: do not)."`
+	EtcdAdvertise string `placeholder:"ADDR" help:"How others reach --etcd-listen, for etcd's member list."`
 
 	Restart         string        `enum:"majority,strict" default:"majority" help:"After a restart, 'majority' takes part once a bare majority has nothing against this disk. 'strict' waits until it is confirmed."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
-	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
-	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
+	SnapshotRate    size          `placeholder:"SIZE" help:"The most of a snapshot to send each second, as in 100MiB."`
+	LogLimit        size          `placeholder:"SIZE" help:"The most log to keep for a server that is catching up."`
+	Quota           size          `placeholder:"SIZE" help:"Refuse puts once the state is this large (default: an eighth of the disk). The least of the voters' counts."`
+	ForgetAfter     time.Duration `placeholder:"DURATION" help:"How long to keep a dead node, with its candidacies and its drain (default: 24h)."`
 
 	LogFormat string     `enum:"text,json" default:"text" help:"One of ${enum}."`
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn and error."`
 }
 
 func (c *serve) Validate() error {
-	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
-		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
+	if c.ElectionTimeout < 0 {
+		return errors.New("--election-timeout cannot be negative")
+	}
+	if _, _, err := net.SplitHostPort(c.EtcdAdvertise); c.EtcdAdvertise != "" && (err != nil || c.EtcdListen == "") {
+		return errors.New("--etcd-advertise takes HOST:PORT, and needs --etcd-listen")
+	}
+	if c.ForgetAfter < 0 {
+		return errors.New("--forget-after cannot be negative")
 	}
 	return nil
 }
@@ -46,12 +56,14 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 	if refusal := pb.ValidName("server", c.Name); refusal != nil {
 		return refusal
 	}
+	c.Listen = pb.WithPort(c.Listen)
 	options := server.Options{
 		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
-		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
-		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout,
-		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
+		Advertise: pb.WithPort(c.Advertise), RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
+		EtcdListen: c.EtcdListen, EtcdAdvertise: c.EtcdAdvertise,
+		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout, ForgetAfter: c.ForgetAfter,
+		SnapshotRate: int64(c.SnapshotRate), LogLimit: int64(c.LogLimit), Quota: int64(c.Quota),
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}
 	if options.Certs, err = c.security(p, options.Log); err != nil {
@@ -80,7 +92,7 @@ func (c *serve) security(p *program, log *slog.Logger) (*certs.Store, error) {
 	case p.Insecure:
 		return nil, nil
 	case p.Certs == "":
-		return nil, onlyLoopback(c.Listen, c.RaftListen, c.HTTPListen)
+		return nil, onlyLoopback(c.Listen, c.RaftListen, c.HTTPListen, c.EtcdListen)
 	}
 	store, err := certs.Load(p.Certs)
 	if err != nil {
@@ -103,7 +115,10 @@ func onlyLoopback(addresses ...string) error {
 		if err != nil {
 			return fmt.Errorf("%w; give HOST:PORT", err)
 		}
-		ips, _ := net.LookupIP(host)
+		ips, err := net.LookupIP(host)
+		if err != nil && host != "" {
+			return fmt.Errorf("%w; give HOST:PORT, or a host alone", err)
+		}
 		if len(ips) == 0 || slices.ContainsFunc(ips, func(ip net.IP) bool { return !ip.IsLoopback() }) {
 			return fmt.Errorf("%s is not a loopback address, and in plain text whoever reaches it could take any lease; "+
 				"give --certs (see `tenure certs`), or --insecure", address)

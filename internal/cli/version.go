@@ -3,18 +3,27 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
-	"tenure/internal/core/wire"
+	"github.com/alecthomas/kong"
+
+	"tenure/internal/server"
 )
 
 type version struct{}
 
-func (version) Run(p *program) error {
-	release := "(unknown)"
-	if build, ok := debug.ReadBuildInfo(); ok {
-		release = build.Main.Version
+// A versionFlag is the version command, as a flag of any other.
+type versionFlag bool
+
+func (versionFlag) BeforeReset(parser *kong.Kong, p *program) error {
+	if err := (version{}).Run(p); err != nil {
+		return err
 	}
-	return p.print(map[string]any{"version": release, "format": wire.Version, "go": runtime.Version()},
-		fmt.Sprintf("tenure %s, format %d, %s", release, wire.Version, runtime.Version()))
+	parser.Exit(0)
+	return nil
+}
+
+func (version) Run(p *program) error {
+	b := server.Build()
+	return p.print(map[string]any{"version": b.Release, "oldest": b.Oldest, "newest": b.Newest, "go": runtime.Version()},
+		fmt.Sprintf("tenure %s, for clusters of %s, %s", b.Release, b.Versions(), runtime.Version()))
 }

@@ -32,6 +32,10 @@ func (s clusterService) Status(ctx context.Context, r *pb.StatusRequest) (*pb.St
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Status{Status: r}}, (*pb.Answer).GetStatus)
 }
 
+func (s clusterService) Overview(ctx context.Context, r *pb.OverviewRequest) (*pb.Overview, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Overview{Overview: r}}, (*pb.Answer).GetOverview)
+}
+
 func (s clusterService) History(ctx context.Context, r *pb.HistoryRequest) (*pb.HistoryResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_History{History: r}}, (*pb.Answer).GetHistory)
 }
@@ -42,6 +46,10 @@ func (s clusterService) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.Ca
 
 func (s clusterService) Transfer(ctx context.Context, r *pb.TransferRequest) (*pb.TransferResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Transfer{Transfer: r}}, (*pb.Answer).GetTransfer)
+}
+
+func (s clusterService) Upgrade(ctx context.Context, r *pb.UpgradeRequest) (*pb.UpgradeResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Upgrade{Upgrade: r}}, (*pb.Answer).GetUpgrade)
 }
 
 func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.ReshapeResponse, error) {
@@ -65,7 +73,7 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 	for i, address := range r.Voters {
 		looking.Go(func() {
 			sightings[i] = s.sight(ctx, address)
-			unfit[i] = s.vet(ctx, sightings[i], &pb.Configuration{Servers: cluster.Servers})
+			unfit[i] = cmp.Or(s.vet(ctx, sightings[i], &pb.Configuration{Servers: cluster.Servers}), vetQuota(sightings[i], cluster))
 		})
 	}
 	looking.Wait()
@@ -88,9 +96,6 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	if found == nil {
 		return nil
 	}
-	if own := s.description().Version; seen.Found.Version != own {
-		return pb.Refuse(pb.Reason_INVALID, "%s runs format %s of Tenure and this cluster format %s, which cannot be mixed", seen.Address, seen.Found.Version, own)
-	}
 	member := config.Server(found.Id)
 	recorded := cmp.Or(member, found.ReachedAt(seen.Address)).Address
 	switch {
@@ -101,6 +106,16 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 			found.Name, seen.Address, recorded)
 	}
 	return pb.Refuse(pb.Reason_INVALID, "%s answers at %s, but not at %s, where it would send nodes; correct its --advertise", found.Name, seen.Address, recorded)
+}
+
+// vetQuota refuses a newcomer for which the state is already too large. It would fill its disk, or stop every put. One
+// that is as large as the rest will do, since a server must be replaceable while the cluster is full.
+func vetQuota(seen membership.Sighting, cluster *pb.StatusResponse) error {
+	quota, used := seen.Found.GetSpace().GetQuota(), cluster.Quota.GetUsed().GetBytes()
+	if seen.Found.GetSpace() == nil || seen.Found.Stage != pb.Description_SPARE || quota >= min(used, cluster.Quota.GetBytes()) {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_INVALID, "%s has a quota of %s, and the state takes %s; give it a larger disk, or a higher --quota", seen.Address, bytesOf(quota), bytesOf(used))
 }
 
 // sight asks whatever is at an address to describe itself.

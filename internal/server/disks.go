@@ -9,10 +9,10 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	keptLogBytes = 256 << 20             // A server that is away for half a minute needs no snapshot.
 	fetchBytes   = 2 << 20               // Read from the log at a time, for a follower that is behind.
 	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
 	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
 	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
+	scanWorkers  = 2                     // A list is mostly work for a core, and must leave some for the loop.
 )
 
 // startQueue starts workers, which each take all that is waiting and finish the queue before they stop.
@@ -56,6 +56,7 @@ func startQueue[T any](h *host, workers int, doing string, work func([]T) error)
 
 func (h *host) startWorkers() {
 	h.identities = startQueue(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
+	h.workers.Go(func() { h.every(timing.Gossip, "measure the disk", h.measure) })
 	if h.store == nil {
 		return
 	}
@@ -63,7 +64,9 @@ func (h *host) startWorkers() {
 	h.appends = startQueue(h, 1, "write the log", h.writeLog)
 	h.updates = startQueue(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
 	h.queries = startQueue(h, queryWorkers, "read the state", h.query)
+	h.scans = startQueue(h, scanWorkers, "list the state", h.query)
 	h.workers.Go(h.tidy)
+	h.workers.Go(h.reclaim)
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.
@@ -92,7 +95,7 @@ func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 }
 
 func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written int, err error) {
-	var answers [][]*pb.Answer
+	var answers []state.Stored
 	err = h.store.Update(func(w state.Writer) error {
 		for began := time.Now(); len(answers) < len(updates) && time.Since(began) < reportEvery; {
 			a, err := storer.Store(w, updates[len(answers)])
@@ -124,7 +127,7 @@ func (h *host) query(queries []replica.Query) error {
 	for len(queries) > 0 {
 		var answers []*pb.Answer
 		for size, began := 0, time.Now(); len(answers) < len(queries) && size < reportBytes && time.Since(began) < reportEvery; {
-			answer, err := state.Query(h.store, queries[len(answers)].Call)
+			answer, err := h.read(queries[len(answers)].Call)
 			if err != nil {
 				return err
 			}
@@ -142,6 +145,15 @@ func (h *host) query(queries []replica.Query) error {
 	return nil
 }
 
+func (h *host) read(call *pb.Call) (*pb.Answer, error) {
+	if !call.Kind().Is(pb.NeedsView) {
+		return state.Query(h.store, call)
+	}
+	view := h.store.View()
+	defer view.Close()
+	return state.Query(view, call)
+}
+
 func (h *host) fetch(from uint64) {
 	entries, err := h.log.Read(from, fetchBytes)
 	if err != nil && !errors.Is(err, raftlog.ErrTrimmed) {
@@ -149,29 +161,6 @@ func (h *host) fetch(from uint64) {
 		return
 	}
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Fetched(from, entries) })
-}
-
-// tidy trims the log, and deletes data that was set aside once this server votes in a cluster that holds it.
-func (h *host) tidy() {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-h.ctx.Done():
-			return
-		}
-		status, limit := h.status.Load(), cmp.Or(h.LogLimit, DefaultLogLimit)
-		base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: status.Needed, Keep: min(keptLogBytes, limit), Limit: limit})
-		if d := status.Description; err == nil && d.Server.Role == pb.Voter && !d.Configuration.Joint {
-			err = h.dir.DropAsides()
-		}
-		if err != nil {
-			h.fail("tidy the directory", err)
-			return
-		}
-		h.post(func(r *replica.Replica, _ mono.Instant) { r.Trimmed(base) })
-	}
 }
 
 // A download is a snapshot on its way.

@@ -55,6 +55,7 @@ type host struct {
 	appends    *mailbox.Box[replica.Append]
 	updates    *mailbox.Box[*state.Update]
 	queries    *mailbox.Box[replica.Query]
+	scans      *mailbox.Box[replica.Query]
 	identities *mailbox.Box[*wire.Identity]
 	download   *download
 
@@ -91,9 +92,10 @@ func (s *server) nextHost() (*host, error) {
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
-		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger, LogCache: s.LogCache,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
+		Self: s.self, EtcdAddress: s.etcdAddress, Build: Build(), ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger, LogCache: s.LogCache,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(), ForgetAfter: s.ForgetAfter,
 	}, image)
+	h.replica.Measured(s.space.Load())
 	h.publish()
 	s.host.Store(h)
 	return h, nil
@@ -221,7 +223,7 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	more = h.inbox.drain(h.shardsChanged, func(class pb.Class, arrivals []arrival) {
+	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []arrival) {
 		waited := now.Sub(arrivals[0].Arrived)
 		h.metrics.TookIn(class, waited)
 		lag = max(lag, waited)
@@ -241,6 +243,7 @@ func (h *host) takeIn() (more bool) {
 func (h *host) tick(stoppingSince mono.Instant) {
 	now := h.now()
 	h.replica.Downloading(h.download.progress())
+	h.replica.Measured(h.space.Load())
 	h.links.TakePulses(h.replica.Pulsed)
 	h.replica.Tick(now)
 	h.sessions.credit.Store(h.replica.Credit())
@@ -286,20 +289,30 @@ func (h *host) carryOut(out replica.Effects) {
 		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
 	}
 	for _, send := range out.Sends {
+		if send.Lane == wire.Bulk && len(send.Envelope.Replies) > 0 {
+			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane))
+		}
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
 	h.appends.Put(out.Appends...)
 	h.updates.Put(out.Updates...)
 	h.shardsChanged += out.ShardsChanged()
 	h.queries.Put(out.Queries...)
+	h.scans.Put(out.Scans...)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
+	}
+	if out.Count {
+		h.workers.Go(h.count)
 	}
 	if out.Identity != nil {
 		h.identities.Put(out.Identity)
 	}
 	if out.Snapshot != nil && h.ending == nil {
 		h.order(out.Snapshot)
+	}
+	if out.Halt != nil {
+		h.ending = &ending{fault: out.Halt}
 	}
 	if out.End != nil {
 		h.ending = &ending{End: out.End} // It outranks any other.
@@ -314,6 +327,9 @@ func (h *host) carryOut(out replica.Effects) {
 func (h *host) publish() {
 	status := h.replica.Status()
 	h.status.Store(&status)
+	if h.store != nil { // A server that has set its data aside keeps the bans that it knew.
+		h.enforce(status.Bans)
+	}
 	h.sessions.show(status.View)
 	h.publishedAt = h.now()
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -22,56 +20,115 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/server/callers"
 )
-
-// Half of reservedFiles. HTTP is for scripts and people; a fleet uses sessions.
-const maxHTTPConnections = reservedFiles / 2
 
 func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	mux := http.NewServeMux()
 	for _, service := range s.services() {
 		noun := strings.TrimSuffix(strings.TrimPrefix(service.desc.ServiceName, "tenure.v1."), "Service")
 		for _, method := range service.desc.Methods {
-			mux.Handle("POST "+strings.ToLower("/v1/"+noun+"/"+method.MethodName), s.jsonCall(service.impl, method))
+			mux.Handle("POST "+strings.ToLower("/v1/"+noun+"/"+method.MethodName), s.jsonCall(service.impl, method, methodRights["/"+service.desc.ServiceName+"/"+method.MethodName]))
 		}
 	}
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeRefusal(w, r, pb.Refuse(pb.Reason_NOT_FOUND, "there is no call %s %q; calls are POST /v1/NOUN/VERB", r.Method, r.URL.Path))
 	})
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if d := s.description(); !s.ready() {
-			http.Error(w, fmt.Sprintf("not ready: stage %v, leader %q", d.Stage, d.Leader), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
 	s.handleObservers(mux)
 	h := &http.Server{
 		// A browser that has a certificate for the status page would show it for any other site's form too.
-		Handler:  http.NewCrossOriginProtection().Handler(mux),
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: 16 << 10,
+		Handler:  metered(costOf, http.NewCrossOriginProtection().Handler(s.withProbes(mux))),
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
-	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	listener = s.callers.Listen(listener)
 	if s.Certs != nil {
-		listener = tls.NewListener(listener, s.Certs.ServerConfig())
+		listener = tls.NewListener(listener, s.Certs.ProbeConfig())
 	}
 	go h.Serve(listener)
 	return func() { h.Close() }
 }
 
-// jsonCall serves a gRPC method as JSON. It goes through the same handler, so the two cannot differ.
-func (s *server) jsonCall(impl any, method grpc.MethodDesc) http.HandlerFunc {
+// costOf takes only calls to be cheap: the rest are pages, or probes that come seldom.
+func costOf(r *http.Request) time.Duration {
+	if strings.HasPrefix(r.URL.Path, "/v1/") {
+		return backpressure.RequestCost
+	}
+	return backpressure.PageCost
+}
+
+// metered charges each request to its caller.
+func metered(cost func(*http.Request) time.Duration, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		decode := func(request any) error {
-			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes))
-			if err == nil && len(body) > 0 {
-				err = protojson.Unmarshal(body, request.(proto.Message))
-			}
-			return err
+		conn := callers.At(localAddress(r))
+		conn.Greet(certs.Proven(r.TLS))
+		if conn.Pay(cost(r)) == nil {
+			next.ServeHTTP(holdingWriter{w, conn}, r)
 		}
-		response, err := method.Handler(impl, callContext(r), decode, nil)
+	}
+}
+
+func localAddress(r *http.Request) net.Addr {
+	return r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+}
+
+// A holdingWriter tells the ledger of an answer until the kernel has taken it.
+type holdingWriter struct {
+	http.ResponseWriter
+	conn *callers.Conn
+}
+
+func (w holdingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w holdingWriter) Write(b []byte) (int, error) {
+	w.conn.Hold(len(b))
+	defer w.conn.Hold(-len(b))
+	return w.ResponseWriter.Write(b)
+}
+
+// A holdingReader tells the ledger of a body as it comes.
+type holdingReader struct {
+	io.Reader
+	conn *callers.Conn
+	held int
+}
+
+func (r *holdingReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	r.held += n
+	r.conn.Hold(n)
+	return n, err
+}
+
+// readBody holds the text in the ledger until it is released, which it must be even after an error.
+func readBody(conn *callers.Conn, body io.Reader) (text []byte, release func(), err error) {
+	holding := &holdingReader{Reader: body, conn: conn}
+	text, err = io.ReadAll(holding)
+	return text, func() { conn.Hold(-holding.held) }, err
+}
+
+func readJSON(conn *callers.Conn, body io.Reader, into proto.Message) error {
+	text, release, err := readBody(conn, body)
+	defer release()
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	return conn.InTurn(func() error { return decodeJSON(conn, text, into, protojson.UnmarshalOptions{}) })
+}
+
+// jsonCall serves a gRPC method as JSON. It goes through the same handler, so the two cannot differ.
+func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := callContext(r)
+		decode := func(request any) error {
+			if err := s.requireRight(ctx, right); err != nil {
+				return err
+			}
+			return readJSON(connOf(ctx), http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes), request.(proto.Message))
+		}
+		response, err := method.Handler(impl, ctx, decode, nil)
 		switch refusal := pb.RefusalOf(err); {
 		case refusal != nil:
 			s.writeRefusal(w, r, refusal)
@@ -85,17 +142,20 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc) http.HandlerFunc {
 
 // callContext says of an HTTP request what gRPC would say of a call.
 func callContext(r *http.Request) context.Context {
-	p, ctx := &grpcpeer.Peer{}, r.Context()
+	p, ctx := &grpcpeer.Peer{LocalAddr: localAddress(r)}, r.Context()
 	if address, err := net.ResolveTCPAddr("tcp", r.RemoteAddr); err == nil {
 		p.Addr = address
 	}
 	if r.TLS != nil {
 		p.AuthInfo = credentials.TLSInfo{State: *r.TLS}
 	}
-	if cluster := r.Header.Get(pb.ClusterHeader); cluster != "" {
-		ctx = metadata.NewIncomingContext(ctx, metadata.Pairs(pb.ClusterHeader, cluster))
+	headers := metadata.MD{}
+	for _, name := range []string{pb.ClusterHeader, pb.VersionHeader} {
+		if value := r.Header.Get(name); value != "" {
+			headers.Set(name, value)
+		}
 	}
-	return grpcpeer.NewContext(ctx, p)
+	return grpcpeer.NewContext(metadata.NewIncomingContext(ctx, headers), p)
 }
 
 func (s *server) writeRefusal(w http.ResponseWriter, r *http.Request, refusal *pb.Refusal) {

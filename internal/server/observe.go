@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/pprof"
 
@@ -10,14 +11,37 @@ import (
 	"tenure/internal/server/statuspage"
 )
 
+// withProbes serves the probes to anybody, and the rest only to those who have a certificate. Whoever has none
+// is refused before its body is read, and keeps no connection.
+func (s *server) withProbes(rest http.Handler) http.HandlerFunc {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", s.answerReadiness)
+	mux.Handle("/", s.guard(certs.Caller.MayRead, rest))
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS != nil && len(r.TLS.PeerCertificates) == 0 {
+			w.Header().Set("Connection", "close")
+		}
+		mux.ServeHTTP(w, r)
+	}
+}
+
+func (s *server) answerReadiness(w http.ResponseWriter, _ *http.Request) {
+	if d := s.description(); !s.ready() {
+		http.Error(w, fmt.Sprintf("not ready: stage %v, knows a leader: %v", d.Stage, d.Leader != ""), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
 // handleObservers adds what shows the server to people: metrics, profiles and the status page.
 func (s *server) handleObservers(mux *http.ServeMux) {
 	page := statuspage.Options{Leader: s.otherLeader, Local: mux}
 	if s.Certs != nil {
 		page.TLS = s.Certs.ClientConfig()
 	}
-	mux.Handle("/", s.guard(certs.Caller.MayRead, statuspage.Handler(page)))
-	mux.Handle("GET /metrics", s.guard(certs.Caller.MayRead, s.metrics.Handler()))
+	mux.Handle("/", statuspage.Handler(page))
+	mux.Handle("GET /metrics", s.metrics.Handler())
 	// Those that take time extend the write timeout by themselves.
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+name, s.guard(certs.Caller.MayOperate, profile))
@@ -44,9 +68,10 @@ func (s *server) otherLeader() string {
 }
 
 func (s *server) reading() metrics.Reading {
-	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count()}
+	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count(), Callers: s.callers.Totals()}
 	if s.Certs != nil {
 		r.Expires = s.Certs.Owner().Expires
+		r.AuthorityExpires = s.Certs.AuthorityExpires()
 	}
 	return r
 }

@@ -17,17 +17,20 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/logqueue"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/sessions"
 	"tenure/internal/server/transport"
@@ -43,15 +46,21 @@ type Options struct {
 	// Raft listens on the port after Listen's, and HTTP on the one after that.
 	Listen, RaftListen, HTTPListen          string
 	Advertise, RaftAdvertise, HTTPAdvertise string
+	// Where to serve etcd's API. It is not served if this is empty.
+	EtcdListen, EtcdAdvertise string
 	// Nil for plain text.
 	Certs *certs.Store
 
 	StrictRestart   bool
 	ElectionTimeout time.Duration
+	// How long a dead node is kept.
+	ForgetAfter time.Duration
 	// The most bytes a second at which to download a snapshot.
 	SnapshotRate int64
 	// The most bytes of log to keep for a server that is catching up.
 	LogLimit int64
+	// The size of state at which this server would have puts refused.
+	Quota int64
 	// How many bytes of the log stay in memory for followers.
 	LogCache int
 	Log      *slog.Logger
@@ -69,25 +78,30 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-const (
-	DefaultSnapshotRate = 500 << 20
-	DefaultLogLimit     = 2 << 30 // Five minutes of Harrowgate's writes.
-)
+const DefaultSnapshotRate = 500 << 20
 
 type server struct {
 	Options
-	self    *pb.Server
-	started time.Time
-	disk    disk.Disk
-	dir     *datadir.Dir
-	links   *transport.Links
-	metrics *metrics.Metrics
+	self        *pb.Server
+	etcdAddress string
+	started     time.Time
+	disk        disk.Disk
+	dir         *datadir.Dir
+	links       *transport.Links
+	metrics     *metrics.Metrics
 
-	host     atomic.Pointer[host] // The newest, which may have ended.
-	status   atomic.Pointer[replica.Status]
-	inbox    inbox
-	sessions sessionTable
-	poller   *sessions.Poller
+	budget    disk.Budget
+	space     atomic.Pointer[pb.Space]
+	ballasted bool
+
+	host      atomic.Pointer[host] // The newest, which may have ended.
+	status    atomic.Pointer[replica.Status]
+	callers   *callers.Ledger
+	bans      atomic.Pointer[bans.List] // Nil until there has been a state.
+	heardBans atomic.Pointer[bans.List] // From a member, while this server is none and forwards etcd's calls.
+	inbox     inbox
+	sessions  sessionTable
+	poller    *sessions.Poller
 }
 
 // Run serves until ctx ends, and then hands over and stops. It returns early only if the server cannot
@@ -98,14 +112,17 @@ func Run(ctx context.Context, opts Options) error {
 	opts.Log = log
 	s, err := open(opts)
 	if err != nil {
-		return err
+		return disk.Explain(err)
 	}
-	return errors.Join(s.serve(ctx), s.dir.Close())
+	return disk.Explain(errors.Join(s.serve(ctx), s.dir.Close()))
 }
 
 // open checks the options, and claims the data directory.
 func open(opts Options) (s *server, err error) {
 	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
+		return nil, errors.New(refusal.Message)
+	}
+	if refusal := pb.ValidLine("zone", opts.Zone); refusal != nil {
 		return nil, errors.New(refusal.Message)
 	}
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {
@@ -116,10 +133,14 @@ func open(opts Options) (s *server, err error) {
 		s.disk = disk.Real(s.Log)
 	}
 	s.disk.Log = s.Log
+	s.callers = callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: maxConnections(), Bytes: maxHeldBytes, Log: s.Log})
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
-	s.dir, err = datadir.Open(s.disk, opts.DataDir)
-	return s, err
+	s.planSpace()
+	if s.dir, err = datadir.Open(s.disk, opts.DataDir); err != nil {
+		return nil, err
+	}
+	return s, s.measure()
 }
 
 func (s *server) serve(ctx context.Context) error {
@@ -144,6 +165,7 @@ func (s *server) serve(ctx context.Context) error {
 	defer poller.Close()
 	defer s.startGRPC(ports.grpc, poller)()
 	defer s.startHTTP(ports.http)()
+	defer s.startEtcd(ports.etcd)()
 	s.Log.Info("serving", "name", s.Name, "address", ports.grpc.Addr().String(), "stage", s.description().Stage.String())
 	for {
 		if err := s.settle(h.run(ctx)); err != nil || ctx.Err() != nil {
@@ -162,7 +184,7 @@ func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 		dial = s.Network.Dial
 	}
 	return transport.Start(transport.Options{
-		Listener: listener, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
+		Listener: listener, Callers: s.callers, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
 		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
 		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },
@@ -186,13 +208,13 @@ func (s *server) description() *pb.Description {
 	return &pb.Description{
 		Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term,
 		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download,
-		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Version: strconv.Itoa(wire.Version),
+		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Build: d.Build, Space: d.Space,
 	}
 }
 
-type ports struct{ grpc, raft, http net.Listener }
+type ports struct{ grpc, raft, http, etcd net.Listener }
 
-// listen opens the three ports, and works out what to call them.
+// listen opens the ports, and works out what to call them.
 func (s *server) listen() (p ports, err error) {
 	s.self = &pb.Server{Name: s.Name, Zone: s.Zone}
 	for offset, port := range []struct {
@@ -211,6 +233,14 @@ func (s *server) listen() (p ports, err error) {
 		}
 		*port.address = cmp.Or(port.advertise, s.advertised(listen))
 	}
+	if s.EtcdListen == "" {
+		return p, nil
+	}
+	if p.etcd, err = s.listenAt(s.EtcdListen); err != nil {
+		p.close()
+		return p, fmt.Errorf("listen for etcd's API: %w; stop what is there, or choose another address", err)
+	}
+	s.etcdAddress = cmp.Or(s.EtcdAdvertise, s.advertised(s.EtcdListen))
 	return p, nil
 }
 
@@ -233,6 +263,9 @@ func (s *server) advertised(listen string) string {
 	return net.JoinHostPort(host, port)
 }
 
+// HTTPAddress is where a server that listens at the address serves HTTP, unless it is told otherwise.
+func HTTPAddress(listen string) string { return addToPort(listen, 2) }
+
 func addToPort(address string, offset int) string {
 	host, port, _ := net.SplitHostPort(address)
 	number, err := strconv.Atoi(port)
@@ -243,7 +276,7 @@ func addToPort(address string, offset int) string {
 }
 
 func (p ports) close() {
-	for _, listener := range []net.Listener{p.grpc, p.raft, p.http} {
+	for _, listener := range []net.Listener{p.grpc, p.raft, p.http, p.etcd} {
 		if listener != nil {
 			listener.Close()
 		}

@@ -18,21 +18,15 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal == nil {
 		refusal = may(caller, request.Call)
 	}
+	if refusal == nil {
+		request.Call.NeedsVersion, refusal = neededVersion(ctx)
+	}
 	if refusal != nil {
 		return nil, s.refused(refusal)
 	}
-	wake := mailbox.NewBell()
-	session := s.sessions.open(wake.Ring)
-	defer s.sessions.close(session)
-	request.Session = session.id
 	request.Unary = true
 	request.By = name(ctx, caller)
-	request.Arrived = s.now()
-	if refusal := s.inbox.put(request); refusal != nil {
-		return nil, s.refused(refusal)
-	}
-	s.inbox.ring()
-	answer := await(ctx, session, wake, s.status.Load().CallTimeout+timing.LoopGrace)
+	answer := s.submitAndWait(ctx, request)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
 	}
@@ -40,6 +34,19 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 		return nil, refusal
 	}
 	return answer, nil
+}
+
+// submitAndWait opens a session for one call.
+func (s *server) submitAndWait(ctx context.Context, request replica.Request) *pb.Answer {
+	wake := mailbox.NewBell()
+	session := s.sessions.open(connOf(ctx), wake.Ring)
+	defer s.sessions.close(session)
+	request.Arrived = s.now()
+	if refusal := s.submit(session, request); refusal != nil {
+		return s.refused(refusal).Answer()
+	}
+	s.inbox.ring()
+	return await(ctx, session, wake, s.status.Load().CallTimeout+timing.LoopGrace)
 }
 
 func await(ctx context.Context, session *session, wake <-chan struct{}, timeout time.Duration) *pb.Answer {
@@ -111,6 +118,10 @@ func (s nodeService) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.DrainRe
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Drain{Drain: r}}, (*pb.Answer).GetDrain)
 }
 
+func (s nodeService) Forget(ctx context.Context, r *pb.ForgetRequest) (*pb.ForgetResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Forget{Forget: r}}, empty[pb.ForgetResponse])
+}
+
 type leaseService struct {
 	pb.UnimplementedLeaseServiceServer
 	*server
@@ -148,8 +159,20 @@ func (s leaseService) Move(ctx context.Context, r *pb.MoveRequest) (*pb.MoveResp
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Move{Move: r}}, empty[pb.MoveResponse])
 }
 
+func (s leaseService) Rebalance(ctx context.Context, r *pb.RebalanceRequest) (*pb.RebalanceResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Rebalance{Rebalance: r}}, empty[pb.RebalanceResponse])
+}
+
+func (s leaseService) PlanRebalance(ctx context.Context, r *pb.PlanRebalanceRequest) (*pb.PlanRebalanceResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_PlanRebalance{PlanRebalance: r}}, (*pb.Answer).GetPlanRebalance)
+}
+
 func (s leaseService) Revoke(ctx context.Context, r *pb.RevokeRequest) (*pb.RevokeResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Revoke{Revoke: r}}, empty[pb.RevokeResponse])
+}
+
+func (s leaseService) Retire(ctx context.Context, r *pb.RetireRequest) (*pb.RetireResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Retire{Retire: r}}, (*pb.Answer).GetRetire)
 }
 
 type metaService struct {
@@ -165,10 +188,18 @@ func (s metaService) Delete(ctx context.Context, r *pb.DeleteRequest) (*pb.Write
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Delete{Delete: r}}, (*pb.Answer).GetWrite)
 }
 
+func (s metaService) Purge(ctx context.Context, r *pb.PurgeRequest) (*pb.WriteResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Purge{Purge: r}}, (*pb.Answer).GetWrite)
+}
+
 func (s metaService) Get(ctx context.Context, r *pb.GetMetaRequest) (*pb.GetMetaResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: r}}, (*pb.Answer).GetGetMeta)
 }
 
 func (s metaService) List(ctx context.Context, r *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
+}
+
+func (s metaService) Shards(ctx context.Context, r *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListShards{ListShards: r}}, (*pb.Answer).GetListShards)
 }

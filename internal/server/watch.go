@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 )
@@ -50,7 +51,15 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 	}
 	pulse := time.NewTicker(watchPulse)
 	defer pulse.Stop()
+	conn := connOf(stream.Context())
 	for due := true; ; {
+		cost := backpressure.TransferCost // It has been woken, even if the change was not for it.
+		if due {
+			cost = backpressure.RequestCost
+		}
+		if err := conn.Pay(cost); err != nil {
+			return err
+		}
 		next, more, refusal := h.feed.After(revision, r.Prefix)
 		if refusal != nil {
 			return refusal
@@ -85,6 +94,9 @@ func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.W
 	defer time.AfterFunc(maxListTime, view.Close).Stop()
 	head, err := state.Head(view)
 	for request := (&pb.ListLeasesRequest{Prefix: prefix}); err == nil; {
+		if err := connOf(stream.Context()).Pay(backpressure.PageCost); err != nil {
+			return 0, err
+		}
 		var page *pb.ListLeasesResponse
 		if page, err = state.ListLeases(view, request); err != nil {
 			break

@@ -126,14 +126,14 @@ func (c check) verdict(e *evidence) (tally, string) {
 }
 
 // judge prints a line for each check, and reports whether all passed.
-func judge(r *record) (passed bool) {
+func judge(r *record, checks []check) (passed bool) {
 	const shown = 3
 	const atOnce = 8 // Each has a forged copy of the evidence, of about half a gigabyte.
 	e := weigh(r)
 	fmt.Printf("\n%d calls, %d grants, %d configurations\n", len(r.calls), len(e.grants), len(e.configurations))
 	tallies, verdicts := make([]tally, len(checks)), make([]string, len(checks))
 	var running sync.WaitGroup
-	turns := make(chan struct{}, min(atOnce, runtime.NumCPU()))
+	turns := make(chan struct{}, min(atOnce, runtime.GOMAXPROCS(0)))
 	for i, c := range checks {
 		turns <- struct{}{}
 		running.Go(func() { tallies[i], verdicts[i] = c.verdict(e); <-turns })

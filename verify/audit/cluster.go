@@ -18,6 +18,7 @@ import (
 // A server is a `tenure serve` process with a loopback address of its own.
 type server struct {
 	name, ip, dir string
+	build         string                     // The program that it starts with.
 	process       atomic.Pointer[os.Process] // Nil unless it should be running.
 	exited        chan struct{}
 }
@@ -34,6 +35,8 @@ func (s *server) signal(signal syscall.Signal) {
 type cluster struct {
 	*recorder
 	dir        string
+	flags      []string // For every server. $IP stands for its address.
+	build      string   // For spares.
 	lastLeader atomic.Pointer[server]
 	lastRelay  atomic.Pointer[server]
 	ambush     atomic.Pointer[ambush]
@@ -49,8 +52,8 @@ type ambush struct {
 	caught chan *server
 }
 
-func newCluster(r *recorder, dir string) *cluster {
-	c := &cluster{recorder: r, dir: dir}
+func newCluster(r *recorder, dir string, flags ...string) *cluster {
+	c := &cluster{recorder: r, dir: dir, flags: flags, build: *program}
 	run("", *program, "certs", "init", "--dir", c.authority())
 	founders := c.spares(3)
 	c.lastLeader.Store(founders[0])
@@ -65,7 +68,7 @@ func (c *cluster) spares(n int) (spares []*server) {
 	defer c.serversMu.Unlock()
 	for range n {
 		number := len(c.servers) + 1
-		s := &server{name: fmt.Sprint("s", number), ip: fmt.Sprint("127.0.1.", number)}
+		s := &server{name: fmt.Sprint("s", number), ip: fmt.Sprint("127.0.1.", number), build: c.build}
 		s.dir = filepath.Join(c.dir, "data", s.name)
 		c.start(s)
 		c.servers, spares = append(c.servers, s), append(spares, s)
@@ -90,8 +93,11 @@ func (c *cluster) running() []*server {
 
 func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
-		cmd := exec.Command(*program, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
+		cmd := exec.Command(s.build, "serve", "--name", s.name, "--data-dir", s.dir, "--listen", s.address(),
 			"--certs", filepath.Join(c.authority(), "server"), "--log-format=json")
+		for _, flag := range c.flags {
+			cmd.Args = append(cmd.Args, strings.ReplaceAll(flag, "$IP", s.ip))
+		}
 		cmd.Env = []string{"GOMAXPROCS=4"}
 		stderr, err := cmd.StderrPipe()
 		must(err)

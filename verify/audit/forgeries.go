@@ -104,7 +104,7 @@ func forgeHeld(e *evidence) {
 
 // forgeStaleRead repeats the first read that found a value, after the last.
 func forgeStaleRead(e *evidence) {
-	c := first(e.calls, func(c call) bool { return isRead(c) && c.reply != nil })
+	c := first(e.calls, func(c call) bool { return isRead(c) && c.reply != nil && !onVisit(c) })
 	e.add(e.afterwards(), c.server, c.request, c.reply)
 }
 

@@ -35,7 +35,8 @@ func leaseLasts(e *evidence, t *tally) {
 
 // leaseExpires: a lease ends once its renewals do, whatever elections follow. No document gives a bound, so this
 // allows a second ttl and the time limit, beyond any time without a majority. That is promised for a node that
-// falls silent. If its heartbeats go on, each new leader may count again, but only one ttl.
+// falls silent. If its heartbeats go on, each new leader may count again, but only one ttl. So may each in a
+// rolling restart, where none lasts long enough to notice a silence.
 func leaseExpires(e *evidence, t *tally) {
 	beats := groupBy(where(e.calls, func(c call) bool { return is[*pb.HeartbeatRequest](c) && c.reply != nil }), func(c call) string { return c.who })
 	for _, g := range e.grants {
@@ -43,7 +44,8 @@ func leaseExpires(e *evidence, t *tally) {
 			continue
 		}
 		idle, limit := span{e.lastRenewed(g), g.lastLive}, 2*g.ttl+timeLimit
-		if slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) && g.ownedBy(claimOf(c.request)) }) {
+		beating := slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) && g.ownedBy(claimOf(c.request)) })
+		if beating || slices.ContainsFunc(e.faults, func(f fault) bool { return f.name == rolling && f.overlap(idle) > 0 }) {
 			idle.start, limit = max(idle.start, e.termBegan(idle.end)), g.ttl+timeLimit
 		}
 		t.expect(e.charged(idle) <= limit, g, "live but not renewed", idle)
@@ -161,7 +163,7 @@ func leaseReadsCurrent(e *evidence, t *tally) {
 // heldIsTrue: HELD is said only if some token can have been live during the call: one that was not yet known to
 // be dead, and that nobody later found still to come.
 func heldIsTrue(e *evidence, t *tally) {
-	for _, c := range where(e.calls, func(c call) bool { return c.refused(pb.Reason_HELD) }) {
+	for _, c := range where(e.calls, func(c call) bool { return c.refused(pb.Reason_HELD) && !erases(c) }) {
 		t.expect(slices.ContainsFunc(e.shards[claimOf(c.request).shard], func(g *grant) bool {
 			return g.notBefore <= c.end && c.start <= g.dead.at
 		}), c)
@@ -175,11 +177,18 @@ func (e *evidence) winners() map[*grant][]call {
 	for _, g := range e.grants {
 		if g.incarnation != 0 {
 			winners[g] = where(acquires[claim{shard: g.shard, node: g.node, incarnation: g.incarnation}], func(c call) bool {
-				return c.start < g.seen.at && (c.unknown() || tokenOf(c) == g.token)
+				return c.start < g.seen.at && (c.unknown() || tokenOf(c) == g.token || g.wonUntold(c))
 			})
 		}
 	}
 	return winners
+}
+
+// wonUntold reports whether a copy of an Accept was open on a session during the grant, and another copy was told the token.
+// A relay asks again after an election, so the copy that won is told zero if the lease has ended by then.
+func (g *grant) wonUntold(c call) bool {
+	open := c.session && c.partOfAccept() && g.seen.at < c.end
+	return open && slices.ContainsFunc(g.acquires, func(told call) bool { return told.request == c.request })
 }
 
 func tokenOf(c call) uint64 {
@@ -237,6 +246,19 @@ func usedIDNeverWins(e *evidence, t *tally) {
 	}
 }
 
+// compareWatchers requires the same changes of two, but for the ends of leases in a gap of one of those two.
+func compareWatchers(t *tally, a, b []sighting) {
+	gaps := slices.Concat(a[len(a)-1].gaps, b[len(b)-1].gaps)
+	due := func(s sighting) bool {
+		within := func(g gap) bool { return g.after < s.Revision && s.Revision <= g.listedAt }
+		return s.Lease.Token != 0 || !slices.ContainsFunc(gaps, within)
+	}
+	a, b = where(a, due), where(b, due)
+	for i := range min(len(a), len(b)) {
+		t.expect(a[i].String() == b[i].String(), a[i].watcher, a[i], b[i].watcher, b[i])
+	}
+}
+
 // watchComplete: every watcher is told of every grant, once, in order, and of the same changes as the others.
 // The contract lets a watch be refused with REVISION_GONE at any time; this allows it only if a majority restarted.
 func watchComplete(e *evidence, t *tally) {
@@ -245,14 +267,20 @@ func watchComplete(e *evidence, t *tally) {
 	}
 	t.remark = fmt.Sprint(len(e.relists), " listed again")
 	streams := groupBy(e.sightings, func(s sighting) int { return s.watcher })
+	for watcher, stream := range streams {
+		for other := range streams {
+			if other < watcher {
+				compareWatchers(t, streams[other], stream)
+			}
+		}
+	}
 	for _, stream := range streams {
 		last := map[string]*pb.Lease{}
 		highest := map[string]uint64{}
 		for i, s := range stream {
 			l := s.Lease
 			rises := l.Token > highest[l.Shard] || l.Token == 0 && last[l.Shard].GetToken() != 0
-			same := i >= len(streams[0]) || streams[0][i].String() == s.String()
-			t.expect(rises && same && (i == 0 || stream[i-1].Revision <= s.Revision), s.watcher, stream[max(0, i-1)], s)
+			t.expect(rises && (i == 0 || stream[i-1].Revision <= s.Revision), s.watcher, stream[max(0, i-1)], s)
 			last[l.Shard], highest[l.Shard] = l, max(highest[l.Shard], l.Token)
 		}
 		told := groupBy(stream, func(s sighting) uint64 { return s.Lease.Token })

@@ -140,9 +140,13 @@ func (l libraryNode) lead(lease *client.Lease) {
 			return &pb.WriteResponse{Revision: revision}, err
 		})
 	}
-	// Success may mean that the token was dead already, so only the sending is recorded.
-	sent := now()
-	note(l.recorder, &l.calls, call{span: span{sent, sent}, who: c.node, request: c.release()})
+	l.giveUp(c.node, lease)
+}
+
+// giveUp releases a lease. Success may mean that the token was dead already, so only the sending is recorded.
+func (r *recorder) giveUp(node string, lease *client.Lease) {
+	sent, c := now(), claim{shard: lease.Shard(), node: node, token: lease.Token()}
+	note(r, &r.calls, call{span: span{sent, sent}, who: node, request: c.release()})
 	_ = lease.Release(context.Background())
 }
 
@@ -162,9 +166,13 @@ func steadyName(number int) string { return fmt.Sprint("steady", number) }
 // holdSteadily starts a node that never fails or releases, and is the only candidate for a shard of its own name.
 // Its ttl is shorter than most outages.
 func holdSteadily(c *cluster, number int) *client.Node {
-	name, ctx := steadyName(number), context.Background()
-	cluster := c.finder("127.0.0.1", issue(c.authority(), "node", name))
+	cluster := c.finder("127.0.0.1", issue(c.authority(), "node", steadyName(number)))
 	cluster.StateFile = c.stateFile(number)
+	return c.holdOwnShard(steadyName(number), cluster)
+}
+
+func (c *cluster) holdOwnShard(name string, cluster client.Cluster) *client.Node {
+	ctx := context.Background()
 	node, err := client.Join(ctx, client.Config{Cluster: cluster, Name: name, TTL: shortTTL, Margin: client.NoMargin,
 		OnLease: func(lease *client.Lease) {
 			for c.noteHold(name, lease) {
@@ -245,17 +253,24 @@ func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
 	must(err)
 	defer conn.Close()
 	breakOff := errors.New("broken off")
+	var gaps []gap
 	for after, heard := uint64(0), now(); ; {
 		until := now() + time.Second
 		err := conn.Watch(ctx, "", after, func(message *pb.WatchResponse) error {
 			listed()
 			heard = now()
+			if after == 0 && len(gaps) > 0 {
+				gaps[len(gaps)-1].listedAt = message.Revision
+				if len(message.Changes) > 0 { // These came after the list.
+					gaps[len(gaps)-1].listedAt = message.Changes[0].Revision - 1
+				}
+			}
 			for i, change := range message.Changes {
 				if watcher == watchers-1 && now() > until && i > 0 && message.Changes[i-1].Revision < change.Revision {
 					after = message.Changes[i-1].Revision
 					return breakOff
 				}
-				note(c.recorder, &c.sightings, sighting{now(), watcher, change})
+				note(c.recorder, &c.sightings, sighting{now(), watcher, gaps, change})
 			}
 			if after = message.Revision; watcher == 1 && now() > until {
 				return breakOff
@@ -267,6 +282,7 @@ func (c *cluster) watch(ctx context.Context, watcher int, listed func()) {
 		}
 		if errors.Is(err, client.ErrRevisionGone) {
 			note(c.recorder, &c.relists, span{heard, now()})
+			gaps = append(slices.Clip(gaps), gap{after: after})
 			after = 0
 		} else if !errors.Is(err, breakOff) {
 			c.trouble("watcher %d ended after revision %d: %v", watcher, after, err)

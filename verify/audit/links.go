@@ -19,8 +19,8 @@ import (
 func (c *cluster) authority() string { return filepath.Join(c.dir, "data", "certs") }
 
 // issue makes a certificate, and returns the configuration that presents it.
-func issue(authority, role, name string) *tls.Config {
-	run("", *program, "certs", "issue", role, name, "--dir", authority)
+func issue(authority, role, name string, flags ...string) *tls.Config {
+	run("", *program, append([]string{"certs", "issue", role, name, "--dir", authority}, flags...)...)
 	config, err := client.LoadTLS(filepath.Join(authority, role+"-"+name))
 	must(err)
 	return config
@@ -29,6 +29,7 @@ func issue(authority, role, name string) *tls.Config {
 // Links are one caller's connections, which all present one certificate. They are made on first use.
 type links struct {
 	tls   *tls.Config
+	port  string           // For gRPC.
 	web   *http.Transport  // It follows no redirect, so each copy is recorded with the server that answered it.
 	heard func(*pb.Notice) // Optional. It must not block.
 
@@ -40,7 +41,7 @@ type links struct {
 func newLinks(config *tls.Config) *links {
 	web := &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: config.Clone()}
 	web.TLSClientConfig.NextProtos = []string{"http/1.1"}
-	return &links{tls: config, web: web, conns: map[*server]*grpc.ClientConn{}, sessions: map[*server]*session{}}
+	return &links{tls: config, port: ":7400", web: web, conns: map[*server]*grpc.ClientConn{}, sessions: map[*server]*session{}}
 }
 
 func (l *links) conn(to *server) *grpc.ClientConn {
@@ -48,7 +49,7 @@ func (l *links) conn(to *server) *grpc.ClientConn {
 	defer l.linking.Unlock()
 	if l.conns[to] == nil {
 		redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond}
-		conn, err := grpc.NewClient(to.address(), grpc.WithTransportCredentials(credentials.NewTLS(l.tls)), grpc.WithNoProxy(),
+		conn, err := grpc.NewClient(to.ip+l.port, grpc.WithTransportCredentials(credentials.NewTLS(l.tls)), grpc.WithNoProxy(),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: patience}),
 			grpc.WithIdleTimeout(2*patience)) // Or it would dial a server that is gone for ever.
 		must(err)

@@ -5,6 +5,8 @@
 // while nodes work and misbehave (nodes.go, library.go, scribe.go, acceptors.go, impostors.go and others), and records
 // every call (caller.go). Then it holds the record against each promise (checks.go). A check passes only if it met some
 // cases, found no violation, and does find one in each forged copy of the record. See docs/evidence/audit.md.
+//
+// That is the first act. The second (upkeep.go) does the same to a new cluster, which also has a fleet's upkeep to see to.
 package main
 
 import (
@@ -25,30 +27,57 @@ var (
 	seed    = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
+	next    = flag.String("next", "bin/tenure-next", "a build of the version after it, to upgrade to")
+	only    = flag.Int("act", 0, "play only act 1 or act 2")
 	out     = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")
 )
+
+// An act has a cluster, a record and a process of its own, so that neither disturbs the other's timing.
+var acts = []struct {
+	play   func(dir string) *record
+	checks []check
+}{{play, checks}, {playUpkeep, upkeepChecks}}
 
 func main() {
 	flag.Parse()
 	log.SetFlags(0)
-	if os.Getpid() != 1 {
-		os.Exit(isolate())
+	if os.Getpid() == 1 {
+		perform(*only)
+		return
 	}
-	run("", "ip", "link", "set", "lo", "up")
-	dir := filepath.Join(*out, fmt.Sprint(*seed))
-	must(os.RemoveAll(dir))
-	must(os.MkdirAll(dir, 0o755))
-	r := play(dir)
-	must(r.save(filepath.Join(dir, "record.txt")))
-	if !judge(r) {
-		log.Fatalf("FAIL: seed %d; the record and the logs are in %s", *seed, dir)
+	status := 0
+	for i := range acts {
+		if *only == 0 || *only == i+1 {
+			status |= isolate(i + 1)
+		}
 	}
-	log.Printf("PASS: seed %d", *seed)
+	os.Exit(status)
 }
 
-// isolate runs the audit again in new namespaces, where its firewall harms nobody and no server outlives it.
-func isolate() int {
-	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
+func perform(number int) {
+	run("", "ip", "link", "set", "lo", "up")
+	act, dir := acts[number-1], filepath.Join(*out, fmt.Sprint(*seed), fmt.Sprint("act", number))
+	must(os.RemoveAll(dir))
+	must(os.MkdirAll(dir, 0o755))
+	r := uncollected(func() *record { return act.play(dir) })
+	must(r.save(filepath.Join(dir, "record.txt")))
+	if !judge(r, act.checks) {
+		log.Fatalf("FAIL: seed %d, act %d; the record and the logs are in %s", *seed, number, dir)
+	}
+	log.Printf("PASS: seed %d, act %d", *seed, number)
+}
+
+// On few cores, marking the record takes seconds, and holds up some of the nodes and not the watch for stalls.
+// So garbage is left alone for as long as it fits, which is about one act.
+func uncollected(play func() *record) *record {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
+	return play()
+}
+
+// isolate runs an act in new namespaces, where its firewall harms nobody and no server outlives it.
+func isolate(act int) int {
+	cmd := exec.Command("/proc/self/exe", append(os.Args[1:], fmt.Sprint("-act=", act))...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWPID,
@@ -65,10 +94,6 @@ func isolate() int {
 
 // play runs the script under load, and returns what was seen.
 func play(dir string) *record {
-	// On few cores, marking the record takes seconds, and holds up some of the nodes and not the watch for stalls.
-	// So garbage is left alone for as long as it fits, which is about one run.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
 	r := &recorder{}
 	c := newCluster(r, dir)
 	defer c.destroy()
@@ -79,19 +104,11 @@ func play(dir string) *record {
 		defer holdSteadily(c, i).Drop()
 	}
 
-	ctx, stop := context.WithCancel(context.Background())
 	dozing := newOnlooker(c, sleeper)
-	var load sync.WaitGroup
-	load.Go(func() { r.timeStalls(ctx, "scheduler", func() {}) })
-	load.Go(func() { r.timeStalls(ctx, "disk", syncer(filepath.Join(dir, "sync"))) })
-	for _, work := range append(workers(ctx, operator, scribe), dozing.doze) {
-		load.Go(func() { work(ctx) })
-	}
-	s, start := script{cluster: c, operator: operator, scribe: scribe, rand: rand.New(rand.NewPCG(*seed, 0))}, now()
-	s.play()
-	loaded := span{start, now()}
-	stop()
-	load.Wait()
+	s := newScript(operator, scribe)
+	loaded := c.underLoad(s.play, func(ctx context.Context) []func(context.Context) {
+		return append(workers(ctx, operator, scribe), dozing.doze)
+	})
 
 	s.killAll()
 	scribe.readBack()
@@ -102,6 +119,22 @@ func play(dir string) *record {
 	seen := r.copy()
 	seen.loaded = loaded
 	return seen
+}
+
+// underLoad plays a script beside some workers, and returns for how long they were at work.
+func (c *cluster) underLoad(script func(), hire func(context.Context) []func(context.Context)) span {
+	var load sync.WaitGroup
+	defer load.Wait()
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	load.Go(func() { c.timeStalls(ctx, "scheduler", func() {}) })
+	load.Go(func() { c.timeStalls(ctx, "disk", syncer(filepath.Join(c.dir, "sync"))) })
+	for _, work := range hire(ctx) {
+		load.Go(func() { work(ctx) })
+	}
+	start := now()
+	script()
+	return span{start, now()}
 }
 
 // workers returns what runs beside the script. The bidders stand before any intruder asks for their shards.

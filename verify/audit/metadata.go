@@ -67,6 +67,7 @@ func metadataLinearizable(e *evidence, t *tally) {
 	calls := append(where(e.calls, isRead), where(e.writes, func(w call) bool {
 		return !inLedger(w) && (w.reply != nil || w.unknown() || w.refused(pb.Reason_CONFLICT))
 	})...)
+	calls = slices.DeleteFunc(calls, onVisit) // Those keys also go when their shards are retired. See retiringErases.
 	for key, calls := range groupBy(calls, func(c call) string { return claimOf(c.request).shard + " " + keyOf(c) }) {
 		result := porcupine.CheckOperationsTimeout(model, each(calls, func(c call) porcupine.Operation {
 			if c.unknown() {

@@ -45,8 +45,10 @@ type claim struct {
 	token, incarnation uint64
 }
 
-func (c claim) acquire(id uint64) proto.Message {
-	return &pb.AcquireRequest{Shard: c.shard, Node: c.node, Incarnation: c.incarnation, Ttl: durationpb.New(shortTTL), RequestId: id}
+func (c claim) acquire(id uint64) proto.Message { return c.acquireFor(shortTTL, id) }
+
+func (c claim) acquireFor(ttl time.Duration, id uint64) proto.Message {
+	return &pb.AcquireRequest{Shard: c.shard, Node: c.node, Incarnation: c.incarnation, Ttl: durationpb.New(ttl), RequestId: id}
 }
 
 func (c claim) accept(id uint64, shards ...string) *pb.AcceptRequest {

@@ -93,8 +93,12 @@ type hold struct {
 type sighting struct {
 	at      instant
 	watcher int
+	gaps    []gap // Its watcher's, so far.
 	*pb.WatchResponse_Change
 }
+
+// A gap is the revisions that a watcher passed over by listing again.
+type gap struct{ after, listedAt uint64 }
 
 // A notice is one that a node was sent.
 type notice struct {
@@ -130,6 +134,8 @@ type record struct {
 	calls      []call // In order of start.
 	holds      []hold // As the client package or a poller counted them. Those of plain nodes follow from their calls.
 	trespasses []call // By callers whose certificates do not allow them.
+	etcdCalls  []call
+	etcdEvents []etcdEvent
 	sightings  []sighting
 	relists    []span // From a watcher's last message until it was told to list again.
 	notices    []notice
@@ -139,8 +145,8 @@ type record struct {
 }
 
 func (r *record) clone() *record {
-	return &record{r.loaded, slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.trespasses), slices.Clone(r.sightings),
-		slices.Clone(r.relists), slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
+	return &record{r.loaded, slices.Clone(r.calls), slices.Clone(r.holds), slices.Clone(r.trespasses), slices.Clone(r.etcdCalls), slices.Clone(r.etcdEvents),
+		slices.Clone(r.sightings), slices.Clone(r.relists), slices.Clone(r.notices), slices.Clone(r.listings), slices.Clone(r.faults), slices.Clone(r.troubles)}
 }
 
 func (r *record) faultNamed(name string) fault {
@@ -148,7 +154,9 @@ func (r *record) faultNamed(name string) fault {
 }
 
 func (r *record) sort() {
-	slices.SortStableFunc(r.calls, func(a, b call) int { return cmp.Compare(a.start, b.start) })
+	for _, calls := range [][]call{r.calls, r.etcdCalls} {
+		slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.start, b.start) })
+	}
 }
 
 func (r *record) save(path string) error {
@@ -156,7 +164,7 @@ func (r *record) save(path string) error {
 	for _, f := range r.faults {
 		fmt.Fprintln(&text, f.span, "fault", f.name, f.absent, f.silent, f.side)
 	}
-	for _, c := range slices.Concat(r.calls, r.trespasses) {
+	for _, c := range slices.Concat(r.calls, r.trespasses, r.etcdCalls) {
 		fmt.Fprintln(&text, c)
 	}
 	for _, h := range r.holds {
@@ -164,6 +172,9 @@ func (r *record) save(path string) error {
 	}
 	for _, s := range r.sightings {
 		fmt.Fprintf(&text, "%.4f watcher %d %v\n", s.at.Seconds(), s.watcher, s.WatchResponse_Change)
+	}
+	for _, v := range r.etcdEvents {
+		fmt.Fprintf(&text, "%.4f etcd watcher %d %v\n", v.at.Seconds(), v.watcher, v.Event)
 	}
 	for _, s := range r.relists {
 		fmt.Fprintln(&text, s, "a watcher lists again")
@@ -198,6 +209,15 @@ func note[T any](r *recorder, list *[]T, items ...T) {
 
 func (r *recorder) trouble(format string, args ...any) {
 	note(r, &r.troubles, fmt.Sprintf("%.4f ", now().Seconds())+fmt.Sprintf(format, args...))
+}
+
+func (r *recorder) await(what string, done func() bool) {
+	for deadline := now() + persisting; !done(); time.Sleep(50 * time.Millisecond) {
+		if now() > deadline {
+			r.trouble("waited %v for %s", persisting, what)
+			return
+		}
+	}
 }
 
 func (r *recorder) copy() *record {

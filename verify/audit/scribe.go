@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -20,11 +19,16 @@ type scribe struct {
 }
 
 func newScribe(c *cluster) scribe {
-	s := scribe{newCaller(c, "node", "scribe", byGRPC), claim{shard: ledger, node: "scribe"}}
-	s.lease.incarnation = ask[*pb.RegisterResponse](s.caller, &pb.RegisterRequest{Node: s.name, RequestId: 1}).GetIncarnation()
-	s.lease.token = ask[*pb.AcquireResponse](s.caller,
-		&pb.AcquireRequest{Shard: ledger, Node: s.name, Incarnation: s.lease.incarnation, Ttl: durationpb.New(time.Minute)}).GetToken()
-	return s
+	n, lease := newHolder(c, "scribe", ledger, time.Minute)
+	return scribe{n, lease}
+}
+
+// newHolder registers a node and acquires one lease, which is the caller's to renew.
+func newHolder(c *cluster, name, shard string, ttl time.Duration) (caller, claim) {
+	n, lease := newCaller(c, "node", name, byGRPC), claim{shard: shard, node: name}
+	lease.incarnation = ask[*pb.RegisterResponse](n, &pb.RegisterRequest{Node: name, RequestId: 1}).GetIncarnation()
+	lease.token = tokenOf(n.persist(lease.acquireFor(ttl, 0)))
+	return n, lease
 }
 
 func (s scribe) entry() proto.Message { return s.lease.put(string(newValue()), 0, nil) }

@@ -29,8 +29,11 @@ type script struct {
 	voters   []*server
 }
 
+func newScript(operator caller, s scribe) *script {
+	return &script{cluster: s.cluster, operator: operator, scribe: s, rand: rand.New(rand.NewPCG(*seed, 0)), voters: s.all()}
+}
+
 func (s *script) play() {
-	s.voters = s.all()
 	time.Sleep(calmTime)
 	s.some(1, []func(){s.chokeLeader}) // Both before and after trouble has taught the servers patience.
 	common := []func(){s.killLeader, s.killAll, s.pauseLeader, s.isolateLeader, s.deafenLeader, s.muteLeader,
@@ -80,15 +83,6 @@ func (s *script) during(f fault, length time.Duration, begin, end func()) {
 	excuse.end = now()
 	note(s.recorder, &s.faults, excuse)
 	note(s.recorder, &s.faults, demand)
-}
-
-func (s *script) await(what string, done func() bool) {
-	for deadline := now() + persisting; !done(); time.Sleep(50 * time.Millisecond) {
-		if now() > deadline {
-			s.trouble("waited %v for %s", persisting, what)
-			return
-		}
-	}
 }
 
 func (s *script) status() *pb.StatusResponse {

@@ -17,13 +17,15 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
+	"tenure/internal/core/wire"
 )
 
 var waitOutEmbargo = flag.Bool("embargo", false, "wait the minute until a restored cluster grants again")
 
 // restoredFrom founds another cluster on a backup.
-func restoredFrom(t *testing.T, file string) *cluster {
-	c := anotherCluster(t)
+func restoredFrom(t *testing.T, file string) *cluster { return anotherCluster(t).restored(file) }
+
+func (c *cluster) restored(file string) *cluster {
 	for _, name := range []string{"s1", "s2", "s3"} {
 		c.tenure("restore", file, "--data-dir", filepath.Join(c.dir, name), "--old-servers-stopped").succeeds("is now a spare")
 	}
@@ -170,7 +172,7 @@ func startedOnCopies(t *testing.T) (*cluster, *client.Lease) {
 func TestAClusterThatWasStartedOnCopiesRefusesInitAndComesBackAsStatusSays(t *testing.T) {
 	c, lease := startedOnCopies(t)
 	c.tenure(append([]string{"cluster", "init"}, addresses(c.servers)...)...).fails("has set aside", "tenure cluster status")
-	first := &pb.Configuration{ClusterId: "new", Number: 1}
+	first := &pb.Configuration{ClusterId: "new", Number: 1, Version: wire.Version}
 	for _, m := range c.servers {
 		founder := m.describe().Server
 		founder.Role = pb.Voter

@@ -86,6 +86,6 @@ func TestADirectoryOfAnUnknownFormatIsRefused(t *testing.T) {
 	m := newCluster(t).spares(1)[0]
 	m.kill()
 	format := func(version int) string { return filepath.Join(m.dir, fmt.Sprint("tenure-format-", version)) }
-	check(t, os.Rename(format(wire.Version), format(wire.Version+1)))
-	launch(t, nil, m.cmd.Args[1:]...).fails("format")
+	check(t, os.Rename(format(wire.Oldest), format(wire.Version+1)))
+	launch(t, nil, m.cmd.Args[1:]...).fails(fmt.Sprint("is at version ", wire.Version+1))
 }

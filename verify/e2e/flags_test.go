@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 // A flag passes through several hands on its way to the code that heeds it, and a default hides its loss. So each is
@@ -22,8 +23,8 @@ import (
 // cannot make fail.
 
 func TestEveryFlagOfServeIsTested(t *testing.T) {
-	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise
-		restart election-timeout snapshot-rate log-limit log-format log-level data-dir`)
+	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise etcd-listen etcd-advertise
+		restart forget-after election-timeout snapshot-rate log-limit quota log-format log-level data-dir`)
 	flagsOf := func(args ...string) []string {
 		return regexp.MustCompile(`(?m)^ {6}--[a-z-]+`).FindAllString(launch(t, nil, append(args, "--help")...).succeeds().stdout.String(), -1)
 	}
@@ -154,4 +155,15 @@ func TestFollowersDoNotWaitOutTheTimeoutForALeaderThatHasDied(t *testing.T) {
 	if c.status(); time.Since(began) > 8*time.Second {
 		t.Errorf("there was no leader for %v", time.Since(began))
 	}
+}
+
+func TestALongDeadNodeIsForgottenAndItsShardStopsCountingAsUnled(t *testing.T) {
+	c := newCluster(t)
+	c.env = append(c.env, "TENURE_FORGET_AFTER=1s")
+	c.founded()
+	node := c.join(client.Config{Name: "a", OnLease: func(*client.Lease) {}})
+	check(t, node.Stand(within(t, patience), client.Candidacy{Shard: "s", Unfit: true}))
+	eventually(t, "the shard to count as unled", func() bool { return c.status().Unled == 1 })
+	node.Drop()
+	eventually(t, "the node to be forgotten", func() bool { status := c.status(); return status.Nodes == 0 && status.Unled == 0 })
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 )
 
 func (c *cluster) init(addresses ...string) *process {
@@ -22,7 +23,7 @@ func (c *cluster) init(addresses ...string) *process {
 
 // reserve does what an init that is then interrupted would, to the first n servers.
 func (c *cluster) reserve(n int) *pb.Configuration {
-	config := &pb.Configuration{ClusterId: "interrupted", Number: 1}
+	config := &pb.Configuration{ClusterId: "interrupted", Number: 1, Version: wire.Version}
 	for _, m := range c.servers {
 		voter := m.describe().Server
 		voter.Role = pb.Voter

@@ -87,7 +87,12 @@ func (o *output) String() string {
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 func launch(t *testing.T, env []string, args ...string) *process {
-	cmd := exec.Command(must(os.Executable()), args...)
+	return launchBuild(t, "", env, args...)
+}
+
+// launchBuild runs another tenure program than the test's own, if it is given one.
+func launchBuild(t *testing.T, build string, env []string, args ...string) *process {
+	cmd := exec.Command(cmp.Or(build, must(os.Executable())), args...)
 	cmd.Env = append(slices.Clip(env), asTenure+"=1", "PATH="+os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0")
 	return start(t, cmd)
 }
@@ -184,7 +189,8 @@ type cluster struct {
 	// authority is nil for plain text.
 	authority *certs.Authority
 	// env is added to that of the servers.
-	env []string
+	env  []string
+	etcd bool
 }
 
 // A member is a server's name, address and directory, and its latest process.
@@ -193,6 +199,7 @@ type member struct {
 	cluster         *cluster
 	name, host, dir string
 	certs           string
+	build           string // For its next start.
 }
 
 // The ports are below those of outgoing connections, and are the same at every address.
@@ -256,7 +263,11 @@ func (c *cluster) spares(n int) []*member {
 func (m *member) start() {
 	t := m.cluster.t
 	t.Helper()
-	m.process = launch(t, m.cluster.env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
+	env := m.cluster.env
+	if m.cluster.etcd {
+		env = append(slices.Clip(env), "TENURE_ETCD_LISTEN="+m.etcdAddress())
+	}
+	m.process = launchBuild(t, m.build, env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
 		"--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs)
 	m.describe()
 }

@@ -76,7 +76,7 @@ func TestAcceptancePostgresRefusesAFourthNode(t *testing.T) {
 	eventually(t, "its server to start", func() bool { return fourth.startedAt() != nil })
 	equal(t, fourth.column("select count(*) from pg_settings where name = 'primary_conninfo' and setting <> ''"), []int64{0})
 
-	t.Log("but it can take a dead member's place, as README.md says")
+	t.Log("but it can take a dead member's place")
 	for _, n := range []*postgres{primary, standbys[1], fourth} {
 		d.crash(n)
 	}

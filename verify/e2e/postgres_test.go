@@ -33,7 +33,7 @@ const applicationHost = "127.255.0.1"
 
 var storm = flag.Duration("storm", 20*time.Second, "for how long PostgreSQL's nodes are crashed")
 
-// A database is three nodes of examples/postgres, and an application that tries to write to each of them.
+// A database is three nodes of tenure-postgres, and an application that tries to write to each of them.
 type database struct {
 	*cluster
 	dir   string
@@ -59,11 +59,11 @@ type write struct {
 	acked      time.Time
 }
 
-// tenurePostgres builds the example once, beside the test's own program.
+// tenurePostgres builds that program once, beside the test's own program.
 var tenurePostgres = sync.OnceValue(func() string {
 	path := filepath.Join(filepath.Dir(must(os.Executable())), "tenure-postgres")
-	if output, err := exec.Command("go", "build", "-C", root, "-o", path, "./examples/postgres").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build examples/postgres: %v: %s", err, output))
+	if output, err := exec.Command("go", "build", "-C", root, "-o", path, "./cmd/tenure-postgres").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("build tenure-postgres: %v: %s", err, output))
 	}
 	return path
 })
@@ -100,7 +100,7 @@ func (d *database) startAll() {
 // sessions lets the application in freely, and the nodes by their password.
 const sessions = "host all all " + applicationHost + "/32 trust\nhost all all 127.0.0.0/8 scram-sha-256\n"
 
-// requirePassword does as README.md says.
+// requirePassword does as docs/operate/postgres.md says.
 func (d *database) requirePassword(n *postgres) {
 	succeeding(d.t, "setpriv", "--reuid=postgres", "sh", "-ec", `cd "$0"; umask 077
 		echo "alter role postgres password 'secret'" | /usr/lib/postgresql/15/bin/postgres --single -D data -c synchronous_commit=local postgres
@@ -502,10 +502,15 @@ func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
 
 // slowCopies has pg_basebackup wait, once it has made its copy, for as long as the node has a file called slow.
 func slowCopies(t *testing.T) (env string) {
+	return followedBy(t, "pg_basebackup", "touch copied; while test -e slow; do sleep 0.05; done")
+}
+
+// followedBy has one of PostgreSQL's programs run a script when it has finished.
+func followedBy(t *testing.T, program, script string) (env string) {
 	bin := must(os.MkdirTemp("", "tenure-postgres-bin-"))
 	t.Cleanup(func() { os.RemoveAll(bin) })
-	succeeding(t, "sh", "-ec", `cd "$0"; chmod 755 .; ln -s "$1"/* .; rm pg_basebackup; echo "$2" >pg_basebackup; chmod 755 pg_basebackup`,
-		bin, postgresBin, "#!/bin/sh -e\n"+postgresBin+`/pg_basebackup "$@"; touch copied; while test -e slow; do sleep 0.05; done`)
+	succeeding(t, "sh", "-ec", `cd "$0"; chmod 755 .; ln -s "$1"/* .; rm "$2"; echo "$3" >"$2"; chmod 755 "$2"`,
+		bin, postgresBin, program, fmt.Sprintf("#!/bin/sh -e\n%s/%s \"$@\"; %s", postgresBin, program, script))
 	return "PGBIN=" + bin
 }
 
@@ -591,9 +596,12 @@ func TestAcceptancePostgresDeposesAPrimaryThatWouldCommitAlone(t *testing.T) {
 	first := d.primaryAfter(0)
 	stop()
 	d.run(first.node, "alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
-	first.node.prints(`(?s)nothing may override.*stepping down.*msg=following`)
+	// A hook's output and hold's own lines reach the log in either order.
+	first.node.prints(`(?s)nothing may override.*msg=following`)
+	first.node.prints(`(?s)stepping down.*msg=following`)
 	d.tenure("lease", "move", "postgres", first.node.name, "--no-wait").succeeds()
-	first.node.prints(`(?s)msg=following.*nothing may override.*stepping down.*the promote hook`)
+	first.node.prints(`(?s)msg=following.*hook="postgres promote"[^\n]*nothing may override`)
+	first.node.prints(`(?s)msg=following.*stepping down.*the promote hook`)
 }
 
 // Nobody has told the standbys that the reign is over. Were it promoted by hand in its old role, they would acknowledge.
@@ -751,7 +759,7 @@ func TestAcceptancePostgres(t *testing.T) {
 	equal(t, d.primaryAfter(fourth.token).node.name, third.node.name)
 	stop()
 	d.noRowIsLost(third.node.rows())
-	// A primary that nothing demotes can still take writes that ask for no standby. README.md says so.
+	// A primary that nothing demotes can still take writes that ask for no standby. docs/operate/postgres.md says so.
 	d.noReignsOverlap(func(w write) bool { return w.replicated || w.token != third.token || w.acked.Before(frozenAt) })
 }
 

@@ -180,7 +180,38 @@ func TestThePagesPythonClientNeverSharesAShard(t *testing.T) {
 	t.Log(handovers, "handovers")
 }
 
-// This shows that the test above can fail, and why the page does not have a simple client release what it has not heard of.
+// The last server that the nodes were redirected to is killed too, so they need to have learnt of the others.
+func TestThePagesPythonClientOutlivesEveryServer(t *testing.T) {
+	f := newPythonFleet(t, "page")
+	f.mend()
+	old := slices.Clone(f.servers)
+	fresh := f.spares(3)
+	f.reshape(addresses(fresh)).succeeds()
+	f.settles(fresh...)
+	for _, m := range old {
+		m.kill()
+	}
+	leader, _ := f.roles()
+	leader.kill()
+	f.moveAll("b")
+	f.moveAll("a")
+	_, err := f.judge()
+	check(t, err)
+}
+
+func TestThePagesPythonClientComesBackWhenItHasBeenForgotten(t *testing.T) {
+	f := newPythonFleet(t, "page")
+	f.mend()
+	f.moveAll("b")
+	f.nodes[1].freeze()
+	f.tenure("node", "forget", "b").succeeds("b is forgotten")
+	f.nodes[1].thaw()
+	f.moveAll("b")
+	_, err := f.judge()
+	check(t, err)
+}
+
+// This shows that the first test can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")
 	f.mend()

@@ -129,7 +129,7 @@ type stranger struct {
 }
 
 func (stranger) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
-	return &pb.Description{Server: &pb.Server{Id: 7, Name: "old", Address: ":17400"}, Stage: pb.Description_SPARE, Version: "4"}, nil
+	return &pb.Description{Server: &pb.Server{Id: 7, Name: "old", Address: ":17400"}, Stage: pb.Description_SPARE}, nil
 }
 
 func TestANewcomerOfAnotherFormatIsRefused(t *testing.T) {
@@ -139,7 +139,7 @@ func TestANewcomerOfAnotherFormatIsRefused(t *testing.T) {
 	pb.RegisterClusterServiceServer(old, stranger{})
 	go old.Serve(must(net.Listen("tcp", address)))
 	defer old.Stop()
-	c.tenure("cluster", "replace", "s1", address, "--dry-run").fails("runs format 4 of Tenure")
+	c.tenure("cluster", "replace", "s1", address, "--dry-run").fails("knows a version before 6, and the cluster is at version")
 }
 
 func TestATargetWithoutALiveMajorityIsRefused(t *testing.T) {

@@ -1,155 +1,70 @@
 //go:build linux
 
-// Command failover measures for how long a PostgreSQL primary with two standbys commits nothing after a fault,
-// under examples/postgres or under Patroni on etcd. It runs as root, from the top of the repository:
+// Command failover puts tenure-postgres through faults, as an application behind HAProxy sees them. It runs as root,
+// from the top of the repository, on a loopback network of its own:
 //
-//	apt-get install postgresql-15 patroni python3-etcd etcd-server
-//	go run ./verify/failover
+//	apt-get install postgresql-15 haproxy nftables iproute2 patroni python3-etcd python3-idna etcd-server
+//	go run ./verify/failover         # how long commits stop, beside Patroni
+//	go run ./verify/failover soak    # an hour of pgbench, with faults and administration
+//	go run ./verify/failover many    # twenty databases on one Tenure
 //
-// Both systems get three coordinators, three databases with the same settings, synchronous replication and the
-// same application. The time is from just before the fault to the first commit of a new or restarted
-// primary. The run fails if a committed row is missing at the end, or if the primary changes with no fault.
+// Two more have Patroni use Tenure in place of etcd:
+//
+//	go run ./verify/failover patroni-swap
+//	go run ./verify/failover patroni-move
+//
+// Each fails if an acknowledged row is missing at the end.
 package main
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
+	"os/exec"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 )
 
-type options struct {
-	Systems []string      `default:"tenure,patroni" enum:"tenure,patroni" help:"What to measure."`
-	Faults  []string      `default:"lost,killed,switchover" enum:"lost,killed,switchover" help:"The node is lost, its postmaster is killed, or it is asked to hand over."`
-	Runs    int           `default:"11" help:"How many of each fault."`
-	Ballast int           `help:"Megabytes of other rows in the database."`
-	TTL     time.Duration `default:"1s" help:"Of Tenure's lease."`
-	Patroni patroniTimes  `embed:"" prefix:"patroni-"`
-	Keep    bool          `help:"Keep the directories, with their logs."`
+type commands struct {
+	Time timing `cmd:"" default:"withargs" help:"Time each fault, under tenure-postgres and under Patroni."`
+	Soak soak   `cmd:"" help:"Adopt a pgbench database, and run it under random faults and administration."`
+	Many many   `cmd:"" help:"Strike some of many databases on one Tenure, and see that the rest do not notice."`
+
+	PatroniSwap patroniSwap `cmd:"" help:"Keep Patroni on Tenure while its leader loses power and all its servers are replaced."`
+	PatroniMove patroniMove `cmd:"" help:"Move a running Patroni cluster from etcd to Tenure."`
 }
 
-// A system keeps one of a site's databases primary.
-type system interface {
-	// found starts the coordinators, and prepares the nodes.
-	found(context.Context) error
-	// start runs a node, for the first time or after it was lost.
-	start(*node) error
-	// switchOver returns when the request has been answered.
-	switchOver(ctx context.Context, from, to *node) error
-	// ready reports whether the system has digested the last fault, and names a standby that it could promote.
-	ready(ctx context.Context, primary *node) (successor *node)
-}
+// isolated, in the environment, says that we have a network namespace of our own.
+const isolated = "FAILOVER_ISOLATED"
 
 func main() {
-	var o options
-	parsed := kong.Parse(&o)
+	parsed := kong.Parse(&commands{}, kong.Name("failover"))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	rows := "| system | fault | median | best | worst | faults |\n|---|---|---|---|---|---|\n"
-	var failed error
-	for _, name := range o.Systems {
-		for _, fault := range o.Faults {
-			gaps, err := o.measure(ctx, name, fault)
-			if err != nil {
-				failed = errors.Join(failed, fmt.Errorf("%s, %s: %w", name, fault, err))
-				continue
-			}
-			slices.Sort(gaps)
-			median := (gaps[(len(gaps)-1)/2] + gaps[len(gaps)/2]) / 2
-			rows += fmt.Sprintf("| %s | %s | %.3f s | %.3f s | %.3f s | %d |\n",
-				name, fault, median.Seconds(), gaps[0].Seconds(), gaps[len(gaps)-1].Seconds(), len(gaps))
-		}
+	if os.Getenv(isolated) == "" {
+		parsed.FatalIfErrorf(isolate(ctx))
+		return
 	}
-	fmt.Print(rows)
-	parsed.FatalIfErrorf(failed)
+	parsed.FatalIfErrorf(complete(exec.Command("ip", "link", "set", "lo", "up")))
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	parsed.FatalIfErrorf(parsed.Run())
 }
 
-// measure founds a cluster, and strikes whichever node is its primary, again and again.
-func (o options) measure(ctx context.Context, name, fault string) (gaps []time.Duration, err error) {
-	s, err := newSite()
-	if err != nil {
-		return nil, err
+// isolate builds the programs, which may need the real network, and runs this one again without it.
+func isolate(ctx context.Context) error {
+	if err := complete(exec.CommandContext(ctx, "go", "build", "-o", "bin/", "./cmd/tenure", "./cmd/tenure-postgres")); err != nil {
+		return err
 	}
-	defer func() { s.close(o.Keep || err != nil) }()
-	var sys system = &tenure{site: s, ttl: o.TTL}
-	if name == "patroni" {
-		sys = &patroni{site: s, times: o.Patroni}
-	}
-	if err := sys.found(ctx); err != nil {
-		return nil, err
-	}
-	for _, n := range s.nodes {
-		if err := sys.start(n); err != nil {
-			return nil, err
-		}
-	}
-	app, err := startApplication(ctx, s.nodes, o.Ballast)
-	if err != nil {
-		return nil, err
-	}
-	defer app.stop()
-
-	for range o.Runs {
-		gap, err := strike(ctx, sys, app, fault)
-		if err != nil {
-			return nil, err
-		}
-		fmt.Fprintf(os.Stderr, "%s, %s: %v\n", name, fault, gap.Round(time.Millisecond))
-		gaps = append(gaps, gap)
-	}
-	return gaps, app.noRowIsLost(ctx)
-}
-
-// strike waits for a whole cluster, causes one fault, and mends it once commits have resumed.
-func strike(ctx context.Context, sys system, app *application, fault string) (time.Duration, error) {
-	primary := app.primary()
-	var successor *node
-	err := eventually(ctx, "two standbys", func() bool {
-		if primary.hasTwoStandbys(ctx) {
-			successor = sys.ready(ctx, primary)
-		}
-		return successor != nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	time.Sleep(time.Second + rand.N(time.Second)) // So that faults fall at every phase of the systems' timers.
-	if now := app.primary(); now != primary {
-		return 0, fmt.Errorf("%s took over from %s with no fault", now.name, primary.name)
-	}
-
-	victims := primary.processes()
-	postmaster, err := primary.postmaster()
-	if err != nil {
-		return 0, err
-	}
-	began := time.Now()
-	var resumed time.Time
-	switch fault {
-	case "lost":
-		// A machine that loses power closes no connection, and leaves no process to say that it has died.
-		signalAll(victims, syscall.SIGSTOP)
-		resumed, err = app.firstCommit(ctx, began, func(c commit) bool { return c.node != primary })
-		primary.kill()
-		err = errors.Join(err, sys.start(primary))
-	case "killed":
-		signalAll([]int{postmaster}, syscall.SIGKILL)
-		// Its backends may go on for a moment, and the system may choose to restart it where it is.
-		resumed, err = app.firstCommit(ctx, began, func(c commit) bool { return c.node != primary || c.serverStarted.After(began) })
-	case "switchover":
-		if err := sys.switchOver(ctx, primary, successor); err != nil {
-			return 0, err
-		}
-		resumed, err = app.firstCommit(ctx, began, func(c commit) bool { return c.node == successor })
-	}
-	return resumed.Sub(began), err
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
+	cmd.Env = append(os.Environ(), isolated+"=1")
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd.Run()
 }
 
 // patience bounds every wait.
@@ -158,7 +73,17 @@ const patience = 2 * time.Minute
 func eventually(ctx context.Context, what string, happened func() bool) error {
 	for began := time.Now(); !happened(); time.Sleep(50 * time.Millisecond) {
 		if ctx.Err() != nil || time.Since(began) > patience {
-			return errors.Join(ctx.Err(), fmt.Errorf("gave up waiting for %s", what))
+			return errors.Join(context.Cause(ctx), fmt.Errorf("gave up waiting for %s", what))
+		}
+	}
+	return nil
+}
+
+// inOrder stops at the first step that fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,13 +28,15 @@ type patroniTimes struct {
 type patroni struct {
 	*site
 	times patroniTimes
+	// store is the etcd3 section of its configuration, if that is not for the etcd that found starts.
+	store string
 }
 
 const patroniConfig = `
 scope: postgres
 name: {name}
 restapi: {listen: "{host}:18008", connect_address: "{host}:18008"}
-etcd3: {hosts: "{etcd}"}
+etcd3: {store}
 watchdog: {mode: "off"}
 bootstrap:
   initdb: [data-checksums]
@@ -57,8 +60,16 @@ postgresql:
     replication: {username: postgres}
 `
 
-func (p *patroni) found(context.Context) error {
-	clients, peers := p.coordinators(12379), p.coordinators(12380)
+// etcds are the addresses of the three, at a port.
+func etcds(port int) (all []string) {
+	for i := range 3 {
+		all = append(all, fmt.Sprintf("127.0.1.%d:%d", i+1, port))
+	}
+	return all
+}
+
+func (p *patroni) found(context.Context, *database) error {
+	clients, peers := etcds(12379), etcds(12380)
 	var members []string
 	for i, peer := range peers {
 		members = append(members, fmt.Sprintf("e%d=http://%s", i+1, peer))
@@ -78,8 +89,9 @@ func (p *patroni) found(context.Context) error {
 func (p *patroni) start(n *node) error {
 	times := fmt.Sprintf("ttl: %d\n    loop_wait: %d\n    retry_timeout: %d\n    primary_start_timeout: %d",
 		p.times.TTL, p.times.LoopWait, p.times.RetryTimeout, p.times.StartTimeout)
+	store := cmp.Or(p.store, fmt.Sprintf("{hosts: %q}", strings.Join(etcds(12379), ",")))
 	config := strings.NewReplacer("{name}", n.name, "{host}", n.host, "{dir}", n.dir, "{bin}", postgresBin,
-		"{etcd}", strings.Join(p.coordinators(12379), ","), "{times}", times).Replace(patroniConfig)
+		"{store}", store, "{times}", times).Replace(patroniConfig)
 	if err := os.WriteFile(filepath.Join(n.dir, "patroni.yml"), []byte(config), 0o644); err != nil {
 		return err
 	}
@@ -99,7 +111,7 @@ func (p *patroni) ready(ctx context.Context, primary *node) *node {
 	if text, err := callPatroni(ctx, primary, "GET", "/cluster", ""); err != nil || json.Unmarshal(text, &cluster) != nil {
 		return nil
 	}
-	for _, n := range p.nodes {
+	for _, n := range primary.database.nodes {
 		if slices.ContainsFunc(cluster.Members, func(m member) bool { return m.Name == n.name && m.Role == "sync_standby" }) {
 			return n
 		}

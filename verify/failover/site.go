@@ -5,11 +5,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,17 +18,33 @@ import (
 
 const postgresBin = "/usr/lib/postgresql/15/bin"
 
-// A site is a directory and a subnet of loopback, in which three coordinators and three databases run.
+// A site is a directory in which coordinators and databases run.
 type site struct {
-	dir, subnet string
-	owner       syscall.Credential // PostgreSQL refuses to run as root.
+	dir       string
+	owner     syscall.Credential // PostgreSQL refuses to run as root.
+	env       []string
+	databases []*database
+}
+
+// A database is three nodes, and the host of their HAProxy.
+type database struct {
+	site        *site
+	name, proxy string
 	nodes       []*node
 }
 
-// A node is a database and what steers it. Its processes are those that work in its directory.
-type node struct{ name, host, dir string }
+// A node is a PostgreSQL and what steers it. Its processes are those that work in its directory, and have a group of their own.
+type node struct {
+	database        *database
+	name, host, dir string
+	group           uint32
+}
 
 func (n *node) address() string { return n.host + ":15432" }
+
+func (n *node) others() []*node {
+	return slices.DeleteFunc(slices.Clone(n.database.nodes), func(other *node) bool { return other == n })
+}
 
 func newSite() (*site, error) {
 	owner, err := user.Lookup("postgres")
@@ -37,18 +53,24 @@ func newSite() (*site, error) {
 	}
 	uid, _ := strconv.Atoi(owner.Uid) // On Linux they are numbers.
 	gid, _ := strconv.Atoi(owner.Gid)
-	s := &site{subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(256)), owner: syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}}
+	s := &site{owner: syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}}
 	if s.dir, err = os.MkdirTemp("", "tenure-failover-"); err != nil {
 		return nil, err
 	}
+	return s, os.Chown(s.dir, uid, gid)
+}
+
+func (s *site) newDatabase(name string) (*database, error) {
+	subnet := fmt.Sprintf("127.1.%d.", len(s.databases))
+	d := &database{site: s, name: name, proxy: subnet + "100"}
+	s.databases = append(s.databases, d)
+	mkdir := []string{"mkdir"}
 	for i := range 3 {
-		name := fmt.Sprint("pg", i+1)
-		s.nodes = append(s.nodes, &node{name: name, host: fmt.Sprint(s.subnet, 101+i), dir: filepath.Join(s.dir, name)})
+		n := &node{database: d, name: fmt.Sprint(name, "-", i+1), host: fmt.Sprint(subnet, i+1), group: uint32(50_001 + i)}
+		n.dir = filepath.Join(s.dir, n.name)
+		d.nodes, mkdir = append(d.nodes, n), append(mkdir, n.dir)
 	}
-	if err := os.Chown(s.dir, uid, gid); err != nil {
-		return nil, err
-	}
-	return s, s.run(context.Background(), "mkdir", "pg1", "pg2", "pg3")
+	return d, s.run(context.Background(), mkdir...)
 }
 
 func (s *site) close(keep bool) {
@@ -60,19 +82,17 @@ func (s *site) close(keep bool) {
 	}
 }
 
-// coordinators are the addresses of the three, at a port.
-func (s *site) coordinators(port int) (all []string) {
-	for i := range 3 {
-		all = append(all, fmt.Sprintf("%s%d:%d", s.subnet, i+1, port))
-	}
-	return all
-}
-
 func (s *site) command(ctx context.Context, dir string, args []string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir = dir
-	cmd.Env = []string{"PATH=" + s.dir + ":/usr/bin:/bin", "HOME=" + s.dir}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &s.owner, Setsid: true}
+	cmd.Env = append([]string{"PATH=" + s.dir + ":/usr/bin:/bin", "HOME=" + s.dir}, s.env...)
+	owner := s.owner
+	for _, d := range s.databases {
+		if i := slices.IndexFunc(d.nodes, func(n *node) bool { return n.dir == dir }); i >= 0 {
+			owner.Gid = d.nodes[i].group
+		}
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &owner, Setsid: true}
 	return cmd
 }
 

@@ -23,6 +23,7 @@ const (
 
 	slotBytes    = int(unsafe.Sizeof(slot{}))
 	segmentSlots = 1 << 16 // The file grows by 5 MB at a time, which is a whole number of pages.
+	segmentBytes = int64(segmentSlots * slotBytes)
 	maxSegments  = 1 << 14 // A billion requests: four hours of a whole fleet in one process.
 )
 

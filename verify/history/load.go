@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // A part is what one journal holds.
@@ -157,27 +159,51 @@ func (p *part) readOps(path string, used int64) error {
 		return err
 	}
 	defer f.Close()
-	if info, err := f.Stat(); err == nil {
-		p.ops = slices.Grow(p.ops, int(info.Size())/slotBytes)
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return err
 	}
+	p.ops = slices.Grow(p.ops, int(min(stat.Size, 512*stat.Blocks))/slotBytes) // What has been harvested takes no blocks.
+	if err := eachSegment(f, func(_ int64, seg *segment) error { return p.add(seg) }); err != nil {
+		return err
+	}
+	if stat.Size%segmentBytes != 0 || stat.Size < used*int64(slotBytes) {
+		return fmt.Errorf("after %d requests: %w", len(p.ops), io.ErrUnexpectedEOF)
+	}
+	return nil
+}
+
+// eachSegment visits a copy of each segment, and its place in the file. One that is cut short is filled up with unused slots.
+func eachSegment(f *os.File, visit func(at int64, seg *segment) error) error {
 	seg := new(segment)
-	for slots := int64(0); ; slots += segmentSlots {
-		n, err := io.ReadFull(f, unsafe.Slice((*byte)(unsafe.Pointer(seg)), unsafe.Sizeof(*seg)))
-		for i := range n / slotBytes {
-			switch op, ok := seg[i].read(); {
-			case ok && !op.valid():
-				return fmt.Errorf("request %d makes no sense", len(p.ops))
-			case ok:
-				p.ops = append(p.ops, op)
-			}
+	for at := int64(0); ; at += segmentBytes {
+		err := seg.readAt(f, at)
+		if err == io.EOF {
+			return visit(at, seg)
 		}
-		switch {
-		case err == io.EOF && slots >= used:
-			return nil
-		case err != nil:
-			return fmt.Errorf("after %d requests: %w", len(p.ops), err)
+		if err := cmp.Or(err, visit(at, seg)); err != nil {
+			return err
 		}
 	}
+}
+
+func (s *segment) readAt(f *os.File, at int64) error {
+	b := unsafe.Slice((*byte)(unsafe.Pointer(s)), segmentBytes)
+	n, err := f.ReadAt(b, at)
+	clear(b[n-n%slotBytes:])
+	return err
+}
+
+func (p *part) add(seg *segment) error {
+	for i := range seg {
+		switch op, ok := seg[i].read(); {
+		case ok && !op.valid():
+			return fmt.Errorf("request %d makes no sense", len(p.ops))
+		case ok:
+			p.ops = append(p.ops, op)
+		}
+	}
+	return nil
 }
 
 func (s *slot) read() (Op, bool) {

@@ -137,8 +137,9 @@ type Limits struct {
 	CatchupMaxS float64 `json:"catchup_max_s"`
 	MemoryMaxMB float64 `json:"memory_max_mb"`
 	// These are nil if the workload sets no such limit.
-	LeaderChanges *int `json:"leader_changes,omitempty"`
-	Grants        *int `json:"grants,omitempty"`
+	LeaderChanges *int     `json:"leader_changes,omitempty"`
+	OffShareMax   *float64 `json:"off_share_max,omitempty"`
+	Grants        *int     `json:"grants,omitempty"`
 }
 
 // Replicas lists the shards of which one node has a replica. Note it once for each node.
@@ -274,6 +275,9 @@ type Usage struct {
 	CPU time.Duration
 	// Memory is anonymous resident bytes.
 	Memory int64
+	// Only some of a server's samples have these: the bytes in its directory, and how many goroutines it says that it has.
+	Disk       int64 `json:",omitempty"`
+	Goroutines int   `json:",omitempty"`
 }
 
 // A Skip counts what fell due and was not sent. Only the sum over all journals means anything.

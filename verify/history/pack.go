@@ -85,16 +85,17 @@ func Pack(src, dst string, thin *Thinning) error {
 	for _, p := range parts {
 		changes = append(changes, p.NodeChanges...)
 	}
-	return each(len(parts), func(i int) error {
-		p := parts[i]
-		slices.SortFunc(p.ops, func(a, b Op) int {
-			return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Due, b.Due))
-		})
-		if thin != nil {
-			thin.apply(p, changes)
-		}
-		return p.writePack(filepath.Join(dst, p.Name+packSuffix))
+	return each(len(parts), func(i int) error { return parts[i].pack(dst, thin, changes) })
+}
+
+func (p *part) pack(dir string, thin *Thinning, changes []NodeChange) error {
+	slices.SortFunc(p.ops, func(a, b Op) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Due, b.Due))
 	})
+	if thin != nil && p.Thinnings == nil {
+		thin.apply(p, changes)
+	}
+	return p.writePack(filepath.Join(dir, p.Name+packSuffix))
 }
 
 func (p *part) writePack(path string) error {

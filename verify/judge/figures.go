@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -35,6 +36,8 @@ type Figures struct {
 	Seconds []Second
 	// Unled counts the shards that are unled at any time in each UnledStep of the timed period.
 	Unled []int
+	// How the leases were spread when the last rebalance began, and when it ended. They are nil if there was none.
+	SpreadBefore, SpreadAfter *Spread
 
 	// lost and unled are examples, for the reader of a failed run.
 	lost       []*history.Op
@@ -67,7 +70,15 @@ type Process struct {
 	Cores         float64
 	CoresBySecond []float64
 	MemoryMax     int64
+	// Footprints has one for each FootprintStep of the timed period.
+	Footprints []Footprint
 }
+
+// A Footprint is the most that a process was seen to have in some time. Zero means that it was not seen.
+type Footprint struct{ Memory, Disk, Goroutines int64 }
+
+// FootprintStep is the resolution of [Process.Footprints].
+const FootprintStep = 10 * time.Second
 
 // Tool says how well the tool itself kept up.
 type Tool struct {
@@ -130,6 +141,10 @@ func (f *Figures) Bounds(limits history.Limits) []Bound {
 	if limits.Grants != nil {
 		bounds = append(bounds, Bound{"grants", float64(f.Grants), float64(*limits.Grants)})
 	}
+	if limits.OffShareMax != nil {
+		off := cmp.Or(f.SpreadAfter, &Spread{OffShare: math.Inf(1)}).OffShare
+		bounds = append(bounds, Bound{"off_share_max", off, *limits.OffShareMax})
+	}
 	return bounds
 }
 
@@ -156,12 +171,14 @@ type leaseFigures struct {
 	// The shards that the examples in f come from. The lowest wins, so that a verdict repeats.
 	lostShard, unledShard int32
 	lastFirstGrant        history.Time
+	censuses              []census
 }
 
 func newLeaseFigures(r *run, events []Event) *leaseFigures {
 	l := &leaseFigures{run: r, replicas: map[int32][]int32{}, lostShard: math.MaxInt32}
 	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
 	l.f.Events = events
+	l.censuses = r.censuses(events)
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)
 	for _, replicas := range r.Replicas {
 		for _, shard := range replicas.Shards {
@@ -181,6 +198,9 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	defer l.mu.Unlock()
 	l.f.Grants += l.grants(holdings)
 	l.f.LostLeases += len(lost)
+	for i := range l.censuses {
+		l.censuses[i].add(holdings)
+	}
 	if len(lost) > 0 && shard < l.lostShard {
 		l.lostShard, l.f.lost = shard, []*history.Op{lost[0].last, lost[0].refused}
 	}
@@ -239,6 +259,9 @@ func (l *leaseFigures) isLost(h holding) bool {
 func (l *leaseFigures) report(f *Figures) {
 	f.Grants, f.LostLeases, f.lost = l.f.Grants, l.f.LostLeases, l.f.lost
 	f.UnledMax, f.unledShard, f.Unled = l.f.UnledMax, l.f.unledShard, l.f.Unled
+	if l.censuses != nil {
+		f.SpreadBefore, f.SpreadAfter = l.spread(l.censuses[0]), l.spread(l.censuses[1])
+	}
 	switch seeking, ok := l.mark(history.Seeking); {
 	case l.lastFirstGrant == history.Never:
 		f.FirstGrants = history.Never
@@ -353,7 +376,11 @@ func (r *run) processes(tool bool, seconds int) []Process {
 		}
 		p, sampled := byName[u.Process]
 		if !sampled {
-			p = Process{Name: u.Process, CoresBySecond: make([]float64, seconds)}
+			p = Process{Name: u.Process, CoresBySecond: make([]float64, seconds), Footprints: make([]Footprint, r.period.length()/FootprintStep+1)}
+		}
+		if r.period.has(u.At) {
+			f := &p.Footprints[(u.At-r.period.from)/FootprintStep]
+			*f = Footprint{max(f.Memory, u.Memory), max(f.Disk, u.Disk), max(f.Goroutines, int64(u.Goroutines))}
 		}
 		p.MemoryMax = max(p.MemoryMax, u.Memory)
 		if before := last[u.Process]; sampled && u.At > before.At {

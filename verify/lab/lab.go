@@ -5,6 +5,8 @@
 //	fleet      the nodes and their load            watch      statuses and probes
 //	cluster    the servers and their faults        conductor  the timeline
 //	campaign   random workloads                    diary      what befell servers elsewhere
+//	flood      a caller that means harm
+//	turnover   names that come and go
 //
 // process, network, disk, discovery and clock are what those need of the machine. All of them write to
 // the record (package history), and the verdict is reached from the record alone (package judge).
@@ -19,12 +21,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
 	"tenure/verify/lab/fleet"
 	"tenure/verify/lab/system"
+	"tenure/verify/lab/workload"
 )
 
 type commands struct {
@@ -35,6 +39,9 @@ type commands struct {
 	Sim      simCommand      `cmd:"" help:"Run replicas and clients in a simulated world, under seeded faults."`
 	Squeeze  squeezeCommand  `cmd:"" help:"Run a fleet against simulated servers that are short of CPU for a while."`
 	Hostile  hostileCommand  `cmd:"" help:"Run simulated clusters in which a minority is ill for good, and require the rest to serve."`
+	Flood    floodCommand    `cmd:"" help:"Flood a server as one broken or hostile caller, until interrupted."`
+	Turnover turnoverCommand `cmd:"" help:"Have a million nodes and ten million shards come and go, and see that nothing is left of them."`
+	Soak     soakCommand     `cmd:"" help:"Print a workload of hours, with reshapes, random faults, and nodes and shards that come and go."`
 	Campaign campaignCommand `cmd:"" help:"Run random timelines of faults and reshapes."`
 }
 
@@ -87,7 +94,7 @@ func (p *program) run() error {
 		kong.Description("Puts a coordinator under a fleet's load and real faults, and judges every answer."),
 		kong.DefaultEnvars("TENURE_LAB"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"system": p.driver.Name},
+		kong.Vars{"system": p.driver.Name, "floods": strings.Join(workload.Floods, ",")},
 		kong.BindFor(ctx),
 	)
 	command, err := parser.Parse(p.args)

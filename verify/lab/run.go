@@ -37,6 +37,7 @@ const (
 type runCommand struct {
 	trialFlags
 	Program   string `aliases:"tenure" placeholder:"PATH" help:"The server's program, also given as --tenure (default: the one built into the lab)."`
+	Next      string `type:"existingfile" placeholder:"PATH" help:"A later build of it, for the events that say build: next."`
 	TLS       bool   `help:"Use mutual TLS everywhere."`
 	Discovery string `enum:"file,dns" default:"file" help:"The nodes' outside source of addresses: file, or dns, which runs dnsmasq."`
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
@@ -50,6 +51,9 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	}
 	if err := checkMachine(w); err != nil {
 		return err
+	}
+	if r.Next == "" && w.Any(func(e *workload.Event) bool { return e.Build == workload.BuildNext }) {
+		return errors.New("this workload needs a second build; give --next, such as the bin/tenure-next that `make next` writes")
 	}
 	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
 		return fmt.Errorf("this machine cannot serve DNS: %w", err)
@@ -156,6 +160,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 	for _, a := range addresses[:w.Servers] {
 		s.Voters = append(s.Voters, a.String())
 	}
+	s.NextProgram = r.Next
 	if s.Program = r.Program; aimsAtPhase(w) {
 		s.Linger = linger
 	}
@@ -178,7 +183,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 
 // conduct is the run itself. It leaves no process and no data directory behind.
 func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, source *discovery.Source) (err error) {
-	seating := seat(t)
+	seating, floods := seat(t)
 	t.Cores, cfg.Seats, cfg.Logs = seating.Fleet, seating.Seats, t.Logs
 	if cfg.Disks, err = makeDisks(cmp.Or(r.Data, t.out)); err != nil {
 		return err
@@ -193,7 +198,7 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	nodes := fleet.New(t.Rig, t.Config, cfg.Firewall)
 	defer nodes.Close()
 	c := conductor.New(t.Rig, conductor.Config{
-		Fleet: nodes, Watcher: watcher, Cluster: servers, Firewall: cfg.Firewall,
+		Fleet: nodes, Watcher: watcher, Cluster: servers, Firewall: cfg.Firewall, FloodCores: floods,
 		Publish: func(voters []system.Server) error { return source.Publish(system.Addresses(voters)) },
 	})
 
@@ -205,7 +210,9 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	if err := nodes.Prepare(ctx); err != nil {
 		return err
 	}
+	stop := t.accompany(ctx, nodes)
 	t.play(ctx, c, t.Now()+conductor.Notice)
+	stop()
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -223,9 +230,12 @@ func makeDisks(root string) (string, error) {
 }
 
 // seat divides the cores, and says where that falls short of the workload.
-func seat(t *trial) process.Seating {
+func seat(t *trial) (_ process.Seating, floods []int) {
 	w, cores := t.Plan.Workload, process.Cores()
 	perServer, servers := int(math.Ceil(w.ServerCores)), len(w.ServerNames())
+	if w.Does(workload.Flood) { // On the fleet's cores they would either make it late, or be too weak to show anything.
+		floods, cores = cores[:len(cores)/8], cores[len(cores)/8:]
+	}
 	seating := process.Seat(cores, w.Servers, servers, perServer)
 	if float64(perServer) != w.ServerCores {
 		t.Remark("server_cores was rounded up to %d: servers are capped by whole cores.", perServer)
@@ -235,5 +245,5 @@ func seat(t *trial) process.Seating {
 	} else if len(seating.Seats) < servers {
 		t.Remark("The %d servers shared %d sets of %d cores; the fleet had %d others.", servers, len(seating.Seats), perServer, len(seating.Fleet))
 	}
-	return seating
+	return seating, floods
 }

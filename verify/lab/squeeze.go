@@ -13,7 +13,6 @@ type squeezeCommand struct {
 	Seed      uint64 `default:"1" help:"The first seed."`
 	Runs      uint   `default:"1" help:"How many seeds to run, on every core. A single one prints what happened in each second."`
 	Nodes     int    `default:"100" help:"How many nodes stand for a fleet of 4,000. More are slower, and closer to life."`
-	Reached   bool   `help:"Require that leases are kept only with the CPU for 20 heartbeats in a ttl, which has been reached, and not for 6, which is the aim."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"With a single seed, print also what each server and node does."`
 	Follow    string `placeholder:"NODE" help:"With --verbose, print also every message of one node, such as n7."`
@@ -47,19 +46,14 @@ func (c *squeezeCommand) Run() error {
 }
 
 func (c *squeezeCommand) search() []*squeeze.Result {
-	terms := squeeze.Aim
-	if c.Reached {
-		terms = squeeze.Reached
-	}
-	terms.Nodes = c.Nodes
 	if c.Runs != 1 {
-		return squeeze.Search(c.Seed, int(c.Runs), terms, c.KeepGoing)
+		return squeeze.Search(c.Seed, int(c.Runs), c.Nodes, c.KeepGoing)
 	}
 	var trace io.Writer
 	if c.Verbose {
 		trace = os.Stdout
 	}
-	result := squeeze.Run(squeeze.Draw(c.Seed, terms), trace, c.Follow)
+	result := squeeze.Run(squeeze.Draw(c.Seed, c.Nodes), trace, c.Follow)
 	result.Print(os.Stdout)
 	return []*squeeze.Result{result}
 }

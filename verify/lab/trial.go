@@ -92,7 +92,7 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 	if err = errors.Join(err, os.MkdirAll(t.Logs, 0o755)); err != nil {
 		return nil, err
 	}
-	if t.scratch, err = makeScratch(scratchRoot(w, cfg.Parts, out)); err != nil {
+	if t.scratch, err = makeScratch(scratchRoot(w, f.unthinned(w, cfg), cfg.Parts, out)); err != nil {
 		return nil, err
 	}
 	t.Journals = filepath.Join(t.scratch, "journals")
@@ -104,12 +104,12 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 }
 
 // scratchRoot prefers memory. Journals on the disk under test would slow it, and be slowed by it.
-func scratchRoot(w *workload.Workload, parts int, fallback string) string {
+func scratchRoot(w *workload.Workload, lasts time.Duration, parts int, fallback string) string {
 	const memory, bytesPerRequest, spare = "/dev/shm", 400, 256 << 20 // Five times a request's size, for set_load and final reads.
 	perSecond := float64(w.Shards)/w.RenewInterval.Seconds() + float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS
 	var fs unix.Statfs_t
 	if unix.Access(memory, unix.W_OK) != nil || unix.Statfs(memory, &fs) != nil ||
-		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*w.Duration.Seconds()*bytesPerRequest/float64(max(parts, 1))+spare {
+		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*lasts.Seconds()*bytesPerRequest/float64(max(parts, 1))+spare {
 		return fallback
 	}
 	return memory
@@ -148,7 +148,7 @@ func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup 
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
 			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
-			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants,
+			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants, OffShareMax: w.Pass.OffShareMax,
 		},
 	}
 	if t.flags.Style != "" {
@@ -197,12 +197,16 @@ func (t *trial) pack(ctx context.Context, broke error) (record string, err error
 	if broke != nil {
 		t.Spoil("%v", broke)
 	}
-	var thin *history.Thinning
-	if t.flags.Sample > 0 {
-		thin = &history.Thinning{Seed: t.Plan.Seed, OneIn: t.flags.Sample, TTL: t.Plan.LeaseTTL}
-	}
 	record = filepath.Join(t.out, "record")
-	return record, errors.Join(t.Journal.Close(), history.Pack(t.Journals, record, thin), t.remove())
+	return record, errors.Join(t.Journal.Close(), history.Pack(t.Journals, record, t.thinning()), t.remove())
+}
+
+// thinning is nil if the whole record is kept.
+func (t *trial) thinning() *history.Thinning {
+	if t.flags.Sample == 0 {
+		return nil
+	}
+	return &history.Thinning{Seed: t.Plan.Seed, OneIn: t.flags.Sample, TTL: t.Plan.LeaseTTL}
 }
 
 // packPart packs one machine's part of a run over many.

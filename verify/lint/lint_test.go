@@ -21,7 +21,7 @@ const core, proof = "tenure/internal/core", "tenure/verify"
 var (
 	// What core may import beside itself, with the packages below each.
 	harmless = []string{
-		"tenure/api", "go.etcd.io/raft/v3", "google.golang.org/protobuf",
+		"tenure/api", "go.etcd.io/raft/v3", "go.etcd.io/etcd/api/v3", "google.golang.org/protobuf",
 		"bytes", "cmp", "container", "encoding", "errors", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
 	}
 	// Of these they may use only the names given, none of which reads a clock, draws or writes by itself.
@@ -35,7 +35,7 @@ var (
 		"hash/maphash": {"Seed", "MakeSeed", "String"},
 	}
 
-	product = []string{"tenure/cmd/tenure", "tenure/client"}
+	product = []string{"tenure/cmd/tenure", "tenure/cmd/tenure-postgres", "tenure/client"}
 )
 
 func TestPurePackagesHaveNoClockGoroutineSocketOrFile(t *testing.T) {
@@ -81,6 +81,16 @@ func TestTheProductImportsNothingThatProvesIt(t *testing.T) {
 				} else if strings.HasPrefix(path, "tenure/") && !slices.Contains(reached, path) {
 					reached = append(reached, path)
 				}
+			}
+		}
+	}
+}
+
+func TestTenurePostgresUsesOnlyWhatAnOutsideProgramCould(t *testing.T) {
+	for _, file := range parse(t, token.NewFileSet(), "tenure/cmd/tenure-postgres") {
+		for _, spec := range file.Imports {
+			if path := pathOf(spec); under([]string{"tenure/internal"}, path) {
+				t.Errorf("it imports %s", path)
 			}
 		}
 	}

@@ -1,13 +1,12 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"tenure/verify/patch"
 )
 
 const storyPackage, storyTest = "internal/core/replica", "TestScripts/"
@@ -15,10 +14,8 @@ const storyPackage, storyTest = "internal/core/replica", "TestScripts/"
 type bug struct {
 	name, kind string
 	tests      map[string][]string // By package.
-	edits      []edit
+	edits      patch.Patch
 }
-
-type edit struct{ file, old, new string }
 
 func (b *bug) namesTests() bool     { return len(b.tests) > 0 }
 func (b *bug) isForSimulator() bool { return b.kind == "bugs" }
@@ -41,9 +38,9 @@ func readBugs(root string) (bugs []*bug, err error) {
 }
 
 func parse(path, text string) *bug {
-	b := &bug{name: strings.TrimSuffix(filepath.Base(path), ".txt"), kind: filepath.Base(filepath.Dir(path)), tests: map[string][]string{}}
-	parts := strings.Split(text, "\n@@ ")
-	for line := range strings.Lines(parts[0]) {
+	description, edits := patch.Parse(text)
+	b := &bug{edits: edits, name: strings.TrimSuffix(filepath.Base(path), ".txt"), kind: filepath.Base(filepath.Dir(path)), tests: map[string][]string{}}
+	for line := range strings.Lines(description) {
 		switch words := strings.Fields(line); {
 		case len(words) > 1 && words[0] == "Stories:":
 			for _, story := range words[1:] {
@@ -53,43 +50,7 @@ func parse(path, text string) *bug {
 			b.tests[words[1]] = append(b.tests[words[1]], words[2:]...)
 		}
 	}
-	for _, part := range parts[1:] {
-		file, lines, _ := strings.Cut(part, "\n")
-		b.edits = append(b.edits, edit{file, marked(lines, "-"), marked(lines, "+")})
-	}
 	return b
-}
-
-func marked(lines, mark string) string {
-	var kept []string
-	for line := range strings.SplitSeq(lines, "\n") {
-		if text, ok := strings.CutPrefix(line, mark); ok {
-			kept = append(kept, text)
-		}
-	}
-	return strings.Join(kept, "\n")
-}
-
-// plant returns the files that the bug edits, with its edits made.
-func (b *bug) plant(root string) (sources map[string]string, err error) {
-	if len(b.edits) == 0 {
-		return nil, errors.New("the bug has no edits")
-	}
-	sources = map[string]string{}
-	for _, e := range b.edits {
-		if sources[e.file] == "" {
-			source, err := os.ReadFile(filepath.Join(root, e.file))
-			if err != nil {
-				return nil, err
-			}
-			sources[e.file] = string(source)
-		}
-		if n := strings.Count(sources[e.file], e.old); n != 1 {
-			return nil, fmt.Errorf("the bug is out of date: %s has this %d times:\n%s", e.file, n, e.old)
-		}
-		sources[e.file] = strings.Replace(sources[e.file], e.old, e.new, 1)
-	}
-	return sources, nil
 }
 
 // withProgram makes a program of a package with the bug in it, by the given go command, and deletes it after use.
@@ -99,34 +60,9 @@ func (b *bug) withProgram(pkg string, command []string, use func(program string)
 		return err
 	}
 	defer os.RemoveAll(dir)
-	overlay, err := b.writeOverlay(dir)
-	if err != nil {
+	program := filepath.Join(dir, "program")
+	if err := b.edits.Build(".", pkg, program, command...); err != nil {
 		return err
 	}
-	program := filepath.Join(dir, "program")
-	build := exec.Command("go", append(command, "-ldflags=-s", "-overlay", overlay, "-o", program, "./"+pkg)...)
-	if out, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build: %w\n%s", err, out)
-	}
 	return use(program)
-}
-
-func (b *bug) writeOverlay(dir string) (path string, err error) {
-	sources, err := b.plant(".")
-	if err != nil {
-		return "", err
-	}
-	replace := map[string]string{}
-	for file, source := range sources {
-		replace[file] = filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
-		if err := os.WriteFile(replace[file], []byte(source), 0o600); err != nil {
-			return "", err
-		}
-	}
-	encoded, err := json.Marshal(map[string]any{"Replace": replace})
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(dir, "overlay.json")
-	return path, os.WriteFile(path, encoded, 0o600)
 }

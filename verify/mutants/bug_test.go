@@ -22,7 +22,7 @@ func allBugs(t *testing.T) []*bug {
 
 func TestEveryBugCanStillBePlanted(t *testing.T) {
 	for _, b := range allBugs(t) {
-		if _, err := b.plant(root); err != nil {
+		if _, err := b.edits.Apply(root); err != nil {
 			t.Errorf("%s/%s: %v", b.kind, b.name, err)
 		}
 	}

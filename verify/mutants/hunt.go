@@ -74,11 +74,11 @@ func simulate(b *bug) (how string, err error) {
 }
 
 func squeezeServers(b *bug) (how string, err error) {
-	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds), "--reached")
+	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds))
 	if err != nil {
 		return "", err
 	}
-	if broken := squeeze.Run(squeeze.Draw(seed, squeeze.Reached), nil, "").Broken; len(broken) > 0 {
+	if broken := squeeze.Run(squeeze.Draw(seed, squeeze.UsualNodes), nil, "").Broken; len(broken) > 0 {
 		return "", fmt.Errorf("squeeze %d fails without the bug too: %w", seed, broken[0])
 	}
 	return fmt.Sprintf("squeeze %d breaks %q", seed, rule), nil

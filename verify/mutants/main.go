@@ -1,13 +1,7 @@
 // Mutants shows that the tests can fail. It plants each bug, one to a build, and requires that the bug is found.
 // Run it from the root of the repository, with the names of some bugs or directories, or with none.
 //
-// A bug is a file with a description and then edits, which `go build -overlay` applies without touching the source:
-//
-//	@@ internal/core/lease/office.go
-//	-lines that occur exactly once in that file
-//	+the lines to put in their place
-//
-// A description may name tests, each of which must fail with the bug:
+// A bug is a file with a description and then edits, as package patch reads them. A description may name tests, each of which must fail with the bug:
 //
 //	Stories: SCRIPT...         of package replica
 //	Tests: PACKAGE TEST...     as in "Tests: internal/storage/raftlog TestTrim"; one line for each package

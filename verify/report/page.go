@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"html/template"
 	"math"
@@ -111,5 +112,20 @@ func charts(r *judge.Result) []chart {
 		{Title: "Throughput", Caption: "successes a second", series: throughput},
 		{Title: "Write waits", Caption: "ms, by the second in which they fell due", series: writes, logarithmic: true},
 		{Title: "Server CPU", Caption: "cores", series: cores},
+		{Title: "Server memory", Caption: "MB resident", series: footprints(r, func(f judge.Footprint) float64 { return float64(f.Memory) / 1e6 })},
+		{Title: "Server disks", Caption: "MB", series: footprints(r, func(f judge.Footprint) float64 { return float64(f.Disk) / 1e6 })},
+		{Title: "Server goroutines", Caption: "by its own count", series: footprints(r, func(f judge.Footprint) float64 { return float64(f.Goroutines) })},
 	}
+}
+
+// footprints returns a series for each server, with gaps where it was not seen.
+func footprints(r *judge.Result, value func(judge.Footprint) float64) (all []series) {
+	for _, server := range r.Servers {
+		s := series{name: server.Name, step: judge.FootprintStep}
+		for _, f := range server.Footprints {
+			s.values = append(s.values, cmp.Or(value(f), math.NaN()))
+		}
+		all = append(all, s)
+	}
+	return all
 }

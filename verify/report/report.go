@@ -109,6 +109,9 @@ func findings(r *judge.Result) []finding {
 
 func remarks(r *judge.Result) []string {
 	all := append([]string{}, r.Remarks...)
+	if r.SpreadAfter != nil {
+		all = append(all, spreadText("Before", r.SpreadBefore), spreadText("After", r.SpreadAfter))
+	}
 	if r.Setup.Hollow {
 		all = append(all, "The server only echoed, so nothing was judged. The waits are the floor under any coordinator's.")
 	}
@@ -116,6 +119,11 @@ func remarks(r *judge.Result) []string {
 		all = append(all, fmt.Sprintf("The tool fell behind, so the waits are void: it sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
 	}
 	return all
+}
+
+func spreadText(when string, s *judge.Spread) string {
+	return fmt.Sprintf("%s rebalancing, a node held from %d to %d leases: up to %.1f%% from its fair share (of %.1f to %.1f), and %.1f%% from the mean of %.1f.",
+		when, s.Least, s.Most, 100*s.OffShare, s.LeastShare, s.MostShare, 100*s.OffMean, s.Mean)
 }
 
 // Print writes the remarks, the violations, and last a line of name=value.
@@ -176,7 +184,7 @@ func document(r *judge.Result) object {
 		load[kind.String()] = loadDocument(r, r.Load[kind])
 	}
 	for _, s := range r.Servers {
-		servers[s.Name] = object{"cpu_cores": finite(s.Cores), "memory_max_mb": finite(float64(s.MemoryMax) / 1e6)}
+		servers[s.Name] = object{"cpu_cores": finite(s.Cores), "memory_max_mb": finite(float64(s.MemoryMax) / 1e6), "by_10s": footprintsDocument(s)}
 	}
 	for _, e := range r.Events {
 		events = append(events, eventDocument(r, e))
@@ -184,6 +192,14 @@ func document(r *judge.Result) object {
 	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
 	doc["unled_by_100ms"] = r.Unled
 	return doc
+}
+
+func footprintsDocument(s judge.Process) []object {
+	all := []object{}
+	for _, f := range s.Footprints {
+		all = append(all, object{"memory_mb": f.Memory / 1e6, "disk_mb": f.Disk / 1e6, "goroutines": f.Goroutines})
+	}
+	return all
 }
 
 func secondsDocument(r *judge.Result) []object {

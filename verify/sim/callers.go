@@ -98,11 +98,12 @@ func (c *caller) register() {
 	}
 }
 
-func (c *caller) server() *world.Server {
-	if leader := c.Leader(); leader != nil && c.Chance(0.6) {
+// server picks one to call.
+func (r *run) server() *world.Server {
+	if leader := r.Leader(); leader != nil && r.Chance(0.6) {
 		return leader
 	}
-	return c.Server(pick(c.run, c.Config().Servers...).Name)
+	return r.Server(pick(r, r.Config().Servers...).Name)
 }
 
 // id returns the next request id, or none.

@@ -68,6 +68,7 @@ func (r *run) drawKnobs() {
 	r.LimitEntries = r.KeepEntries + pick[uint64](r, 10, 100, 1000)
 	r.Replica.Strict = r.Chance(0.1)
 	r.Replica.LogCache = pick(r, 0, 1, 1000)
+	r.Replica.ForgetAfter = pick(r, 0, ms, time.Second)
 	r.Replica.Linger = pick(r, 0, 0, 0, 20*ms, 150*ms)
 }
 

@@ -80,6 +80,7 @@ func (r *run) startLoad(founders []string) {
 	})
 	r.startCallers()
 	r.startWatcher()
+	r.startForgetting()
 }
 
 func (r *run) startNode(i int) {

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/sim/world"
@@ -17,14 +19,20 @@ func (r *run) read() *pb.Call {
 	case dice < 50:
 		return pb.CallOf(&pb.GetMetaRequest{Shard: r.anyShard(), Key: r.deletableKey()})
 	case dice < 65:
-		return pb.CallOf(&pb.GetLeaseRequest{Shard: pick(r, r.shard(), r.anyShard())})
+		return pb.CallOf(&pb.GetLeaseRequest{Shard: pick(r, r.shard(), r.anyShard()), Explain: dice >= 60})
 	case dice < 80:
 		t := r.anyToken()
 		return pb.CallOf(&pb.CheckRequest{Shard: pick(r, t.Shard, t.Shard, r.anyShard()), Token: t.Token})
 	case dice < 88:
 		return pb.CallOf(&pb.ListMetaRequest{Shard: r.anyShard(), Prefix: pick(r, "", "", world.Deletable), After: pick(r, "", r.key(), r.deletableKey()), Limit: r.limit()})
 	case dice < 95:
-		return pb.CallOf(&pb.ListLeasesRequest{Prefix: r.prefix(), After: pick(r, "", r.anyShard()), Limit: r.limit()})
+		list := &pb.ListLeasesRequest{Prefix: r.prefix(), After: pick(r, "", r.anyShard()), Limit: r.limit(), Unled: dice == 93}
+		if dice == 94 {
+			list.Node = r.anyNode()
+		}
+		return pb.CallOf(list)
+	case dice == 99:
+		return pb.CallOf(&pb.OverviewRequest{})
 	}
 	return pb.CallOf(&pb.ListNodesRequest{Prefix: pick(r, "", "n"), After: pick(r, "", r.anyNode()), Limit: r.limit()})
 }
@@ -70,12 +78,34 @@ func (r *run) steer() {
 		call = pb.CallOf(&pb.DrainRequest{Node: r.anyNode(), Undo: r.Chance(0.8)})
 	} else if r.Chance(0.3) {
 		call = r.revocation()
+	} else if r.Chance(0.4) {
+		call = r.rebalancing()
+	} else if r.Chance(0.4) {
+		call = r.ban()
 	}
 	if s := r.Server(pick(r, r.Config().Servers...).Name); r.Chance(0.3) {
 		s.Call(call, func(*pb.Answer) {})
 	} else {
 		s.Relay(call, func(*pb.Answer) {})
 	}
+}
+
+// rebalancing leaves it on more often than off.
+func (r *run) rebalancing() *pb.Call {
+	if r.Chance(0.2) {
+		return pb.CallOf(&pb.PlanRebalanceRequest{MaxAge: durationpb.New(pick(r, 0, time.Minute))})
+	}
+	mode := pick(r, pb.RebalanceRequest_ONCE, pb.RebalanceRequest_ONCE, pb.RebalanceRequest_AUTOMATIC, pb.RebalanceRequest_OFF)
+	return pb.CallOf(&pb.RebalanceRequest{Mode: mode, Rate: pick[uint32](r, 0, 1, pb.MaxRebalanceRate)})
+}
+
+// ban has two operators cut off and pardon each other, and look at the list. No simulated server goes by it.
+func (r *run) ban() *pb.Call {
+	if r.Chance(0.4) {
+		return pb.CallOf(&pb.BansRequest{})
+	}
+	by := &pb.Certificate{Role: "operator", Name: pick(r, "ann", "bob"), NotBeforeUnix: pick[int64](r, 1, 2)}
+	return pb.CallOf(&pb.BanRequest{Role: "operator", Name: pick(r, "ann", "bob"), BeforeUnix: pick[int64](r, 0, 2), Undo: r.Chance(0.3), By: by})
 }
 
 // revocation names a shard's present token as a rule.

@@ -42,11 +42,30 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%10 == 4 {
 		_, err = play(seed, stranded, trace, verbose)
 	}
+	if err == nil && seed%10 == 5 {
+		var again Tally
+		again, err = play(seed, upgrading, trace, verbose)
+		tally.Checked["upgrade"] += again.Checked["upgrade"]
+	}
+	if err == nil && seed%20 == 8 {
+		_, err = play(seed, lopsided, trace, verbose)
+	}
+	if err == nil && seed%10 == 8 {
+		var again Tally
+		again, err = play(seed, cramped, trace, verbose)
+		tally.Checked["purge"] += again.Checked["purge"]
+		tally.Checked[world.OverQuota] += again.Checked[world.OverQuota]
+	}
 	if err == nil && seed%10 == 3 {
 		var again Tally
 		again, err = play(seed, forgetful, trace, verbose)
 		tally.Rollbacks += again.Rollbacks
 		tally.Excused += again.Excused
+	}
+	if err == nil && seed%5 == 0 {
+		var again Tally
+		again, err = play(seed, keyed, trace, verbose)
+		tally.Checked["keyspace"] += again.Checked["keyspace"]
 	}
 	return tally, err
 }
@@ -60,6 +79,10 @@ const (
 	brief             // Leases are as short as they can be, and so are faults.
 	forgetful         // See forgetful.go.
 	stranded          // See stranded.go.
+	lopsided          // See lopsided.go.
+	upgrading         // See upgrading.go.
+	cramped           // See cramped.go.
+	keyed             // See keyed.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -74,6 +97,15 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == stranded {
 		r.drawStranding()
+	}
+	if v == upgrading {
+		r.drawUpgrade()
+	}
+	if v == lopsided {
+		r.drawLopsidedness()
+	}
+	if v == cramped || v == keyed && r.Chance(0.2) {
+		r.drawCramping()
 	}
 	if v == forgetful {
 		r.drawForgetfulness()
@@ -91,12 +123,18 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.CheckAnswers()
 	r.OnPhase = r.entered
 	r.startLoad(founders)
+	if v == keyed {
+		r.startDoors()
+	}
 	r.startOperator()
 	r.startTrouble()
 	r.RunUntil(r.turmoil, func() bool { return r.over })
 
 	r.over = true
 	r.requireProgress()
+	if v == keyed {
+		r.requireLapses()
+	}
 	if r.Err() == nil {
 		r.tally.Answers = r.Judge(r.shortestTTL)
 	}

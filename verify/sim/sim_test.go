@@ -17,6 +17,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	if tally.Done < tally.Runs || tally.Swaps == 0 || tally.Repairs == 0 || tally.Cancelled == 0 || tally.Grants < tally.Runs {
 		t.Errorf("the seeds covered too little: %+v", tally)
 	}
+	if tally.Rejoins == 0 {
+		t.Error("no node was forgotten while it lived")
+	}
 	for i, requests := 0, world.Requests.Fields(); i < requests.Len(); i++ {
 		if name := string(requests.Get(i).Name()); tally.Checked[name] == 0 {
 			t.Errorf("no %s was ever answered", name)
@@ -24,6 +27,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	}
 	if renewed := tally.Checked[world.InInterim]; renewed < tally.Runs {
 		t.Errorf("only %d heartbeats were answered by a leader that was not in office", renewed)
+	}
+	if tally.Checked[world.OverQuota] == 0 {
+		t.Error("no put was ever refused for the quota")
 	}
 	for _, message := range backpressure.Messages {
 		if tally.Overloads[message] == 0 {

@@ -19,6 +19,8 @@ type Tally struct {
 	Simulated time.Duration
 	Answers   int
 	Grants    int
+	// Nodes that were forgotten while they lived, and came back.
+	Rejoins int
 	// Disks rolled back, and the runs in which that broke a promise in the one way that is excused.
 	Rollbacks, Excused int
 	// Changes that have ended. Those done include the repairs and the full swaps.
@@ -51,6 +53,9 @@ func (r *run) count() {
 	t.Simulated, t.Grants = r.Now(), r.Grants()
 	t.Overloads = r.Overloads
 	t.Checked = r.Checked
+	for _, n := range r.Nodes {
+		t.Rejoins += n.Rejoins()
+	}
 	for _, c := range r.Changes() {
 		if c.Phase == pb.Change_CANCELLED {
 			t.Cancelled++
@@ -73,6 +78,7 @@ func (t *Tally) add(o Tally) {
 	t.Runs, t.Simulated, t.Answers, t.Grants = t.Runs+o.Runs, t.Simulated+o.Simulated, t.Answers+o.Answers, t.Grants+o.Grants
 	t.Done, t.Repairs, t.Swaps, t.Cancelled = t.Done+o.Done, t.Repairs+o.Repairs, t.Swaps+o.Swaps, t.Cancelled+o.Cancelled
 	t.Excused += o.Excused
+	t.Rejoins += o.Rejoins
 	t.Rollbacks, t.Slowest = t.Rollbacks+o.Rollbacks, max(t.Slowest, o.Slowest)
 	for from := range o.Shapes {
 		for to, n := range o.Shapes[from] {
@@ -135,5 +141,6 @@ func (t *Tally) Print(out io.Writer) {
 	fmt.Fprintf(out, "%d seeds, %v simulated; %d pairs of fault and phase never met\n", t.Runs, t.Simulated.Round(time.Second), holes)
 	fmt.Fprintf(out, "%d reshapes done (%d full swaps, %d repairs) and %d cancelled\n", t.Done, t.Swaps, t.Repairs, t.Cancelled)
 	fmt.Fprintf(out, "%d disks rolled back; in %d runs that did harm while every other holder was away\n", t.Rollbacks, t.Excused)
+	fmt.Fprintf(out, "%d nodes were forgotten while they lived, and came back\n", t.Rejoins)
 	fmt.Fprintf(out, "%d leases granted, %d answers judged; service at most %v after healing\n", t.Grants, t.Answers, t.Slowest.Round(time.Millisecond))
 }

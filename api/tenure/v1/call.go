@@ -22,9 +22,11 @@ const (
 	MaxKeyBytes     = 1 << 10
 	MaxValueBytes   = 1 << 20
 	MaxMessageBytes = 4 << 20
+	MaxFields       = 1 << 18 // In one message, at every depth. The largest renewal has three quarters of that.
 
 	MaxRenewals = 1 << 16 // In one heartbeat or renew.
 	MaxShards   = 4096    // In one stand, bid or accept: 1 MiB of the longest names.
+	MaxRetired  = 256     // In one retire, which rewrites a page of candidacies for each candidate of each.
 	MaxPage     = 1000
 
 	// WriteWindow is how many outcomes of writes are remembered for a node. One that keeps the ids of
@@ -102,20 +104,34 @@ func (c *Call) Validate() *Refusal {
 		return cmp.Or(validPair(r.Put), validKey(r.Put.GetKey()), atMost("bytes in the value", len(r.Put.GetValue()), MaxValueBytes))
 	case *Call_Delete:
 		return cmp.Or(validPair(r.Delete), validKey(r.Delete.GetKey()))
+	case *Call_Purge:
+		return r.Purge.validate()
 	case *Call_GetMeta:
 		return cmp.Or(ValidName("shard", r.GetMeta.GetShard()), validKey(r.GetMeta.GetKey()))
 	case *Call_ListMeta:
 		return cmp.Or(ValidName("shard", r.ListMeta.GetShard()), validPage(r.ListMeta))
 	case *Call_ListLeases:
-		return validPage(r.ListLeases)
+		return cmp.Or(validPage(r.ListLeases), validText("node's name", r.ListLeases.GetNode(), MaxNameBytes))
+	case *Call_ListShards:
+		return validPage(r.ListShards)
 	case *Call_ListNodes:
 		return validPage(r.ListNodes)
 	case *Call_Move:
 		return validPair(r.Move)
+	case *Call_Rebalance:
+		return r.Rebalance.validate()
 	case *Call_Revoke:
 		return ValidName("shard", r.Revoke.GetShard())
 	case *Call_Drain:
 		return ValidName("node", r.Drain.GetNode())
+	case *Call_Forget:
+		return ValidName("node", r.Forget.GetNode())
+	case *Call_Retire:
+		return validShards(r.Retire.GetShards(), itself, MaxRetired)
+	case *Call_Ban:
+		return r.Ban.validate()
+	case *Call_Keyspace:
+		return r.Keyspace.validate()
 	case *Call_Reshape:
 		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
 			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)
@@ -150,8 +166,8 @@ func ValidName(of, name string) *Refusal {
 
 func (r *RegisterRequest) validate() *Refusal {
 	return cmp.Or(ValidName("node", r.GetNode()),
-		validText("address", r.GetAddress(), MaxNameBytes),
-		validText("zone", r.GetZone(), MaxNameBytes),
+		ValidLine("address", r.GetAddress()),
+		ValidLine("zone", r.GetZone()),
 		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
 }
 
@@ -160,6 +176,23 @@ func (r *AcceptRequest) validate() *Refusal {
 		return Refuse(Reason_INVALID, "an accept needs a request id")
 	}
 	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, MinTTL, MaxTTL))
+}
+
+func (r *BanRequest) validate() *Refusal {
+	switch r.GetRole() {
+	case "operator", "node", "reader", "etcd":
+		return cmp.Or(ValidLine("name", r.Name), ValidLine("asker's role", r.By.GetRole()), ValidLine("asker's name", r.By.GetName()))
+	case "server":
+		return Refuse(Reason_INVALID, "a server cannot be banned; remove it from the cluster, and replace the authority if its key is lost")
+	}
+	return Refuse(Reason_INVALID, "%.40q is not a role; choose operator, node, reader or etcd", r.GetRole())
+}
+
+func (r *PurgeRequest) validate() *Refusal {
+	if r.GetPrefix() {
+		return cmp.Or(ValidName("shard", r.Shard), validText("prefix", r.Key, MaxKeyBytes))
+	}
+	return cmp.Or(ValidName("shard", r.GetShard()), validKey(r.GetKey()))
 }
 
 func itself(shard string) string { return shard }
@@ -192,6 +225,17 @@ func validPage(r interface {
 	GetAfter() string
 }) *Refusal {
 	return cmp.Or(validText("prefix", r.GetPrefix(), MaxKeyBytes), validText("cursor", r.GetAfter(), MaxKeyBytes))
+}
+
+// ValidLine refuses what could not be shown on one line of a terminal. Unlike a name it may be empty, or have spaces.
+func ValidLine(what, text string) *Refusal {
+	if refusal := validText(what, text, MaxNameBytes); refusal != nil {
+		return refusal
+	}
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return Refuse(Reason_INVALID, "the %s %q has an unprintable character", what, text)
+	}
+	return nil
 }
 
 // validText refuses what a protobuf string cannot hold.

@@ -21,13 +21,16 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 			if call.Validate() == nil {
 				t.Errorf("%s is valid with half a character in %s", name, field)
 			}
-			set("x")
+			set(anyText)
 		}
 	}
 	if tried < 30 {
 		t.Errorf("only %d strings were tried", tried)
 	}
 }
+
+// anyText is good for every string, even a role.
+const anyText = "node"
 
 // fillValidly gives a request what it needs to be valid, and returns a way to set each of its strings.
 func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) {
@@ -45,7 +48,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			texts[field.FullName()] = func(text string) { list.Set(1, protoreflect.ValueOfString(text)) }
 		case kind == protoreflect.StringKind:
 			texts[field.FullName()] = func(text string) { m.Set(field, protoreflect.ValueOfString(text)) }
-			texts[field.FullName()]("x")
+			texts[field.FullName()](anyText)
 		case kind == protoreflect.MessageKind && field.IsList():
 			inner = m.Mutable(field).List().AppendMutable().Message()
 		case kind == protoreflect.MessageKind:

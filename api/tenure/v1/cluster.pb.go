@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -84,7 +85,7 @@ func (x Change_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Phase.Descriptor instead.
 func (Change_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{2, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Description_Stage int32
@@ -146,7 +147,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Server struct {
@@ -268,7 +269,9 @@ type Configuration struct {
 	Number    uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Servers   []*Server              `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Decisions need a majority of the voters that are not joining, and one of those not leaving.
-	Joint         bool `protobuf:"varint,4,opt,name=joint,proto3" json:"joint,omitempty"`
+	Joint bool `protobuf:"varint,4,opt,name=joint,proto3" json:"joint,omitempty"`
+	// The cluster's version. Servers write and send only what this version has, whatever their builds know.
+	Version       uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +334,76 @@ func (x *Configuration) GetJoint() bool {
 	return false
 }
 
+func (x *Configuration) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// A Build is the program that a server runs.
+type Build struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It can serve in a cluster whose version is in this range.
+	Oldest uint32 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Newest uint32 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	// What people call it. Nothing is decided by this.
+	Release       string `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Build) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Build) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Build) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 // A Change is one reshape.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -344,14 +417,17 @@ type Change struct {
 	// The leader began it unasked, to replace a server that lost its data.
 	Repair bool `protobuf:"varint,6,opt,name=repair,proto3" json:"repair,omitempty"`
 	// The number of the configuration that ended it.
-	EndedAt       uint64 `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	EndedAt uint64 `protobuf:"varint,7,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	// By the clock of whoever led at the time. They are for people, and decide nothing.
+	BeginTime     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=begin_time,json=beginTime,proto3" json:"begin_time,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[2]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +439,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[2]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +452,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Change) GetId() uint64 {
@@ -428,6 +504,20 @@ func (x *Change) GetEndedAt() uint64 {
 	return 0
 }
 
+func (x *Change) GetBeginTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeginTime
+	}
+	return nil
+}
+
+func (x *Change) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
 // Progress is the leader's view of one server.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -441,14 +531,17 @@ type Progress struct {
 	// It has kept up for long enough to be counted on.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// If it is not ready, why.
-	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What it ran when it was last heard.
+	Build         *Build `protobuf:"bytes,20,opt,name=build,proto3" json:"build,omitempty"`
+	Space         *Space `protobuf:"bytes,21,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[3]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +553,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[3]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +566,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Progress) GetId() uint64 {
@@ -532,6 +625,225 @@ func (x *Progress) GetReason() string {
 	return ""
 }
 
+func (x *Progress) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+func (x *Progress) GetSpace() *Space {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// Space is what one server allows, and what its disk has.
+type Space struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Quota int64                  `protobuf:"varint,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Zero, like free_bytes, if its file system does not say.
+	DiskBytes int64 `protobuf:"varint,2,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	FreeBytes int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// What it wants left free, for leases and deletes.
+	ReserveBytes  int64 `protobuf:"varint,4,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Space) Reset() {
+	*x = Space{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Space) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Space) ProtoMessage() {}
+
+func (x *Space) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Space.ProtoReflect.Descriptor instead.
+func (*Space) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Space) GetQuota() int64 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
+func (x *Space) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Space) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Space) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+// Usage is the size of the state when it was last counted: its keys and values, and 16 bytes for each record.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bytes int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The five with the most metadata, the largest first.
+	Largest []*Usage_Shard `protobuf:"bytes,2,rep,name=largest,proto3" json:"largest,omitempty"`
+	// The part that is etcd's keys and leases.
+	KeyspaceBytes int64 `protobuf:"varint,3,opt,name=keyspace_bytes,json=keyspaceBytes,proto3" json:"keyspace_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Usage) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Usage) GetLargest() []*Usage_Shard {
+	if x != nil {
+		return x.Largest
+	}
+	return nil
+}
+
+func (x *Usage) GetKeyspaceBytes() int64 {
+	if x != nil {
+		return x.KeyspaceBytes
+	}
+	return 0
+}
+
+// A Quota says how near the cluster is to refusing puts.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least that any voter allows, and that voter's name.
+	Bytes int64  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	SetBy string `protobuf:"bytes,2,opt,name=set_by,json=setBy,proto3" json:"set_by,omitempty"`
+	Used  *Usage `protobuf:"bytes,3,opt,name=used,proto3" json:"used,omitempty"`
+	// Puts are refused, because the voters that have more than their reserves free are no majority.
+	DisksFull     bool `protobuf:"varint,4,opt,name=disks_full,json=disksFull,proto3" json:"disks_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Quota) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Quota) GetSetBy() string {
+	if x != nil {
+		return x.SetBy
+	}
+	return ""
+}
+
+func (x *Quota) GetUsed() *Usage {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *Quota) GetDisksFull() bool {
+	if x != nil {
+		return x.DisksFull
+	}
+	return false
+}
+
 // A Download is a snapshot on its way to a server.
 type Download struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +860,7 @@ type Download struct {
 
 func (x *Download) Reset() {
 	*x = Download{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[4]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +872,7 @@ func (x *Download) String() string {
 func (*Download) ProtoMessage() {}
 
 func (x *Download) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[4]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +885,7 @@ func (x *Download) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Download.ProtoReflect.Descriptor instead.
 func (*Download) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Download) GetIndex() uint64 {
@@ -619,7 +931,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[5]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +943,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[5]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +956,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type StatusResponse struct {
@@ -663,15 +975,21 @@ type StatusResponse struct {
 	Nodes     uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Leases    uint32 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	// Shards that have a candidate and no holder, and those whose holder cannot lead: its lease is revoked, or it is late.
-	Unled         uint32    `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
-	Granting      *Granting `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	Unled       uint32       `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
+	Granting    *Granting    `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	Rebalancing *Rebalancing `protobuf:"bytes,80,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
+	// What is unwise about the voters, or about those that the change in flight will leave.
+	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The cluster's version.
+	Version       uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
+	Quota         *Quota `protobuf:"bytes,31,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[6]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1001,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[6]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1014,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusResponse) GetClusterId() string {
@@ -790,6 +1108,34 @@ func (x *StatusResponse) GetGranting() *Granting {
 	return nil
 }
 
+func (x *StatusResponse) GetRebalancing() *Rebalancing {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
 // Granting says how quickly the leader is filling vacancies.
 type Granting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -805,7 +1151,7 @@ type Granting struct {
 
 func (x *Granting) Reset() {
 	*x = Granting{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1163,7 @@ func (x *Granting) String() string {
 func (*Granting) ProtoMessage() {}
 
 func (x *Granting) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1176,7 @@ func (x *Granting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granting.ProtoReflect.Descriptor instead.
 func (*Granting) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Granting) GetFilled() uint64 {
@@ -867,7 +1213,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1225,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1238,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReshapeRequest) GetVoters() []string {
@@ -930,7 +1276,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1288,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1301,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReshapeResponse) GetChange() *Change {
@@ -1003,7 +1349,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1361,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1374,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRequest) GetChange() uint64 {
@@ -1047,7 +1393,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1405,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1418,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelResponse) GetChange() *Change {
@@ -1090,7 +1436,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1448,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1461,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type HistoryResponse struct {
@@ -1129,7 +1475,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1487,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1500,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryResponse) GetChanges() []*Change {
@@ -1181,7 +1527,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1539,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1552,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1225,7 +1571,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1583,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1596,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferResponse) GetLeader() string {
@@ -1258,6 +1604,430 @@ func (x *TransferResponse) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+type UpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRequest) Reset() {
+	*x = UpgradeRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRequest) ProtoMessage() {}
+
+func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UpgradeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UpgradeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type UpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's version now.
+	Version       uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeResponse) Reset() {
+	*x = UpgradeResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeResponse) ProtoMessage() {}
+
+func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpgradeResponse) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// A Certificate is as much of one as a ban goes by.
+type Certificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	NotBeforeUnix int64                  `protobuf:"varint,3,opt,name=not_before_unix,json=notBeforeUnix,proto3" json:"not_before_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certificate) Reset() {
+	*x = Certificate{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certificate) ProtoMessage() {}
+
+func (x *Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
+func (*Certificate) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Certificate) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Certificate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Certificate) GetNotBeforeUnix() int64 {
+	if x != nil {
+		return x.NotBeforeUnix
+	}
+	return 0
+}
+
+type Ban struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// It spares the certificates that are valid from this time or later. Zero spares none.
+	BeforeUnix int64 `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
+	// The name of whoever asked for it.
+	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ban) Reset() {
+	*x = Ban{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ban) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ban) ProtoMessage() {}
+
+func (x *Ban) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ban.ProtoReflect.Descriptor instead.
+func (*Ban) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Ban) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Ban) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Ban) GetBeforeUnix() int64 {
+	if x != nil {
+		return x.BeforeUnix
+	}
+	return 0
+}
+
+func (x *Ban) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+// A BanRequest replaces any ban of that role and name.
+type BanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "operator", "node" or "reader".
+	Role       string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name       string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	BeforeUnix int64  `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
+	Undo       bool   `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	// The server fills this in.
+	By            *Certificate `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanRequest) Reset() {
+	*x = BanRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanRequest) ProtoMessage() {}
+
+func (x *BanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanRequest.ProtoReflect.Descriptor instead.
+func (*BanRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *BanRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *BanRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BanRequest) GetBeforeUnix() int64 {
+	if x != nil {
+		return x.BeforeUnix
+	}
+	return 0
+}
+
+func (x *BanRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+func (x *BanRequest) GetBy() *Certificate {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+type BanResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanResponse) Reset() {
+	*x = BanResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanResponse) ProtoMessage() {}
+
+func (x *BanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanResponse.ProtoReflect.Descriptor instead.
+func (*BanResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+type BansRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BansRequest) Reset() {
+	*x = BansRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BansRequest) ProtoMessage() {}
+
+func (x *BansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BansRequest.ProtoReflect.Descriptor instead.
+func (*BansRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+type BansResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of role and name.
+	Bans          []*Ban `protobuf:"bytes,1,rep,name=bans,proto3" json:"bans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BansResponse) Reset() {
+	*x = BansResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BansResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BansResponse) ProtoMessage() {}
+
+func (x *BansResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BansResponse.ProtoReflect.Descriptor instead.
+func (*BansResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BansResponse) GetBans() []*Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
 }
 
 type BackupRequest struct {
@@ -1268,7 +2038,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +2050,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +2063,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
@@ -1306,7 +2076,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +2088,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +2101,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1351,7 +2121,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +2133,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +2146,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -1403,8 +2173,10 @@ type Description struct {
 	Download     *Download        `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
 	History      []*Configuration `protobuf:"bytes,10,rep,name=history,proto3" json:"history,omitempty"`
 	// The digest of the backup that a spare was restored from. Founders must agree on it.
-	Backup  string `protobuf:"bytes,11,opt,name=backup,proto3" json:"backup,omitempty"`
-	Version string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	Backup string `protobuf:"bytes,11,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Absent before version 6.
+	Build *Build `protobuf:"bytes,20,opt,name=build,proto3" json:"build,omitempty"`
+	Space *Space `protobuf:"bytes,21,opt,name=space,proto3" json:"space,omitempty"`
 	// Oldest first.
 	Asides        []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1413,7 +2185,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +2197,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +2210,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Description) GetServer() *Server {
@@ -1518,11 +2290,18 @@ func (x *Description) GetBackup() string {
 	return ""
 }
 
-func (x *Description) GetVersion() string {
+func (x *Description) GetBuild() *Build {
 	if x != nil {
-		return x.Version
+		return x.Build
 	}
-	return ""
+	return nil
+}
+
+func (x *Description) GetSpace() *Space {
+	if x != nil {
+		return x.Space
+	}
+	return nil
 }
 
 func (x *Description) GetAsides() []*Aside {
@@ -1549,7 +2328,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +2340,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +2353,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -1621,7 +2400,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +2412,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +2425,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1664,7 +2443,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +2455,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +2468,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type FoundRequest struct {
@@ -1701,7 +2480,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +2492,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +2505,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1744,7 +2523,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +2535,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2548,59 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
+}
+
+type Usage_Shard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage_Shard) Reset() {
+	*x = Usage_Shard{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage_Shard) ProtoMessage() {}
+
+func (x *Usage_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage_Shard.ProtoReflect.Descriptor instead.
+func (*Usage_Shard) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Usage_Shard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Usage_Shard) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // What a set of voters can lose, given those that are down now.
@@ -1784,7 +2615,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2627,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2640,7 @@ func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse_Tolerance.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse_Tolerance) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ReshapeResponse_Tolerance) GetServers() uint32 {
@@ -1830,7 +2661,7 @@ var File_tenure_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe8\x01\n" +
+	"\x17tenure/v1/cluster.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18tenure/v1/overview.proto\"\xe8\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1840,13 +2671,18 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fraft_address\x18\x06 \x01(\tR\vraftAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\ajoining\x18\b \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\t \x01(\bR\aleaving\"\x89\x01\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\"\xa3\x01\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
 	"\aservers\x18\x03 \x03(\v2\x11.tenure.v1.ServerR\aservers\x12\x14\n" +
-	"\x05joint\x18\x04 \x01(\bR\x05joint\"\xc8\x02\n" +
+	"\x05joint\x18\x04 \x01(\bR\x05joint\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\rR\aversion\"Q\n" +
+	"\x05Build\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\"\xba\x03\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.tenure.v1.Change.PhaseR\x05phase\x12%\n" +
@@ -1854,7 +2690,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
 	"\x06repair\x18\x06 \x01(\bR\x06repair\x12\x19\n" +
-	"\bended_at\x18\a \x01(\x04R\aendedAt\"r\n" +
+	"\bended_at\x18\a \x01(\x04R\aendedAt\x129\n" +
+	"\n" +
+	"begin_time\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tbeginTime\x125\n" +
+	"\bend_time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"r\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vCATCHING_UP\x10\x01\x12\t\n" +
@@ -1862,7 +2701,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fHANDING_OVER\x10\x03\x12\v\n" +
 	"\aLEAVING\x10\x04\x12\b\n" +
 	"\x04DONE\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\xef\x01\n" +
+	"\tCANCELLED\x10\x06\"\xbf\x02\n" +
 	"\bProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1872,7 +2711,29 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"lagEntries\x12/\n" +
 	"\bdownload\x18\x06 \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12\x14\n" +
 	"\x05ready\x18\a \x01(\bR\x05ready\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\xa9\x01\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12&\n" +
+	"\x05build\x18\x14 \x01(\v2\x10.tenure.v1.BuildR\x05build\x12&\n" +
+	"\x05space\x18\x15 \x01(\v2\x10.tenure.v1.SpaceR\x05space\"\x80\x01\n" +
+	"\x05Space\x12\x14\n" +
+	"\x05quota\x18\x01 \x01(\x03R\x05quota\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x02 \x01(\x03R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x12#\n" +
+	"\rreserve_bytes\x18\x04 \x01(\x03R\freserveBytes\"\xa9\x01\n" +
+	"\x05Usage\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x120\n" +
+	"\alargest\x18\x02 \x03(\v2\x16.tenure.v1.Usage.ShardR\alargest\x12%\n" +
+	"\x0ekeyspace_bytes\x18\x03 \x01(\x03R\rkeyspaceBytes\x1a1\n" +
+	"\x05Shard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"y\n" +
+	"\x05Quota\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x15\n" +
+	"\x06set_by\x18\x02 \x01(\tR\x05setBy\x12$\n" +
+	"\x04used\x18\x03 \x01(\v2\x10.tenure.v1.UsageR\x04used\x12\x1d\n" +
+	"\n" +
+	"disks_full\x18\x04 \x01(\bR\tdisksFull\"\xa9\x01\n" +
 	"\bDownload\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1f\n" +
@@ -1880,7 +2741,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xab\x03\n" +
+	"\rStatusRequest\"\xc3\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1896,7 +2757,11 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	" \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\v \x01(\rR\x06leases\x12\x14\n" +
 	"\x05unled\x18\f \x01(\rR\x05unled\x12/\n" +
-	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\"o\n" +
+	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x128\n" +
+	"\vrebalancing\x18P \x01(\v2\x16.tenure.v1.RebalancingR\vrebalancing\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\rR\aversion\x12&\n" +
+	"\x05quota\x18\x1f \x01(\v2\x10.tenure.v1.QuotaR\x05quota\"o\n" +
 	"\bGranting\x12\x16\n" +
 	"\x06filled\x18\x01 \x01(\x04R\x06filled\x127\n" +
 	"\tsaturated\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tsaturated\x12\x12\n" +
@@ -1925,12 +2790,39 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"*\n" +
 	"\x10TransferResponse\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x0f\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"C\n" +
+	"\x0eUpgradeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"+\n" +
+	"\x0fUpgradeResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"]\n" +
+	"\vCertificate\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0fnot_before_unix\x18\x03 \x01(\x03R\rnotBeforeUnix\"^\n" +
+	"\x03Ban\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
+	"beforeUnix\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\"\x91\x01\n" +
+	"\n" +
+	"BanRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
+	"beforeUnix\x12\x12\n" +
+	"\x04undo\x18\x04 \x01(\bR\x04undo\x12&\n" +
+	"\x02by\x18\x05 \x01(\v2\x16.tenure.v1.CertificateR\x02by\"\r\n" +
+	"\vBanResponse\"\r\n" +
+	"\vBansRequest\"2\n" +
+	"\fBansResponse\x12\"\n" +
+	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xdd\x04\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\x99\x05\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -1943,8 +2835,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x122\n" +
 	"\ahistory\x18\n" +
 	" \x03(\v2\x18.tenure.v1.ConfigurationR\ahistory\x12\x16\n" +
-	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
+	"\x06backup\x18\v \x01(\tR\x06backup\x12&\n" +
+	"\x05build\x18\x14 \x01(\v2\x10.tenure.v1.BuildR\x05build\x12&\n" +
+	"\x05space\x18\x15 \x01(\v2\x10.tenure.v1.SpaceR\x05space\x12(\n" +
 	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
@@ -1953,7 +2846,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"\x86\x01\n" +
+	"\aRETIRED\x10\x05J\x04\b\f\x10\r\"\x86\x01\n" +
 	"\x05Aside\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -1967,13 +2860,17 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\xd3\x04\n" +
+	"\rFoundResponse2\xc1\x06\n" +
 	"\x0eClusterService\x12=\n" +
-	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
+	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12;\n" +
+	"\bOverview\x12\x1a.tenure.v1.OverviewRequest\x1a\x13.tenure.v1.Overview\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
 	"\x06Cancel\x12\x18.tenure.v1.CancelRequest\x1a\x19.tenure.v1.CancelResponse\x12@\n" +
 	"\aHistory\x12\x19.tenure.v1.HistoryRequest\x1a\x1a.tenure.v1.HistoryResponse\x12C\n" +
-	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12<\n" +
+	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12@\n" +
+	"\aUpgrade\x12\x19.tenure.v1.UpgradeRequest\x1a\x1a.tenure.v1.UpgradeResponse\x124\n" +
+	"\x03Ban\x12\x15.tenure.v1.BanRequest\x1a\x16.tenure.v1.BanResponse\x127\n" +
+	"\x04Bans\x12\x16.tenure.v1.BansRequest\x1a\x17.tenure.v1.BansResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x12>\n" +
 	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12@\n" +
 	"\aReserve\x12\x19.tenure.v1.ReserveRequest\x1a\x1a.tenure.v1.ReserveResponse\x12:\n" +
@@ -1992,88 +2889,125 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
 	(*Server)(nil),                    // 2: tenure.v1.Server
 	(*Configuration)(nil),             // 3: tenure.v1.Configuration
-	(*Change)(nil),                    // 4: tenure.v1.Change
-	(*Progress)(nil),                  // 5: tenure.v1.Progress
-	(*Download)(nil),                  // 6: tenure.v1.Download
-	(*StatusRequest)(nil),             // 7: tenure.v1.StatusRequest
-	(*StatusResponse)(nil),            // 8: tenure.v1.StatusResponse
-	(*Granting)(nil),                  // 9: tenure.v1.Granting
-	(*ReshapeRequest)(nil),            // 10: tenure.v1.ReshapeRequest
-	(*ReshapeResponse)(nil),           // 11: tenure.v1.ReshapeResponse
-	(*CancelRequest)(nil),             // 12: tenure.v1.CancelRequest
-	(*CancelResponse)(nil),            // 13: tenure.v1.CancelResponse
-	(*HistoryRequest)(nil),            // 14: tenure.v1.HistoryRequest
-	(*HistoryResponse)(nil),           // 15: tenure.v1.HistoryResponse
-	(*TransferRequest)(nil),           // 16: tenure.v1.TransferRequest
-	(*TransferResponse)(nil),          // 17: tenure.v1.TransferResponse
-	(*BackupRequest)(nil),             // 18: tenure.v1.BackupRequest
-	(*BackupChunk)(nil),               // 19: tenure.v1.BackupChunk
-	(*DescribeRequest)(nil),           // 20: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 21: tenure.v1.Description
-	(*Aside)(nil),                     // 22: tenure.v1.Aside
-	(*ReserveRequest)(nil),            // 23: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 24: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 25: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 26: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 27: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
+	(*Build)(nil),                     // 4: tenure.v1.Build
+	(*Change)(nil),                    // 5: tenure.v1.Change
+	(*Progress)(nil),                  // 6: tenure.v1.Progress
+	(*Space)(nil),                     // 7: tenure.v1.Space
+	(*Usage)(nil),                     // 8: tenure.v1.Usage
+	(*Quota)(nil),                     // 9: tenure.v1.Quota
+	(*Download)(nil),                  // 10: tenure.v1.Download
+	(*StatusRequest)(nil),             // 11: tenure.v1.StatusRequest
+	(*StatusResponse)(nil),            // 12: tenure.v1.StatusResponse
+	(*Granting)(nil),                  // 13: tenure.v1.Granting
+	(*ReshapeRequest)(nil),            // 14: tenure.v1.ReshapeRequest
+	(*ReshapeResponse)(nil),           // 15: tenure.v1.ReshapeResponse
+	(*CancelRequest)(nil),             // 16: tenure.v1.CancelRequest
+	(*CancelResponse)(nil),            // 17: tenure.v1.CancelResponse
+	(*HistoryRequest)(nil),            // 18: tenure.v1.HistoryRequest
+	(*HistoryResponse)(nil),           // 19: tenure.v1.HistoryResponse
+	(*TransferRequest)(nil),           // 20: tenure.v1.TransferRequest
+	(*TransferResponse)(nil),          // 21: tenure.v1.TransferResponse
+	(*UpgradeRequest)(nil),            // 22: tenure.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),           // 23: tenure.v1.UpgradeResponse
+	(*Certificate)(nil),               // 24: tenure.v1.Certificate
+	(*Ban)(nil),                       // 25: tenure.v1.Ban
+	(*BanRequest)(nil),                // 26: tenure.v1.BanRequest
+	(*BanResponse)(nil),               // 27: tenure.v1.BanResponse
+	(*BansRequest)(nil),               // 28: tenure.v1.BansRequest
+	(*BansResponse)(nil),              // 29: tenure.v1.BansResponse
+	(*BackupRequest)(nil),             // 30: tenure.v1.BackupRequest
+	(*BackupChunk)(nil),               // 31: tenure.v1.BackupChunk
+	(*DescribeRequest)(nil),           // 32: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 33: tenure.v1.Description
+	(*Aside)(nil),                     // 34: tenure.v1.Aside
+	(*ReserveRequest)(nil),            // 35: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 36: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 37: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 38: tenure.v1.FoundResponse
+	(*Usage_Shard)(nil),               // 39: tenure.v1.Usage.Shard
+	(*ReshapeResponse_Tolerance)(nil), // 40: tenure.v1.ReshapeResponse.Tolerance
+	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),       // 42: google.protobuf.Duration
+	(*Rebalancing)(nil),               // 43: tenure.v1.Rebalancing
+	(*OverviewRequest)(nil),           // 44: tenure.v1.OverviewRequest
+	(*Overview)(nil),                  // 45: tenure.v1.Overview
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	28, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
-	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	28, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
-	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
-	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
-	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	9,  // 10: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	28, // 11: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 12: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	27, // 13: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	27, // 14: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	27, // 15: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 16: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 17: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 18: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	2,  // 19: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 20: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 21: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 22: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 23: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	22, // 24: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 25: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 26: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	10, // 27: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	12, // 28: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	14, // 29: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	16, // 30: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	18, // 31: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	20, // 32: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	23, // 33: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	25, // 34: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 35: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	11, // 36: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	13, // 37: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	15, // 38: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	17, // 39: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	19, // 40: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	21, // 41: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	24, // 42: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	26, // 43: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	41, // 4: tenure.v1.Change.begin_time:type_name -> google.protobuf.Timestamp
+	41, // 5: tenure.v1.Change.end_time:type_name -> google.protobuf.Timestamp
+	42, // 6: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	10, // 7: tenure.v1.Progress.download:type_name -> tenure.v1.Download
+	4,  // 8: tenure.v1.Progress.build:type_name -> tenure.v1.Build
+	7,  // 9: tenure.v1.Progress.space:type_name -> tenure.v1.Space
+	39, // 10: tenure.v1.Usage.largest:type_name -> tenure.v1.Usage.Shard
+	8,  // 11: tenure.v1.Quota.used:type_name -> tenure.v1.Usage
+	42, // 12: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	2,  // 13: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
+	5,  // 14: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
+	6,  // 15: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
+	13, // 16: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	43, // 17: tenure.v1.StatusResponse.rebalancing:type_name -> tenure.v1.Rebalancing
+	9,  // 18: tenure.v1.StatusResponse.quota:type_name -> tenure.v1.Quota
+	42, // 19: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	5,  // 20: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	40, // 21: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	40, // 22: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	40, // 23: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	5,  // 24: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	5,  // 25: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 26: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	24, // 27: tenure.v1.BanRequest.by:type_name -> tenure.v1.Certificate
+	25, // 28: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 29: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 30: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 31: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	10, // 32: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 33: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	4,  // 34: tenure.v1.Description.build:type_name -> tenure.v1.Build
+	7,  // 35: tenure.v1.Description.space:type_name -> tenure.v1.Space
+	34, // 36: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 37: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	11, // 38: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	44, // 39: tenure.v1.ClusterService.Overview:input_type -> tenure.v1.OverviewRequest
+	14, // 40: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 41: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 42: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 43: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	22, // 44: tenure.v1.ClusterService.Upgrade:input_type -> tenure.v1.UpgradeRequest
+	26, // 45: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	28, // 46: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	30, // 47: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	32, // 48: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	35, // 49: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	37, // 50: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	12, // 51: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	45, // 52: tenure.v1.ClusterService.Overview:output_type -> tenure.v1.Overview
+	15, // 53: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 54: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 55: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 56: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	23, // 57: tenure.v1.ClusterService.Upgrade:output_type -> tenure.v1.UpgradeResponse
+	27, // 58: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	29, // 59: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	31, // 60: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	33, // 61: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	36, // 62: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	38, // 63: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	51, // [51:64] is the sub-list for method output_type
+	38, // [38:51] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -2081,13 +3015,15 @@ func file_tenure_v1_cluster_proto_init() {
 	if File_tenure_v1_cluster_proto != nil {
 		return
 	}
+	file_tenure_v1_balance_proto_init()
+	file_tenure_v1_overview_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,10 +20,14 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ClusterService_Status_FullMethodName   = "/tenure.v1.ClusterService/Status"
+	ClusterService_Overview_FullMethodName = "/tenure.v1.ClusterService/Overview"
 	ClusterService_Reshape_FullMethodName  = "/tenure.v1.ClusterService/Reshape"
 	ClusterService_Cancel_FullMethodName   = "/tenure.v1.ClusterService/Cancel"
 	ClusterService_History_FullMethodName  = "/tenure.v1.ClusterService/History"
 	ClusterService_Transfer_FullMethodName = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_Upgrade_FullMethodName  = "/tenure.v1.ClusterService/Upgrade"
+	ClusterService_Ban_FullMethodName      = "/tenure.v1.ClusterService/Ban"
+	ClusterService_Bans_FullMethodName     = "/tenure.v1.ClusterService/Bans"
 	ClusterService_Backup_FullMethodName   = "/tenure.v1.ClusterService/Backup"
 	ClusterService_Describe_FullMethodName = "/tenure.v1.ClusterService/Describe"
 	ClusterService_Reserve_FullMethodName  = "/tenure.v1.ClusterService/Reserve"
@@ -37,6 +41,7 @@ const (
 // ClusterService founds, reports and reshapes the cluster of servers.
 type ClusterServiceClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
+	Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*Overview, error)
 	// Reshape starts a change to the given voters, or attaches to the same change in flight. It
 	// returns once the change is logged; the change is over when History says so.
 	Reshape(ctx context.Context, in *ReshapeRequest, opts ...grpc.CallOption) (*ReshapeResponse, error)
@@ -45,6 +50,13 @@ type ClusterServiceClient interface {
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
+	// Upgrade raises the cluster's version, once every server runs a build that knows it. No build that does not
+	// can take part afterwards, and there is no way back. It is no error if the cluster has that version already.
+	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error)
+	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it applies
+	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	Ban(ctx context.Context, in *BanRequest, opts ...grpc.CallOption) (*BanResponse, error)
+	Bans(ctx context.Context, in *BansRequest, opts ...grpc.CallOption) (*BansResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
@@ -68,6 +80,16 @@ func (c *clusterServiceClient) Status(ctx context.Context, in *StatusRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
 	err := c.cc.Invoke(ctx, ClusterService_Status_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*Overview, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Overview)
+	err := c.cc.Invoke(ctx, ClusterService_Overview_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +130,36 @@ func (c *clusterServiceClient) Transfer(ctx context.Context, in *TransferRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResponse)
 	err := c.cc.Invoke(ctx, ClusterService_Transfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*UpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpgradeResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Ban(ctx context.Context, in *BanRequest, opts ...grpc.CallOption) (*BanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BanResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Ban_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Bans(ctx context.Context, in *BansRequest, opts ...grpc.CallOption) (*BansResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BansResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Bans_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -170,6 +222,7 @@ func (c *clusterServiceClient) Found(ctx context.Context, in *FoundRequest, opts
 // ClusterService founds, reports and reshapes the cluster of servers.
 type ClusterServiceServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	Overview(context.Context, *OverviewRequest) (*Overview, error)
 	// Reshape starts a change to the given voters, or attaches to the same change in flight. It
 	// returns once the change is logged; the change is over when History says so.
 	Reshape(context.Context, *ReshapeRequest) (*ReshapeResponse, error)
@@ -178,6 +231,13 @@ type ClusterServiceServer interface {
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
+	// Upgrade raises the cluster's version, once every server runs a build that knows it. No build that does not
+	// can take part afterwards, and there is no way back. It is no error if the cluster has that version already.
+	Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error)
+	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it applies
+	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	Ban(context.Context, *BanRequest) (*BanResponse, error)
+	Bans(context.Context, *BansRequest) (*BansResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
@@ -200,6 +260,9 @@ type UnimplementedClusterServiceServer struct{}
 func (UnimplementedClusterServiceServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
 }
+func (UnimplementedClusterServiceServer) Overview(context.Context, *OverviewRequest) (*Overview, error) {
+	return nil, status.Error(codes.Unimplemented, "method Overview not implemented")
+}
 func (UnimplementedClusterServiceServer) Reshape(context.Context, *ReshapeRequest) (*ReshapeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reshape not implemented")
 }
@@ -211,6 +274,15 @@ func (UnimplementedClusterServiceServer) History(context.Context, *HistoryReques
 }
 func (UnimplementedClusterServiceServer) Transfer(context.Context, *TransferRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedClusterServiceServer) Upgrade(context.Context, *UpgradeRequest) (*UpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
+}
+func (UnimplementedClusterServiceServer) Ban(context.Context, *BanRequest) (*BanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ban not implemented")
+}
+func (UnimplementedClusterServiceServer) Bans(context.Context, *BansRequest) (*BansResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bans not implemented")
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -259,6 +331,24 @@ func _ClusterService_Status_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).Status(ctx, req.(*StatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Overview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Overview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Overview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Overview(ctx, req.(*OverviewRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -331,6 +421,60 @@ func _ClusterService_Transfer_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).Transfer(ctx, req.(*TransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Upgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Upgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Ban_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Ban(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Ban_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Ban(ctx, req.(*BanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Bans_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BansRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Bans(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Bans_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Bans(ctx, req.(*BansRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -412,6 +556,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _ClusterService_Status_Handler,
 		},
 		{
+			MethodName: "Overview",
+			Handler:    _ClusterService_Overview_Handler,
+		},
+		{
 			MethodName: "Reshape",
 			Handler:    _ClusterService_Reshape_Handler,
 		},
@@ -426,6 +574,18 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _ClusterService_Transfer_Handler,
+		},
+		{
+			MethodName: "Upgrade",
+			Handler:    _ClusterService_Upgrade_Handler,
+		},
+		{
+			MethodName: "Ban",
+			Handler:    _ClusterService_Ban_Handler,
+		},
+		{
+			MethodName: "Bans",
+			Handler:    _ClusterService_Bans_Handler,
 		},
 		{
 			MethodName: "Describe",

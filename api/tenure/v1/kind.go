@@ -44,8 +44,12 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1 + len(r.Accept.GetShards())/4, ByNode, withID(r.Accept, Unrepeatable), Logged}
 	case *Call_Release: // Its token does for a request id, since a lease ends only once.
 		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
-	case *Call_Move, *Call_Drain:
+	case *Call_Move, *Call_Drain, *Call_Ban, *Call_Rebalance:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
+	case *Call_Forget:
+		return Kind{Grants, candidacies, ByOperator, Idempotent, Logged}
+	case *Call_Retire:
+		return Kind{Grants, 1 + len(r.Retire.GetShards()), ByOperator, Idempotent, Logged | Laborious}
 	case *Call_Revoke: // It names a token, which can be revoked only once.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}
 
@@ -54,14 +58,27 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, 1 + size/1024, ByNode, withID(r.Put, Unrepeatable), Write}
 	case *Call_Delete:
 		return Kind{Metadata, 1, ByNode, withID(r.Delete, Unrepeatable), Write}
-	case *Call_GetLease, *Call_Check:
+	case *Call_Purge:
+		return Kind{Metadata, 1, ByOperator, Idempotent, Write}
+	case *Call_GetLease:
+		if r.GetLease.GetExplain() {
+			return Kind{Metadata, candidacies, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+		}
+		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly}
+	case *Call_Check:
 		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly}
 	case *Call_GetMeta:
 		return Kind{Metadata, 1, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
-	case *Call_ListMeta, *Call_ListLeases:
-		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
-	case *Call_ListNodes:
+	case *Call_ListMeta, *Call_ListShards, *Call_ListLeases:
+		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer | Scans}
+	case *Call_Overview:
+		return Kind{Metadata, page / 16, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_PlanRebalance: // It sets the leader thinking for a second or two.
+		return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_ListNodes, *Call_Bans:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_Keyspace:
+		return r.Keyspace.kind()
 
 	case *Call_Status, *Call_History:
 		return Kind{Grants, 1, ByAnyone, AtMostOnce, AboutCluster | ReadOnly}
@@ -70,6 +87,8 @@ func (c *Call) Kind() Kind {
 			return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster | ReadOnly}
 		}
 		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
+	case *Call_Upgrade: // It names a version, and versions only rise.
+		return Kind{Grants, 1, ByOperator, AtMostOnce, AboutCluster}
 	case *Call_Cancel:
 		return Kind{Grants, 1, ByOperator, ifNamed(r.Cancel.GetChange() != 0), AboutCluster}
 	case *Call_Transfer:
@@ -134,7 +153,7 @@ func ifNamed(named bool) Repeat {
 }
 
 // Traits is a set of the following.
-type Traits uint8
+type Traits uint16
 
 const (
 	// ReadOnly: it changes nothing, not even a deadline.
@@ -149,12 +168,20 @@ const (
 	NeedsStore
 	// LargeAnswer: its answer may take a megabyte.
 	LargeAnswer
+	// Scans: the store goes through a range of keys for it. Just after a great many were deleted, a sound disk may take seconds over that.
+	Scans
 	// DrawsNotices: the node's notices follow it to the session that it came on.
 	DrawsNotices
 	// AboutCluster: it is about the servers, and does not travel in sessions.
 	AboutCluster
+	// NeedsView: it reads the store several times, and that must not change in between.
+	NeedsView
+	// LongPoll: it waits for news, so the time that it takes is no sign of load.
+	LongPoll
+	// Laborious: it commits at once, and may then keep every server's store busy.
+	Laborious
 
-	// Write: it changes metadata.
+	// Write: it changes metadata, or the keyspace.
 	Write = Logged | NeedsStore
 )
 

@@ -22,6 +22,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Lease_Candidate_State int32
+
+const (
+	Lease_Candidate_STATE_UNSPECIFIED Lease_Candidate_State = 0
+	// It could be given the shard, or has it.
+	Lease_Candidate_READY  Lease_Candidate_State = 1
+	Lease_Candidate_SILENT Lease_Candidate_State = 2
+	// It says that its answers come too late to use.
+	Lease_Candidate_LATE    Lease_Candidate_State = 3
+	Lease_Candidate_UNFIT   Lease_Candidate_State = 4
+	Lease_Candidate_DRAINED Lease_Candidate_State = 5
+	// The shard is vacant, and the leader awaits its position, or its accept.
+	Lease_Candidate_ASKED   Lease_Candidate_State = 6
+	Lease_Candidate_INVITED Lease_Candidate_State = 7
+)
+
+// Enum value maps for Lease_Candidate_State.
+var (
+	Lease_Candidate_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "READY",
+		2: "SILENT",
+		3: "LATE",
+		4: "UNFIT",
+		5: "DRAINED",
+		6: "ASKED",
+		7: "INVITED",
+	}
+	Lease_Candidate_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"READY":             1,
+		"SILENT":            2,
+		"LATE":              3,
+		"UNFIT":             4,
+		"DRAINED":           5,
+		"ASKED":             6,
+		"INVITED":           7,
+	}
+)
+
+func (x Lease_Candidate_State) Enum() *Lease_Candidate_State {
+	p := new(Lease_Candidate_State)
+	*p = x
+	return p
+}
+
+func (x Lease_Candidate_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Lease_Candidate_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_tenure_v1_lease_proto_enumTypes[0].Descriptor()
+}
+
+func (Lease_Candidate_State) Type() protoreflect.EnumType {
+	return &file_tenure_v1_lease_proto_enumTypes[0]
+}
+
+func (x Lease_Candidate_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Lease_Candidate_State.Descriptor instead.
+func (Lease_Candidate_State) EnumDescriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{0, 0, 0}
+}
+
 // A Lease describes a shard. A vacant shard has no holder and no token.
 type Lease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -34,7 +101,13 @@ type Lease struct {
 	// The node that a move has named as the next holder.
 	Successor string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The lease has been revoked, and is being waited out. A watch tells only of its end.
-	Revoked       bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The rest is only in the answer to a Get that says explain.
+	Candidates []*Lease_Candidate `protobuf:"bytes,20,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// For people: why the shard is unled, or is about to be. It is empty if all is well.
+	Trouble string `protobuf:"bytes,21,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// A leader counts from when it took office at the earliest.
+	VacantFor     *durationpb.Duration `protobuf:"bytes,22,opt,name=vacant_for,json=vacantFor,proto3" json:"vacant_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +189,27 @@ func (x *Lease) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Lease) GetCandidates() []*Lease_Candidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *Lease) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *Lease) GetVacantFor() *durationpb.Duration {
+	if x != nil {
+		return x.VacantFor
+	}
+	return nil
 }
 
 type AcquireRequest struct {
@@ -479,11 +573,14 @@ func (x *RenewResponse) GetStale() []string {
 
 // A repeated release is refused with STALE_TOKEN.
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Token       uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Node        string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The node was asked to yield, and is as fit to lead as it was. It does not then come last in the choice of a successor,
+	// so a replica that lacks its last writes is not preferred to it.
+	Yielded       bool `protobuf:"varint,5,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +643,13 @@ func (x *ReleaseRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetYielded() bool {
+	if x != nil {
+		return x.Yielded
+	}
+	return false
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -583,8 +687,10 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetLeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Add the candidates, and why the shard is unled if it is.
+	Explain       bool `protobuf:"varint,2,opt,name=explain,proto3" json:"explain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +730,13 @@ func (x *GetLeaseRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *GetLeaseRequest) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
 }
 
 type CheckRequest struct {
@@ -721,7 +834,11 @@ type ListLeasesRequest struct {
 	// The previous page's next.
 	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// At most 1,000, which is also the default.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the leases that this node holds; only the shards that are vacant or whose lease is revoked. A page looks at
+	// 8,192 shards at most, so it may be short or empty and yet not be the last.
+	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Unled         bool   `protobuf:"varint,5,opt,name=unled,proto3" json:"unled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +892,20 @@ func (x *ListLeasesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListLeasesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ListLeasesRequest) GetUnled() bool {
+	if x != nil {
+		return x.Unled
+	}
+	return false
 }
 
 type ListLeasesResponse struct {
@@ -1008,6 +1139,105 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{17}
 }
 
+type RetireRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256. To retire a shard that does not exist succeeds.
+	Shards []string `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Withdraw the candidacies of live nodes too. A shard that has a lease loses only those, and keeps its metadata.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireRequest) Reset() {
+	*x = RetireRequest{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireRequest) ProtoMessage() {}
+
+func (x *RetireRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireRequest.ProtoReflect.Descriptor instead.
+func (*RetireRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetireRequest) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *RetireRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RetireResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With force: the leases that stand in the way. Revoke each, and retire its shard again once it has run out.
+	Leases        []*Lease `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireResponse) Reset() {
+	*x = RetireResponse{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireResponse) ProtoMessage() {}
+
+func (x *RetireResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireResponse.ProtoReflect.Descriptor instead.
+func (*RetireResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RetireResponse) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 type WatchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -1021,7 +1251,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1263,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[18]
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1276,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -1077,7 +1307,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1319,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[19]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1332,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetHolders() []*Lease {
@@ -1126,6 +1356,74 @@ func (x *WatchResponse) GetRevision() uint64 {
 	return 0
 }
 
+type Lease_Candidate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Priority      int32                  `protobuf:"varint,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	State         Lease_Candidate_State  `protobuf:"varint,4,opt,name=state,proto3,enum=tenure.v1.Lease_Candidate_State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease_Candidate) Reset() {
+	*x = Lease_Candidate{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease_Candidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease_Candidate) ProtoMessage() {}
+
+func (x *Lease_Candidate) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease_Candidate.ProtoReflect.Descriptor instead.
+func (*Lease_Candidate) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Lease_Candidate) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Lease_Candidate) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Lease_Candidate) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Lease_Candidate) GetState() Lease_Candidate_State {
+	if x != nil {
+		return x.State
+	}
+	return Lease_Candidate_STATE_UNSPECIFIED
+}
+
 type RenewRequest_Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1136,7 +1434,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1446,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1486,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1498,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1511,7 @@ func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse_Change.ProtoReflect.Descriptor instead.
 func (*WatchResponse_Change) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{19, 0}
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *WatchResponse_Change) GetRevision() uint64 {
@@ -1234,7 +1532,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xca\x01\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\"\xd5\x04\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1242,7 +1540,28 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"\xa8\x01\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12:\n" +
+	"\n" +
+	"candidates\x18\x14 \x03(\v2\x1a.tenure.v1.Lease.CandidateR\n" +
+	"candidates\x12\x18\n" +
+	"\atrouble\x18\x15 \x01(\tR\atrouble\x128\n" +
+	"\n" +
+	"vacant_for\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\tvacantFor\x1a\xf8\x01\n" +
+	"\tCandidate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\x05R\bpriority\x126\n" +
+	"\x05state\x18\x04 \x01(\x0e2 .tenure.v1.Lease.Candidate.StateR\x05state\"o\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05READY\x10\x01\x12\n" +
+	"\n" +
+	"\x06SILENT\x10\x02\x12\b\n" +
+	"\x04LATE\x10\x03\x12\t\n" +
+	"\x05UNFIT\x10\x04\x12\v\n" +
+	"\aDRAINED\x10\x05\x12\t\n" +
+	"\x05ASKED\x10\x06\x12\v\n" +
+	"\aINVITED\x10\a\"\xa8\x01\n" +
 	"\x0eAcquireRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -1269,23 +1588,27 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"%\n" +
 	"\rRenewResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\tR\x05stale\"r\n" +
+	"\x05stale\x18\x01 \x03(\tR\x05stale\"\x8c\x01\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x11\n" +
-	"\x0fReleaseResponse\"'\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\ayielded\x18\x05 \x01(\bR\ayielded\"\x11\n" +
+	"\x0fReleaseResponse\"A\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\":\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
+	"\aexplain\x18\x02 \x01(\bR\aexplain\":\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x0f\n" +
-	"\rCheckResponse\"W\n" +
+	"\rCheckResponse\"\x81\x01\n" +
 	"\x11ListLeasesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"R\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12\x14\n" +
+	"\x05unled\x18\x05 \x01(\bR\x05unled\"R\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"7\n" +
@@ -1296,7 +1619,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
-	"\x0eRevokeResponse\"M\n" +
+	"\x0eRevokeResponse\"=\n" +
+	"\rRetireRequest\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\tR\x06shards\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\":\n" +
+	"\x0eRetireResponse\x12(\n" +
+	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\"M\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"\xe0\x01\n" +
@@ -1306,7 +1634,7 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
-	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xf9\x04\n" +
+	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xd4\x06\n" +
 	"\fLeaseService\x12@\n" +
 	"\aAcquire\x12\x19.tenure.v1.AcquireRequest\x1a\x1a.tenure.v1.AcquireResponse\x12=\n" +
 	"\x06Accept\x12\x18.tenure.v1.AcceptRequest\x1a\x19.tenure.v1.AcceptResponse\x12:\n" +
@@ -1315,8 +1643,11 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x03Get\x12\x1a.tenure.v1.GetLeaseRequest\x1a\x10.tenure.v1.Lease\x12:\n" +
 	"\x05Check\x12\x17.tenure.v1.CheckRequest\x1a\x18.tenure.v1.CheckResponse\x12C\n" +
 	"\x04List\x12\x1c.tenure.v1.ListLeasesRequest\x1a\x1d.tenure.v1.ListLeasesResponse\x127\n" +
-	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12=\n" +
-	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12<\n" +
+	"\x04Move\x12\x16.tenure.v1.MoveRequest\x1a\x17.tenure.v1.MoveResponse\x12F\n" +
+	"\tRebalance\x12\x1b.tenure.v1.RebalanceRequest\x1a\x1c.tenure.v1.RebalanceResponse\x12R\n" +
+	"\rPlanRebalance\x12\x1f.tenure.v1.PlanRebalanceRequest\x1a .tenure.v1.PlanRebalanceResponse\x12=\n" +
+	"\x06Revoke\x12\x18.tenure.v1.RevokeRequest\x1a\x19.tenure.v1.RevokeResponse\x12=\n" +
+	"\x06Retire\x12\x18.tenure.v1.RetireRequest\x1a\x19.tenure.v1.RetireResponse\x12<\n" +
 	"\x05Watch\x12\x17.tenure.v1.WatchRequest\x1a\x18.tenure.v1.WatchResponse0\x01B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
@@ -1331,66 +1662,85 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_lease_proto_rawDescData
 }
 
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tenure_v1_lease_proto_goTypes = []any{
-	(*Lease)(nil),                // 0: tenure.v1.Lease
-	(*AcquireRequest)(nil),       // 1: tenure.v1.AcquireRequest
-	(*AcquireResponse)(nil),      // 2: tenure.v1.AcquireResponse
-	(*AcceptRequest)(nil),        // 3: tenure.v1.AcceptRequest
-	(*AcceptResponse)(nil),       // 4: tenure.v1.AcceptResponse
-	(*RenewRequest)(nil),         // 5: tenure.v1.RenewRequest
-	(*RenewResponse)(nil),        // 6: tenure.v1.RenewResponse
-	(*ReleaseRequest)(nil),       // 7: tenure.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 8: tenure.v1.ReleaseResponse
-	(*GetLeaseRequest)(nil),      // 9: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),         // 10: tenure.v1.CheckRequest
-	(*CheckResponse)(nil),        // 11: tenure.v1.CheckResponse
-	(*ListLeasesRequest)(nil),    // 12: tenure.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),   // 13: tenure.v1.ListLeasesResponse
-	(*MoveRequest)(nil),          // 14: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 15: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 16: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 17: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 18: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 19: tenure.v1.WatchResponse
-	(*RenewRequest_Held)(nil),    // 20: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 21: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 22: google.protobuf.Duration
+	(Lease_Candidate_State)(0),    // 0: tenure.v1.Lease.Candidate.State
+	(*Lease)(nil),                 // 1: tenure.v1.Lease
+	(*AcquireRequest)(nil),        // 2: tenure.v1.AcquireRequest
+	(*AcquireResponse)(nil),       // 3: tenure.v1.AcquireResponse
+	(*AcceptRequest)(nil),         // 4: tenure.v1.AcceptRequest
+	(*AcceptResponse)(nil),        // 5: tenure.v1.AcceptResponse
+	(*RenewRequest)(nil),          // 6: tenure.v1.RenewRequest
+	(*RenewResponse)(nil),         // 7: tenure.v1.RenewResponse
+	(*ReleaseRequest)(nil),        // 8: tenure.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 9: tenure.v1.ReleaseResponse
+	(*GetLeaseRequest)(nil),       // 10: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),          // 11: tenure.v1.CheckRequest
+	(*CheckResponse)(nil),         // 12: tenure.v1.CheckResponse
+	(*ListLeasesRequest)(nil),     // 13: tenure.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),    // 14: tenure.v1.ListLeasesResponse
+	(*MoveRequest)(nil),           // 15: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),          // 16: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),         // 17: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),        // 18: tenure.v1.RevokeResponse
+	(*RetireRequest)(nil),         // 19: tenure.v1.RetireRequest
+	(*RetireResponse)(nil),        // 20: tenure.v1.RetireResponse
+	(*WatchRequest)(nil),          // 21: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),         // 22: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),       // 23: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),     // 24: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil),  // 25: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*RebalanceRequest)(nil),      // 27: tenure.v1.RebalanceRequest
+	(*PlanRebalanceRequest)(nil),  // 28: tenure.v1.PlanRebalanceRequest
+	(*RebalanceResponse)(nil),     // 29: tenure.v1.RebalanceResponse
+	(*PlanRebalanceResponse)(nil), // 30: tenure.v1.PlanRebalanceResponse
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	22, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	22, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 2: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	20, // 3: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 4: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	0,  // 5: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	21, // 6: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	0,  // 7: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	1,  // 8: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	3,  // 9: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	5,  // 10: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	7,  // 11: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	9,  // 12: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	10, // 13: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	12, // 14: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	14, // 15: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	16, // 16: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	18, // 17: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	2,  // 18: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	4,  // 19: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	6,  // 20: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	8,  // 21: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	0,  // 22: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	11, // 23: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	13, // 24: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	15, // 25: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	17, // 26: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	19, // 27: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	26, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	23, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
+	26, // 2: tenure.v1.Lease.vacant_for:type_name -> google.protobuf.Duration
+	26, // 3: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	26, // 4: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 5: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	1,  // 6: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 7: tenure.v1.RetireResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 8: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	25, // 9: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	0,  // 10: tenure.v1.Lease.Candidate.state:type_name -> tenure.v1.Lease.Candidate.State
+	1,  // 11: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 12: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 13: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 14: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 15: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 16: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	11, // 17: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	13, // 18: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	15, // 19: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	27, // 20: tenure.v1.LeaseService.Rebalance:input_type -> tenure.v1.RebalanceRequest
+	28, // 21: tenure.v1.LeaseService.PlanRebalance:input_type -> tenure.v1.PlanRebalanceRequest
+	17, // 22: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	19, // 23: tenure.v1.LeaseService.Retire:input_type -> tenure.v1.RetireRequest
+	21, // 24: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 25: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 26: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 27: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 28: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	1,  // 29: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	12, // 30: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	14, // 31: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	16, // 32: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	29, // 33: tenure.v1.LeaseService.Rebalance:output_type -> tenure.v1.RebalanceResponse
+	30, // 34: tenure.v1.LeaseService.PlanRebalance:output_type -> tenure.v1.PlanRebalanceResponse
+	18, // 35: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	20, // 36: tenure.v1.LeaseService.Retire:output_type -> tenure.v1.RetireResponse
+	22, // 37: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1398,18 +1748,20 @@ func file_tenure_v1_lease_proto_init() {
 	if File_tenure_v1_lease_proto != nil {
 		return
 	}
+	file_tenure_v1_balance_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   22,
+			NumEnums:      1,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tenure_v1_lease_proto_goTypes,
 		DependencyIndexes: file_tenure_v1_lease_proto_depIdxs,
+		EnumInfos:         file_tenure_v1_lease_proto_enumTypes,
 		MessageInfos:      file_tenure_v1_lease_proto_msgTypes,
 	}.Build()
 	File_tenure_v1_lease_proto = out.File

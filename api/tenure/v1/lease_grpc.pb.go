@@ -19,16 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	LeaseService_Acquire_FullMethodName = "/tenure.v1.LeaseService/Acquire"
-	LeaseService_Accept_FullMethodName  = "/tenure.v1.LeaseService/Accept"
-	LeaseService_Renew_FullMethodName   = "/tenure.v1.LeaseService/Renew"
-	LeaseService_Release_FullMethodName = "/tenure.v1.LeaseService/Release"
-	LeaseService_Get_FullMethodName     = "/tenure.v1.LeaseService/Get"
-	LeaseService_Check_FullMethodName   = "/tenure.v1.LeaseService/Check"
-	LeaseService_List_FullMethodName    = "/tenure.v1.LeaseService/List"
-	LeaseService_Move_FullMethodName    = "/tenure.v1.LeaseService/Move"
-	LeaseService_Revoke_FullMethodName  = "/tenure.v1.LeaseService/Revoke"
-	LeaseService_Watch_FullMethodName   = "/tenure.v1.LeaseService/Watch"
+	LeaseService_Acquire_FullMethodName       = "/tenure.v1.LeaseService/Acquire"
+	LeaseService_Accept_FullMethodName        = "/tenure.v1.LeaseService/Accept"
+	LeaseService_Renew_FullMethodName         = "/tenure.v1.LeaseService/Renew"
+	LeaseService_Release_FullMethodName       = "/tenure.v1.LeaseService/Release"
+	LeaseService_Get_FullMethodName           = "/tenure.v1.LeaseService/Get"
+	LeaseService_Check_FullMethodName         = "/tenure.v1.LeaseService/Check"
+	LeaseService_List_FullMethodName          = "/tenure.v1.LeaseService/List"
+	LeaseService_Move_FullMethodName          = "/tenure.v1.LeaseService/Move"
+	LeaseService_Rebalance_FullMethodName     = "/tenure.v1.LeaseService/Rebalance"
+	LeaseService_PlanRebalance_FullMethodName = "/tenure.v1.LeaseService/PlanRebalance"
+	LeaseService_Revoke_FullMethodName        = "/tenure.v1.LeaseService/Revoke"
+	LeaseService_Retire_FullMethodName        = "/tenure.v1.LeaseService/Retire"
+	LeaseService_Watch_FullMethodName         = "/tenure.v1.LeaseService/Watch"
 )
 
 // LeaseServiceClient is the client API for LeaseService service.
@@ -54,9 +57,17 @@ type LeaseServiceClient interface {
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked.
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
+	// Rebalance has the leader move shards to the candidates with the highest priority, and even out the load among those. It
+	// returns once the request is logged, and the cluster's status says how it is going. PlanRebalance is its dry run.
+	Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceResponse, error)
+	PlanRebalance(ctx context.Context, in *PlanRebalanceRequest, opts ...grpc.CallOption) (*PlanRebalanceResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
+	// Retire deletes shards that are no longer wanted: their candidacies and all of their metadata. It ends no
+	// lease. Without force it changes nothing if one of the shards has a lease (HELD), or a candidate that is
+	// being heard from (RESERVED). A name may be used again, and its tokens still rise.
+	Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*RetireResponse, error)
 	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
 	// stream ends, resume from the last revision received.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -150,10 +161,40 @@ func (c *leaseServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...
 	return out, nil
 }
 
+func (c *leaseServiceClient) Rebalance(ctx context.Context, in *RebalanceRequest, opts ...grpc.CallOption) (*RebalanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebalanceResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Rebalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) PlanRebalance(ctx context.Context, in *PlanRebalanceRequest, opts ...grpc.CallOption) (*PlanRebalanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PlanRebalanceResponse)
+	err := c.cc.Invoke(ctx, LeaseService_PlanRebalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaseServiceClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeResponse)
 	err := c.cc.Invoke(ctx, LeaseService_Revoke_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *leaseServiceClient) Retire(ctx context.Context, in *RetireRequest, opts ...grpc.CallOption) (*RetireResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireResponse)
+	err := c.cc.Invoke(ctx, LeaseService_Retire_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -202,9 +243,17 @@ type LeaseServiceServer interface {
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
+	// Rebalance has the leader move shards to the candidates with the highest priority, and even out the load among those. It
+	// returns once the request is logged, and the cluster's status says how it is going. PlanRebalance is its dry run.
+	Rebalance(context.Context, *RebalanceRequest) (*RebalanceResponse, error)
+	PlanRebalance(context.Context, *PlanRebalanceRequest) (*PlanRebalanceResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Retire deletes shards that are no longer wanted: their candidacies and all of their metadata. It ends no
+	// lease. Without force it changes nothing if one of the shards has a lease (HELD), or a candidate that is
+	// being heard from (RESERVED). A name may be used again, and its tokens still rise.
+	Retire(context.Context, *RetireRequest) (*RetireResponse, error)
 	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
 	// stream ends, resume from the last revision received.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -242,8 +291,17 @@ func (UnimplementedLeaseServiceServer) List(context.Context, *ListLeasesRequest)
 func (UnimplementedLeaseServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
 }
+func (UnimplementedLeaseServiceServer) Rebalance(context.Context, *RebalanceRequest) (*RebalanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Rebalance not implemented")
+}
+func (UnimplementedLeaseServiceServer) PlanRebalance(context.Context, *PlanRebalanceRequest) (*PlanRebalanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PlanRebalance not implemented")
+}
 func (UnimplementedLeaseServiceServer) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
+}
+func (UnimplementedLeaseServiceServer) Retire(context.Context, *RetireRequest) (*RetireResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Retire not implemented")
 }
 func (UnimplementedLeaseServiceServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -413,6 +471,42 @@ func _LeaseService_Move_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LeaseService_Rebalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Rebalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Rebalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Rebalance(ctx, req.(*RebalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_PlanRebalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PlanRebalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).PlanRebalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_PlanRebalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).PlanRebalance(ctx, req.(*PlanRebalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LeaseService_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -427,6 +521,24 @@ func _LeaseService_Revoke_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LeaseServiceServer).Revoke(ctx, req.(*RevokeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _LeaseService_Retire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaseServiceServer).Retire(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LeaseService_Retire_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaseServiceServer).Retire(ctx, req.(*RetireRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -482,8 +594,20 @@ var LeaseService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _LeaseService_Move_Handler,
 		},
 		{
+			MethodName: "Rebalance",
+			Handler:    _LeaseService_Rebalance_Handler,
+		},
+		{
+			MethodName: "PlanRebalance",
+			Handler:    _LeaseService_PlanRebalance_Handler,
+		},
+		{
 			MethodName: "Revoke",
 			Handler:    _LeaseService_Revoke_Handler,
+		},
+		{
+			MethodName: "Retire",
+			Handler:    _LeaseService_Retire_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

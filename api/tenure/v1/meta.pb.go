@@ -237,6 +237,67 @@ func (x *DeleteRequest) GetSettledBelow() uint64 {
 	return 0
 }
 
+type PurgeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Delete every key that begins with key, which may then be empty.
+	Prefix        bool `protobuf:"varint,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRequest) Reset() {
+	*x = PurgeRequest{}
+	mi := &file_tenure_v1_meta_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRequest) ProtoMessage() {}
+
+func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_meta_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PurgeRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *PurgeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PurgeRequest) GetPrefix() bool {
+	if x != nil {
+		return x.Prefix
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -246,7 +307,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[2]
+	mi := &file_tenure_v1_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +319,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[2]
+	mi := &file_tenure_v1_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +332,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{2}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WriteResponse) GetRevision() uint64 {
@@ -291,7 +352,7 @@ type GetMetaRequest struct {
 
 func (x *GetMetaRequest) Reset() {
 	*x = GetMetaRequest{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[3]
+	mi := &file_tenure_v1_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +364,7 @@ func (x *GetMetaRequest) String() string {
 func (*GetMetaRequest) ProtoMessage() {}
 
 func (x *GetMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[3]
+	mi := &file_tenure_v1_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +377,7 @@ func (x *GetMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{3}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetMetaRequest) GetShard() string {
@@ -343,7 +404,7 @@ type GetMetaResponse struct {
 
 func (x *GetMetaResponse) Reset() {
 	*x = GetMetaResponse{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[4]
+	mi := &file_tenure_v1_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +416,7 @@ func (x *GetMetaResponse) String() string {
 func (*GetMetaResponse) ProtoMessage() {}
 
 func (x *GetMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[4]
+	mi := &file_tenure_v1_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +429,7 @@ func (x *GetMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMetaResponse) GetValue() []byte {
@@ -398,7 +459,7 @@ type ListMetaRequest struct {
 
 func (x *ListMetaRequest) Reset() {
 	*x = ListMetaRequest{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[5]
+	mi := &file_tenure_v1_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +471,7 @@ func (x *ListMetaRequest) String() string {
 func (*ListMetaRequest) ProtoMessage() {}
 
 func (x *ListMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[5]
+	mi := &file_tenure_v1_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +484,7 @@ func (x *ListMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetaRequest.ProtoReflect.Descriptor instead.
 func (*ListMetaRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListMetaRequest) GetShard() string {
@@ -464,7 +525,7 @@ type ListMetaResponse struct {
 
 func (x *ListMetaResponse) Reset() {
 	*x = ListMetaResponse{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[6]
+	mi := &file_tenure_v1_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +537,7 @@ func (x *ListMetaResponse) String() string {
 func (*ListMetaResponse) ProtoMessage() {}
 
 func (x *ListMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[6]
+	mi := &file_tenure_v1_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +550,7 @@ func (x *ListMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetaResponse.ProtoReflect.Descriptor instead.
 func (*ListMetaResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{6}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListMetaResponse) GetItems() []*ListMetaResponse_Item {
@@ -500,6 +561,119 @@ func (x *ListMetaResponse) GetItems() []*ListMetaResponse_Item {
 }
 
 func (x *ListMetaResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// Pages work as in ListLeasesRequest, and are shorter where values are large.
+type ListShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardsRequest) Reset() {
+	*x = ListShardsRequest{}
+	mi := &file_tenure_v1_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardsRequest) ProtoMessage() {}
+
+func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
+func (*ListShardsRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListShardsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListShardsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListShardsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListShardsResponse struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Shards        []*ListShardsResponse_Shard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Next          string                      `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardsResponse) Reset() {
+	*x = ListShardsResponse{}
+	mi := &file_tenure_v1_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardsResponse) ProtoMessage() {}
+
+func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
+func (*ListShardsResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListShardsResponse) GetShards() []*ListShardsResponse_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ListShardsResponse) GetNext() string {
 	if x != nil {
 		return x.Next
 	}
@@ -517,7 +691,7 @@ type ListMetaResponse_Item struct {
 
 func (x *ListMetaResponse_Item) Reset() {
 	*x = ListMetaResponse_Item{}
-	mi := &file_tenure_v1_meta_proto_msgTypes[7]
+	mi := &file_tenure_v1_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +703,7 @@ func (x *ListMetaResponse_Item) String() string {
 func (*ListMetaResponse_Item) ProtoMessage() {}
 
 func (x *ListMetaResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_meta_proto_msgTypes[7]
+	mi := &file_tenure_v1_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +716,7 @@ func (x *ListMetaResponse_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetaResponse_Item.ProtoReflect.Descriptor instead.
 func (*ListMetaResponse_Item) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{6, 0}
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ListMetaResponse_Item) GetKey() string {
@@ -564,6 +738,59 @@ func (x *ListMetaResponse_Item) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+type ListShardsResponse_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It has no holder and no candidate, so no other list shows it.
+	Abandoned     bool `protobuf:"varint,2,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardsResponse_Shard) Reset() {
+	*x = ListShardsResponse_Shard{}
+	mi := &file_tenure_v1_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardsResponse_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardsResponse_Shard) ProtoMessage() {}
+
+func (x *ListShardsResponse_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardsResponse_Shard.ProtoReflect.Descriptor instead.
+func (*ListShardsResponse_Shard) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_meta_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *ListShardsResponse_Shard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListShardsResponse_Shard) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 var File_tenure_v1_meta_proto protoreflect.FileDescriptor
@@ -596,7 +823,11 @@ const file_tenure_v1_meta_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\b \x01(\x04R\trequestId\x12#\n" +
 	"\rsettled_below\x18\t \x01(\x04R\fsettledBelowB\x0e\n" +
-	"\f_if_revision\"+\n" +
+	"\f_if_revision\"N\n" +
+	"\fPurgeRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\bR\x06prefix\"+\n" +
 	"\rWriteResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"8\n" +
 	"\x0eGetMetaRequest\x12\x14\n" +
@@ -616,12 +847,24 @@ const file_tenure_v1_meta_proto_rawDesc = "" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision2\x82\x02\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"W\n" +
+	"\x11ListShardsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa0\x01\n" +
+	"\x12ListShardsResponse\x12;\n" +
+	"\x06shards\x18\x01 \x03(\v2#.tenure.v1.ListShardsResponse.ShardR\x06shards\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x1a9\n" +
+	"\x05Shard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tabandoned\x18\x02 \x01(\bR\tabandoned2\x85\x03\n" +
 	"\vMetaService\x126\n" +
 	"\x03Put\x12\x15.tenure.v1.PutRequest\x1a\x18.tenure.v1.WriteResponse\x12<\n" +
-	"\x06Delete\x12\x18.tenure.v1.DeleteRequest\x1a\x18.tenure.v1.WriteResponse\x12<\n" +
+	"\x06Delete\x12\x18.tenure.v1.DeleteRequest\x1a\x18.tenure.v1.WriteResponse\x12:\n" +
+	"\x05Purge\x12\x17.tenure.v1.PurgeRequest\x1a\x18.tenure.v1.WriteResponse\x12<\n" +
 	"\x03Get\x12\x19.tenure.v1.GetMetaRequest\x1a\x1a.tenure.v1.GetMetaResponse\x12?\n" +
-	"\x04List\x12\x1a.tenure.v1.ListMetaRequest\x1a\x1b.tenure.v1.ListMetaResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\x04List\x12\x1a.tenure.v1.ListMetaRequest\x1a\x1b.tenure.v1.ListMetaResponse\x12E\n" +
+	"\x06Shards\x12\x1c.tenure.v1.ListShardsRequest\x1a\x1d.tenure.v1.ListShardsResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_meta_proto_rawDescOnce sync.Once
@@ -635,32 +878,41 @@ func file_tenure_v1_meta_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_meta_proto_rawDescData
 }
 
-var file_tenure_v1_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tenure_v1_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tenure_v1_meta_proto_goTypes = []any{
-	(*PutRequest)(nil),            // 0: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),         // 1: tenure.v1.DeleteRequest
-	(*WriteResponse)(nil),         // 2: tenure.v1.WriteResponse
-	(*GetMetaRequest)(nil),        // 3: tenure.v1.GetMetaRequest
-	(*GetMetaResponse)(nil),       // 4: tenure.v1.GetMetaResponse
-	(*ListMetaRequest)(nil),       // 5: tenure.v1.ListMetaRequest
-	(*ListMetaResponse)(nil),      // 6: tenure.v1.ListMetaResponse
-	(*ListMetaResponse_Item)(nil), // 7: tenure.v1.ListMetaResponse.Item
+	(*PutRequest)(nil),               // 0: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),            // 1: tenure.v1.DeleteRequest
+	(*PurgeRequest)(nil),             // 2: tenure.v1.PurgeRequest
+	(*WriteResponse)(nil),            // 3: tenure.v1.WriteResponse
+	(*GetMetaRequest)(nil),           // 4: tenure.v1.GetMetaRequest
+	(*GetMetaResponse)(nil),          // 5: tenure.v1.GetMetaResponse
+	(*ListMetaRequest)(nil),          // 6: tenure.v1.ListMetaRequest
+	(*ListMetaResponse)(nil),         // 7: tenure.v1.ListMetaResponse
+	(*ListShardsRequest)(nil),        // 8: tenure.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),       // 9: tenure.v1.ListShardsResponse
+	(*ListMetaResponse_Item)(nil),    // 10: tenure.v1.ListMetaResponse.Item
+	(*ListShardsResponse_Shard)(nil), // 11: tenure.v1.ListShardsResponse.Shard
 }
 var file_tenure_v1_meta_proto_depIdxs = []int32{
-	7, // 0: tenure.v1.ListMetaResponse.items:type_name -> tenure.v1.ListMetaResponse.Item
-	0, // 1: tenure.v1.MetaService.Put:input_type -> tenure.v1.PutRequest
-	1, // 2: tenure.v1.MetaService.Delete:input_type -> tenure.v1.DeleteRequest
-	3, // 3: tenure.v1.MetaService.Get:input_type -> tenure.v1.GetMetaRequest
-	5, // 4: tenure.v1.MetaService.List:input_type -> tenure.v1.ListMetaRequest
-	2, // 5: tenure.v1.MetaService.Put:output_type -> tenure.v1.WriteResponse
-	2, // 6: tenure.v1.MetaService.Delete:output_type -> tenure.v1.WriteResponse
-	4, // 7: tenure.v1.MetaService.Get:output_type -> tenure.v1.GetMetaResponse
-	6, // 8: tenure.v1.MetaService.List:output_type -> tenure.v1.ListMetaResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	10, // 0: tenure.v1.ListMetaResponse.items:type_name -> tenure.v1.ListMetaResponse.Item
+	11, // 1: tenure.v1.ListShardsResponse.shards:type_name -> tenure.v1.ListShardsResponse.Shard
+	0,  // 2: tenure.v1.MetaService.Put:input_type -> tenure.v1.PutRequest
+	1,  // 3: tenure.v1.MetaService.Delete:input_type -> tenure.v1.DeleteRequest
+	2,  // 4: tenure.v1.MetaService.Purge:input_type -> tenure.v1.PurgeRequest
+	4,  // 5: tenure.v1.MetaService.Get:input_type -> tenure.v1.GetMetaRequest
+	6,  // 6: tenure.v1.MetaService.List:input_type -> tenure.v1.ListMetaRequest
+	8,  // 7: tenure.v1.MetaService.Shards:input_type -> tenure.v1.ListShardsRequest
+	3,  // 8: tenure.v1.MetaService.Put:output_type -> tenure.v1.WriteResponse
+	3,  // 9: tenure.v1.MetaService.Delete:output_type -> tenure.v1.WriteResponse
+	3,  // 10: tenure.v1.MetaService.Purge:output_type -> tenure.v1.WriteResponse
+	5,  // 11: tenure.v1.MetaService.Get:output_type -> tenure.v1.GetMetaResponse
+	7,  // 12: tenure.v1.MetaService.List:output_type -> tenure.v1.ListMetaResponse
+	9,  // 13: tenure.v1.MetaService.Shards:output_type -> tenure.v1.ListShardsResponse
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_meta_proto_init() }
@@ -676,7 +928,7 @@ func file_tenure_v1_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_meta_proto_rawDesc), len(file_tenure_v1_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,8 +21,10 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	MetaService_Put_FullMethodName    = "/tenure.v1.MetaService/Put"
 	MetaService_Delete_FullMethodName = "/tenure.v1.MetaService/Delete"
+	MetaService_Purge_FullMethodName  = "/tenure.v1.MetaService/Purge"
 	MetaService_Get_FullMethodName    = "/tenure.v1.MetaService/Get"
 	MetaService_List_FullMethodName   = "/tenure.v1.MetaService/List"
+	MetaService_Shards_FullMethodName = "/tenure.v1.MetaService/Shards"
 )
 
 // MetaServiceClient is the client API for MetaService service.
@@ -35,8 +37,13 @@ type MetaServiceClient interface {
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deleting a key that is absent succeeds.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// Purge is an operator's delete, for making room. It needs no token, and the shard's holder is not told.
+	Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	Get(ctx context.Context, in *GetMetaRequest, opts ...grpc.CallOption) (*GetMetaResponse, error)
 	List(ctx context.Context, in *ListMetaRequest, opts ...grpc.CallOption) (*ListMetaResponse, error)
+	// Shards lists the shards that have metadata, which stays when their nodes have gone, until they are retired.
+	// Each line of a page is a read of its own.
+	Shards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 }
 
 type metaServiceClient struct {
@@ -67,6 +74,16 @@ func (c *metaServiceClient) Delete(ctx context.Context, in *DeleteRequest, opts 
 	return out, nil
 }
 
+func (c *metaServiceClient) Purge(ctx context.Context, in *PurgeRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, MetaService_Purge_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *metaServiceClient) Get(ctx context.Context, in *GetMetaRequest, opts ...grpc.CallOption) (*GetMetaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetMetaResponse)
@@ -87,6 +104,16 @@ func (c *metaServiceClient) List(ctx context.Context, in *ListMetaRequest, opts 
 	return out, nil
 }
 
+func (c *metaServiceClient) Shards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListShardsResponse)
+	err := c.cc.Invoke(ctx, MetaService_Shards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MetaServiceServer is the server API for MetaService service.
 // All implementations must embed UnimplementedMetaServiceServer
 // for forward compatibility.
@@ -97,8 +124,13 @@ type MetaServiceServer interface {
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Deleting a key that is absent succeeds.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
+	// Purge is an operator's delete, for making room. It needs no token, and the shard's holder is not told.
+	Purge(context.Context, *PurgeRequest) (*WriteResponse, error)
 	Get(context.Context, *GetMetaRequest) (*GetMetaResponse, error)
 	List(context.Context, *ListMetaRequest) (*ListMetaResponse, error)
+	// Shards lists the shards that have metadata, which stays when their nodes have gone, until they are retired.
+	// Each line of a page is a read of its own.
+	Shards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	mustEmbedUnimplementedMetaServiceServer()
 }
 
@@ -115,11 +147,17 @@ func (UnimplementedMetaServiceServer) Put(context.Context, *PutRequest) (*WriteR
 func (UnimplementedMetaServiceServer) Delete(context.Context, *DeleteRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
 }
+func (UnimplementedMetaServiceServer) Purge(context.Context, *PurgeRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Purge not implemented")
+}
 func (UnimplementedMetaServiceServer) Get(context.Context, *GetMetaRequest) (*GetMetaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
 }
 func (UnimplementedMetaServiceServer) List(context.Context, *ListMetaRequest) (*ListMetaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
+}
+func (UnimplementedMetaServiceServer) Shards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Shards not implemented")
 }
 func (UnimplementedMetaServiceServer) mustEmbedUnimplementedMetaServiceServer() {}
 func (UnimplementedMetaServiceServer) testEmbeddedByValue()                     {}
@@ -178,6 +216,24 @@ func _MetaService_Delete_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MetaService_Purge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServiceServer).Purge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MetaService_Purge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServiceServer).Purge(ctx, req.(*PurgeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _MetaService_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetMetaRequest)
 	if err := dec(in); err != nil {
@@ -214,6 +270,24 @@ func _MetaService_List_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MetaService_Shards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServiceServer).Shards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MetaService_Shards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServiceServer).Shards(ctx, req.(*ListShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MetaService_ServiceDesc is the grpc.ServiceDesc for MetaService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -230,12 +304,20 @@ var MetaService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _MetaService_Delete_Handler,
 		},
 		{
+			MethodName: "Purge",
+			Handler:    _MetaService_Purge_Handler,
+		},
+		{
 			MethodName: "Get",
 			Handler:    _MetaService_Get_Handler,
 		},
 		{
 			MethodName: "List",
 			Handler:    _MetaService_List_Handler,
+		},
+		{
+			MethodName: "Shards",
+			Handler:    _MetaService_Shards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

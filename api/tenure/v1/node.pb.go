@@ -33,8 +33,11 @@ type RegisterRequest struct {
 	// Optional. A node counts as silent after two of these, or after one and 250 ms if that is longer. The
 	// default is 500 ms.
 	HeartbeatInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a process that has been forgotten: if another has taken the name meanwhile, do not supersede it,
+	// but refuse with STALE_INCARNATION.
+	IfUnknown     bool `protobuf:"varint,6,opt,name=if_unknown,json=ifUnknown,proto3" json:"if_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -100,6 +103,13 @@ func (x *RegisterRequest) GetHeartbeatInterval() *durationpb.Duration {
 		return x.HeartbeatInterval
 	}
 	return nil
+}
+
+func (x *RegisterRequest) GetIfUnknown() bool {
+	if x != nil {
+		return x.IfUnknown
+	}
+	return false
 }
 
 type RegisterResponse struct {
@@ -726,7 +736,7 @@ func (*StandResponse) Descriptor() ([]byte, []int) {
 // a unary call, in the answer to the next. It gives no rights and may be lost, repeated or late.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These shards are vacant: bid for each.
+	// Bid for each of these shards. They are vacant, or rebalancing wants to know whether a replica has caught up.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
@@ -796,7 +806,7 @@ func (x *Notice) GetRevision() uint64 {
 	return 0
 }
 
-// A BidRequest answers a canvass. Positions are asked for only once a shard is vacant, because one
+// A BidRequest answers a canvass. A vacancy is filled by positions that were asked for once it began, because one
 // read earlier could miss the last holder's last writes.
 type BidRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,6 +1124,86 @@ func (x *DrainResponse) GetStranded() uint32 {
 	return 0
 }
 
+type ForgetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetRequest) Reset() {
+	*x = ForgetRequest{}
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetRequest) ProtoMessage() {}
+
+func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
+func (*ForgetRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ForgetRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type ForgetResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetResponse) Reset() {
+	*x = ForgetResponse{}
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetResponse) ProtoMessage() {}
+
+func (x *ForgetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetResponse.ProtoReflect.Descriptor instead.
+func (*ForgetResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
 type HeartbeatResponse_Orphan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1124,7 +1214,7 @@ type HeartbeatResponse_Orphan struct {
 
 func (x *HeartbeatResponse_Orphan) Reset() {
 	*x = HeartbeatResponse_Orphan{}
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1226,7 @@ func (x *HeartbeatResponse_Orphan) String() string {
 func (*HeartbeatResponse_Orphan) ProtoMessage() {}
 
 func (x *HeartbeatResponse_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[17]
+	mi := &file_tenure_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1260,7 @@ type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
-	// comes last, unless the leader has changed since.
+	// comes last, unless it was yielding or the leader has changed since.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Decline  bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
 	// The revision of a canvass that had arrived before the position was read. If the shard has had a holder since, the
@@ -1182,7 +1272,7 @@ type BidRequest_Bid struct {
 
 func (x *BidRequest_Bid) Reset() {
 	*x = BidRequest_Bid{}
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1284,7 @@ func (x *BidRequest_Bid) String() string {
 func (*BidRequest_Bid) ProtoMessage() {}
 
 func (x *BidRequest_Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[18]
+	mi := &file_tenure_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1345,7 @@ type ListNodesResponse_Node struct {
 
 func (x *ListNodesResponse_Node) Reset() {
 	*x = ListNodesResponse_Node{}
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1357,7 @@ func (x *ListNodesResponse_Node) String() string {
 func (*ListNodesResponse_Node) ProtoMessage() {}
 
 func (x *ListNodesResponse_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_node_proto_msgTypes[19]
+	mi := &file_tenure_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,14 +1433,16 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x01\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xdb\x01\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12H\n" +
-	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\"4\n" +
+	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\x12\x1d\n" +
+	"\n" +
+	"if_unknown\x18\x06 \x01(\bR\tifUnknown\"4\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9e\x01\n" +
 	"\x11DeregisterRequest\x12\x12\n" +
@@ -1435,7 +1527,10 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"C\n" +
 	"\rDrainResponse\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
-	"\bstranded\x18\x02 \x01(\rR\bstranded2\xd6\x03\n" +
+	"\bstranded\x18\x02 \x01(\rR\bstranded\"#\n" +
+	"\rForgetRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x10\n" +
+	"\x0eForgetResponse2\x95\x04\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +
@@ -1444,7 +1539,8 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x05Stand\x12\x17.tenure.v1.StandRequest\x1a\x18.tenure.v1.StandResponse\x124\n" +
 	"\x03Bid\x12\x15.tenure.v1.BidRequest\x1a\x16.tenure.v1.BidResponse\x12A\n" +
 	"\x04List\x12\x1b.tenure.v1.ListNodesRequest\x1a\x1c.tenure.v1.ListNodesResponse\x12:\n" +
-	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\x05Drain\x12\x17.tenure.v1.DrainRequest\x1a\x18.tenure.v1.DrainResponse\x12=\n" +
+	"\x06Forget\x12\x18.tenure.v1.ForgetRequest\x1a\x19.tenure.v1.ForgetResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_node_proto_rawDescOnce sync.Once
@@ -1458,7 +1554,7 @@ func file_tenure_v1_node_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_node_proto_rawDescData
 }
 
-var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tenure_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tenure_v1_node_proto_goTypes = []any{
 	(*RegisterRequest)(nil),          // 0: tenure.v1.RegisterRequest
 	(*RegisterResponse)(nil),         // 1: tenure.v1.RegisterResponse
@@ -1477,19 +1573,21 @@ var file_tenure_v1_node_proto_goTypes = []any{
 	(*ListNodesResponse)(nil),        // 14: tenure.v1.ListNodesResponse
 	(*DrainRequest)(nil),             // 15: tenure.v1.DrainRequest
 	(*DrainResponse)(nil),            // 16: tenure.v1.DrainResponse
-	(*HeartbeatResponse_Orphan)(nil), // 17: tenure.v1.HeartbeatResponse.Orphan
-	(*BidRequest_Bid)(nil),           // 18: tenure.v1.BidRequest.Bid
-	(*ListNodesResponse_Node)(nil),   // 19: tenure.v1.ListNodesResponse.Node
-	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
+	(*ForgetRequest)(nil),            // 17: tenure.v1.ForgetRequest
+	(*ForgetResponse)(nil),           // 18: tenure.v1.ForgetResponse
+	(*HeartbeatResponse_Orphan)(nil), // 19: tenure.v1.HeartbeatResponse.Orphan
+	(*BidRequest_Bid)(nil),           // 20: tenure.v1.BidRequest.Bid
+	(*ListNodesResponse_Node)(nil),   // 21: tenure.v1.ListNodesResponse.Node
+	(*durationpb.Duration)(nil),      // 22: google.protobuf.Duration
 }
 var file_tenure_v1_node_proto_depIdxs = []int32{
-	20, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
+	22, // 0: tenure.v1.RegisterRequest.heartbeat_interval:type_name -> google.protobuf.Duration
 	5,  // 1: tenure.v1.HeartbeatRequest.complete:type_name -> tenure.v1.TokenRange
-	17, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
+	19, // 2: tenure.v1.HeartbeatResponse.orphans:type_name -> tenure.v1.HeartbeatResponse.Orphan
 	10, // 3: tenure.v1.HeartbeatResponse.notice:type_name -> tenure.v1.Notice
 	7,  // 4: tenure.v1.StandRequest.candidacies:type_name -> tenure.v1.Candidacy
-	18, // 5: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
-	19, // 6: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
+	20, // 5: tenure.v1.BidRequest.bids:type_name -> tenure.v1.BidRequest.Bid
+	21, // 6: tenure.v1.ListNodesResponse.nodes:type_name -> tenure.v1.ListNodesResponse.Node
 	0,  // 7: tenure.v1.NodeService.Register:input_type -> tenure.v1.RegisterRequest
 	2,  // 8: tenure.v1.NodeService.Deregister:input_type -> tenure.v1.DeregisterRequest
 	4,  // 9: tenure.v1.NodeService.Heartbeat:input_type -> tenure.v1.HeartbeatRequest
@@ -1497,15 +1595,17 @@ var file_tenure_v1_node_proto_depIdxs = []int32{
 	11, // 11: tenure.v1.NodeService.Bid:input_type -> tenure.v1.BidRequest
 	13, // 12: tenure.v1.NodeService.List:input_type -> tenure.v1.ListNodesRequest
 	15, // 13: tenure.v1.NodeService.Drain:input_type -> tenure.v1.DrainRequest
-	1,  // 14: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
-	3,  // 15: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
-	6,  // 16: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
-	9,  // 17: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
-	12, // 18: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
-	14, // 19: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
-	16, // 20: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	17, // 14: tenure.v1.NodeService.Forget:input_type -> tenure.v1.ForgetRequest
+	1,  // 15: tenure.v1.NodeService.Register:output_type -> tenure.v1.RegisterResponse
+	3,  // 16: tenure.v1.NodeService.Deregister:output_type -> tenure.v1.DeregisterResponse
+	6,  // 17: tenure.v1.NodeService.Heartbeat:output_type -> tenure.v1.HeartbeatResponse
+	9,  // 18: tenure.v1.NodeService.Stand:output_type -> tenure.v1.StandResponse
+	12, // 19: tenure.v1.NodeService.Bid:output_type -> tenure.v1.BidResponse
+	14, // 20: tenure.v1.NodeService.List:output_type -> tenure.v1.ListNodesResponse
+	16, // 21: tenure.v1.NodeService.Drain:output_type -> tenure.v1.DrainResponse
+	18, // 22: tenure.v1.NodeService.Forget:output_type -> tenure.v1.ForgetResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1527,7 +1627,7 @@ func file_tenure_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_node_proto_rawDesc), len(file_tenure_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	NodeService_Bid_FullMethodName        = "/tenure.v1.NodeService/Bid"
 	NodeService_List_FullMethodName       = "/tenure.v1.NodeService/List"
 	NodeService_Drain_FullMethodName      = "/tenure.v1.NodeService/Drain"
+	NodeService_Forget_FullMethodName     = "/tenure.v1.NodeService/Forget"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -35,7 +36,12 @@ const (
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
-// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
+// 16,777,216 candidacies, 64 to a shard. One node has at most 131,072 leases and as many candidacies.
+// A Register, Stand or Acquire that would pass one of these is INVALID.
+//
+// A node is dead once it has been deregistered, or the log says that it has fallen silent, and its last
+// lease has ended. A dead node is forgotten after a day, or sooner if its room is needed. If it was only
+// cut off, its next call is refused with `forgotten` set, and it should register and stand again.
 type NodeServiceClient interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
@@ -56,6 +62,10 @@ type NodeServiceClient interface {
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
+	// Forget deletes all that is known of a dead node: its candidacies, its drain and the outcomes of its
+	// requests. It ends no lease, so it is refused as HELD until those have run out, and as RESERVED while
+	// the node is being heard from.
+	Forget(ctx context.Context, in *ForgetRequest, opts ...grpc.CallOption) (*ForgetResponse, error)
 }
 
 type nodeServiceClient struct {
@@ -136,6 +146,16 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 	return out, nil
 }
 
+func (c *nodeServiceClient) Forget(ctx context.Context, in *ForgetRequest, opts ...grpc.CallOption) (*ForgetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForgetResponse)
+	err := c.cc.Invoke(ctx, NodeService_Forget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServiceServer is the server API for NodeService service.
 // All implementations must embed UnimplementedNodeServiceServer
 // for forward compatibility.
@@ -143,7 +163,12 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
-// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
+// 16,777,216 candidacies, 64 to a shard. One node has at most 131,072 leases and as many candidacies.
+// A Register, Stand or Acquire that would pass one of these is INVALID.
+//
+// A node is dead once it has been deregistered, or the log says that it has fallen silent, and its last
+// lease has ended. A dead node is forgotten after a day, or sooner if its room is needed. If it was only
+// cut off, its next call is refused with `forgotten` set, and it should register and stand again.
 type NodeServiceServer interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
@@ -164,6 +189,10 @@ type NodeServiceServer interface {
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one whose fit candidates are all drained. It returns once that is logged.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// Forget deletes all that is known of a dead node: its candidacies, its drain and the outcomes of its
+	// requests. It ends no lease, so it is refused as HELD until those have run out, and as RESERVED while
+	// the node is being heard from.
+	Forget(context.Context, *ForgetRequest) (*ForgetResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
 
@@ -194,6 +223,9 @@ func (UnimplementedNodeServiceServer) List(context.Context, *ListNodesRequest) (
 }
 func (UnimplementedNodeServiceServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
+}
+func (UnimplementedNodeServiceServer) Forget(context.Context, *ForgetRequest) (*ForgetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Forget not implemented")
 }
 func (UnimplementedNodeServiceServer) mustEmbedUnimplementedNodeServiceServer() {}
 func (UnimplementedNodeServiceServer) testEmbeddedByValue()                     {}
@@ -342,6 +374,24 @@ func _NodeService_Drain_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_Forget_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForgetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).Forget(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_Forget_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).Forget(ctx, req.(*ForgetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // NodeService_ServiceDesc is the grpc.ServiceDesc for NodeService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -376,6 +426,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drain",
 			Handler:    _NodeService_Drain_Handler,
+		},
+		{
+			MethodName: "Forget",
+			Handler:    _NodeService_Forget_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -55,6 +55,11 @@ const (
 	Reason_FORBIDDEN       Reason = 16
 	// The call's tenure-cluster header names another cluster.
 	Reason_WRONG_CLUSTER Reason = 17
+	// The call needs a later version than the cluster's, or an upgrade one that some server does not know.
+	Reason_UNSUPPORTED Reason = 18
+	// The state has reached its quota, or the servers' disks their reserves. Only puts are refused so, and every copy of
+	// one that has a request id is refused alike. Ask with a new id once there is room.
+	Reason_QUOTA_EXCEEDED Reason = 19
 )
 
 // Enum value maps for Reason.
@@ -78,6 +83,8 @@ var (
 		15: "UNAUTHENTICATED",
 		16: "FORBIDDEN",
 		17: "WRONG_CLUSTER",
+		18: "UNSUPPORTED",
+		19: "QUOTA_EXCEEDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -98,6 +105,8 @@ var (
 		"UNAUTHENTICATED":    15,
 		"FORBIDDEN":          16,
 		"WRONG_CLUSTER":      17,
+		"UNSUPPORTED":        18,
+		"QUOTA_EXCEEDED":     19,
 	}
 )
 
@@ -138,7 +147,10 @@ type Refusal struct {
 	// The leader's address, if this server is not the leader and knows who is.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// How long to wait before asking again. It is already jittered.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// With STALE_INCARNATION: the node has been forgotten since that incarnation, or was never known. Nothing is
+	// left of its leases. A process that still lives should register again, with if_unknown.
+	Forgotten     bool `protobuf:"varint,8,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,17 +213,25 @@ func (x *Refusal) GetRetryAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Refusal) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
 var File_tenure_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa2\x01\n" +
+	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc0\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.tenure.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12:\n" +
 	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter*\xbb\x02\n" +
+	"retryAfter\x12\x1c\n" +
+	"\tforgotten\x18\b \x01(\bR\tforgotten*\xe0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -233,7 +253,9 @@ const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\aINVALID\x10\x0e\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x0f\x12\r\n" +
 	"\tFORBIDDEN\x10\x10\x12\x11\n" +
-	"\rWRONG_CLUSTER\x10\x11B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\rWRONG_CLUSTER\x10\x11\x12\x0f\n" +
+	"\vUNSUPPORTED\x10\x12\x12\x12\n" +
+	"\x0eQUOTA_EXCEEDED\x10\x13B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_refusal_proto_rawDescOnce sync.Once

@@ -75,6 +75,12 @@ type Call struct {
 	// The highest revision in any answer that the caller has had. A leader that is behind it has lost
 	// data, and refuses rather than issue a token twice.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	// The cluster's version that the call needs, if it relies on anything that came after version 6. A server drops the
+	// fields that it does not know, so this is how a caller has UNSUPPORTED and not half of what it asked for. A unary
+	// call says it in the header tenure-version.
+	NeedsVersion uint32 `protobuf:"varint,61,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// In a session: the caller wants no answer, and will ignore one. It suits a bid, since the leader asks again for one that it has not had.
+	OneWay bool `protobuf:"varint,90,opt,name=one_way,json=oneWay,proto3" json:"one_way,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -94,14 +100,25 @@ type Call struct {
 	//	*Call_ListNodes
 	//	*Call_Move
 	//	*Call_Drain
+	//	*Call_Rebalance
+	//	*Call_PlanRebalance
 	//	*Call_Status
+	//	*Call_Overview
 	//	*Call_History
 	//	*Call_Reshape
 	//	*Call_Cancel
 	//	*Call_Transfer
+	//	*Call_Upgrade
+	//	*Call_Purge
 	//	*Call_Accept
 	//	*Call_Deregister
 	//	*Call_Revoke
+	//	*Call_Ban
+	//	*Call_Bans
+	//	*Call_Forget
+	//	*Call_Retire
+	//	*Call_ListShards
+	//	*Call_Keyspace
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -149,6 +166,20 @@ func (x *Call) GetSeenRevision() uint64 {
 		return x.SeenRevision
 	}
 	return 0
+}
+
+func (x *Call) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
+	}
+	return 0
+}
+
+func (x *Call) GetOneWay() bool {
+	if x != nil {
+		return x.OneWay
+	}
+	return false
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -311,10 +342,37 @@ func (x *Call) GetDrain() *DrainRequest {
 	return nil
 }
 
+func (x *Call) GetRebalance() *RebalanceRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetPlanRebalance() *PlanRebalanceRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_PlanRebalance); ok {
+			return x.PlanRebalance
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetStatus() *StatusRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Status); ok {
 			return x.Status
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetOverview() *OverviewRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Overview); ok {
+			return x.Overview
 		}
 	}
 	return nil
@@ -356,6 +414,24 @@ func (x *Call) GetTransfer() *TransferRequest {
 	return nil
 }
 
+func (x *Call) GetUpgrade() *UpgradeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetPurge() *PurgeRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Purge); ok {
+			return x.Purge
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetAccept() *AcceptRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Accept); ok {
@@ -378,6 +454,60 @@ func (x *Call) GetRevoke() *RevokeRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Revoke); ok {
 			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBan() *BanRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Ban); ok {
+			return x.Ban
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBans() *BansRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Bans); ok {
+			return x.Bans
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetForget() *ForgetRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetRetire() *RetireRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetListShards() *ListShardsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ListShards); ok {
+			return x.ListShards
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetKeyspace() *KeyspaceRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Keyspace); ok {
+			return x.Keyspace
 		}
 	}
 	return nil
@@ -455,8 +585,20 @@ type Call_Drain struct {
 	Drain *DrainRequest `protobuf:"bytes,19,opt,name=drain,proto3,oneof"`
 }
 
+type Call_Rebalance struct {
+	Rebalance *RebalanceRequest `protobuf:"bytes,80,opt,name=rebalance,proto3,oneof"`
+}
+
+type Call_PlanRebalance struct {
+	PlanRebalance *PlanRebalanceRequest `protobuf:"bytes,81,opt,name=plan_rebalance,json=planRebalance,proto3,oneof"`
+}
+
 type Call_Status struct {
 	Status *StatusRequest `protobuf:"bytes,20,opt,name=status,proto3,oneof"`
+}
+
+type Call_Overview struct {
+	Overview *OverviewRequest `protobuf:"bytes,70,opt,name=overview,proto3,oneof"`
 }
 
 type Call_History struct {
@@ -475,6 +617,14 @@ type Call_Transfer struct {
 	Transfer *TransferRequest `protobuf:"bytes,24,opt,name=transfer,proto3,oneof"`
 }
 
+type Call_Upgrade struct {
+	Upgrade *UpgradeRequest `protobuf:"bytes,60,opt,name=upgrade,proto3,oneof"`
+}
+
+type Call_Purge struct {
+	Purge *PurgeRequest `protobuf:"bytes,62,opt,name=purge,proto3,oneof"`
+}
+
 type Call_Accept struct {
 	Accept *AcceptRequest `protobuf:"bytes,25,opt,name=accept,proto3,oneof"`
 }
@@ -485,6 +635,30 @@ type Call_Deregister struct {
 
 type Call_Revoke struct {
 	Revoke *RevokeRequest `protobuf:"bytes,30,opt,name=revoke,proto3,oneof"`
+}
+
+type Call_Ban struct {
+	Ban *BanRequest `protobuf:"bytes,50,opt,name=ban,proto3,oneof"`
+}
+
+type Call_Bans struct {
+	Bans *BansRequest `protobuf:"bytes,51,opt,name=bans,proto3,oneof"`
+}
+
+type Call_Forget struct {
+	Forget *ForgetRequest `protobuf:"bytes,40,opt,name=forget,proto3,oneof"`
+}
+
+type Call_Retire struct {
+	Retire *RetireRequest `protobuf:"bytes,41,opt,name=retire,proto3,oneof"`
+}
+
+type Call_ListShards struct {
+	ListShards *ListShardsRequest `protobuf:"bytes,42,opt,name=list_shards,json=listShards,proto3,oneof"`
+}
+
+type Call_Keyspace struct {
+	Keyspace *KeyspaceRequest `protobuf:"bytes,100,opt,name=keyspace,proto3,oneof"`
 }
 
 func (*Call_Heartbeat) isCall_Request() {}
@@ -521,7 +695,13 @@ func (*Call_Move) isCall_Request() {}
 
 func (*Call_Drain) isCall_Request() {}
 
+func (*Call_Rebalance) isCall_Request() {}
+
+func (*Call_PlanRebalance) isCall_Request() {}
+
 func (*Call_Status) isCall_Request() {}
+
+func (*Call_Overview) isCall_Request() {}
 
 func (*Call_History) isCall_Request() {}
 
@@ -531,11 +711,27 @@ func (*Call_Cancel) isCall_Request() {}
 
 func (*Call_Transfer) isCall_Request() {}
 
+func (*Call_Upgrade) isCall_Request() {}
+
+func (*Call_Purge) isCall_Request() {}
+
 func (*Call_Accept) isCall_Request() {}
 
 func (*Call_Deregister) isCall_Request() {}
 
 func (*Call_Revoke) isCall_Request() {}
+
+func (*Call_Ban) isCall_Request() {}
+
+func (*Call_Bans) isCall_Request() {}
+
+func (*Call_Forget) isCall_Request() {}
+
+func (*Call_Retire) isCall_Request() {}
+
+func (*Call_ListShards) isCall_Request() {}
+
+func (*Call_Keyspace) isCall_Request() {}
 
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -558,12 +754,19 @@ type Answer struct {
 	//	*Answer_ListLeases
 	//	*Answer_ListNodes
 	//	*Answer_Drain
+	//	*Answer_PlanRebalance
 	//	*Answer_Status
+	//	*Answer_Overview
 	//	*Answer_History
 	//	*Answer_Reshape
 	//	*Answer_Cancel
 	//	*Answer_Transfer
+	//	*Answer_Upgrade
 	//	*Answer_Accept
+	//	*Answer_Bans
+	//	*Answer_Retire
+	//	*Answer_ListShards
+	//	*Answer_Keyspace
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -728,10 +931,28 @@ func (x *Answer) GetDrain() *DrainResponse {
 	return nil
 }
 
+func (x *Answer) GetPlanRebalance() *PlanRebalanceResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_PlanRebalance); ok {
+			return x.PlanRebalance
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetStatus() *StatusResponse {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_Status); ok {
 			return x.Status
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetOverview() *Overview {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Overview); ok {
+			return x.Overview
 		}
 	}
 	return nil
@@ -773,10 +994,55 @@ func (x *Answer) GetTransfer() *TransferResponse {
 	return nil
 }
 
+func (x *Answer) GetUpgrade() *UpgradeResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Upgrade); ok {
+			return x.Upgrade
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetAccept() *AcceptResponse {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_Accept); ok {
 			return x.Accept
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetBans() *BansResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Bans); ok {
+			return x.Bans
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetRetire() *RetireResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetListShards() *ListShardsResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_ListShards); ok {
+			return x.ListShards
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetKeyspace() *KeyspaceResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Keyspace); ok {
+			return x.Keyspace
 		}
 	}
 	return nil
@@ -834,8 +1100,16 @@ type Answer_Drain struct {
 	Drain *DrainResponse `protobuf:"bytes,14,opt,name=drain,proto3,oneof"`
 }
 
+type Answer_PlanRebalance struct {
+	PlanRebalance *PlanRebalanceResponse `protobuf:"bytes,80,opt,name=plan_rebalance,json=planRebalance,proto3,oneof"`
+}
+
 type Answer_Status struct {
 	Status *StatusResponse `protobuf:"bytes,15,opt,name=status,proto3,oneof"`
+}
+
+type Answer_Overview struct {
+	Overview *Overview `protobuf:"bytes,70,opt,name=overview,proto3,oneof"`
 }
 
 type Answer_History struct {
@@ -854,8 +1128,28 @@ type Answer_Transfer struct {
 	Transfer *TransferResponse `protobuf:"bytes,19,opt,name=transfer,proto3,oneof"`
 }
 
+type Answer_Upgrade struct {
+	Upgrade *UpgradeResponse `protobuf:"bytes,60,opt,name=upgrade,proto3,oneof"`
+}
+
 type Answer_Accept struct {
 	Accept *AcceptResponse `protobuf:"bytes,20,opt,name=accept,proto3,oneof"`
+}
+
+type Answer_Bans struct {
+	Bans *BansResponse `protobuf:"bytes,50,opt,name=bans,proto3,oneof"`
+}
+
+type Answer_Retire struct {
+	Retire *RetireResponse `protobuf:"bytes,40,opt,name=retire,proto3,oneof"`
+}
+
+type Answer_ListShards struct {
+	ListShards *ListShardsResponse `protobuf:"bytes,41,opt,name=list_shards,json=listShards,proto3,oneof"`
+}
+
+type Answer_Keyspace struct {
+	Keyspace *KeyspaceResponse `protobuf:"bytes,100,opt,name=keyspace,proto3,oneof"`
 }
 
 func (*Answer_Refusal) isAnswer_Response() {}
@@ -882,7 +1176,11 @@ func (*Answer_ListNodes) isAnswer_Response() {}
 
 func (*Answer_Drain) isAnswer_Response() {}
 
+func (*Answer_PlanRebalance) isAnswer_Response() {}
+
 func (*Answer_Status) isAnswer_Response() {}
+
+func (*Answer_Overview) isAnswer_Response() {}
 
 func (*Answer_History) isAnswer_Response() {}
 
@@ -892,7 +1190,17 @@ func (*Answer_Cancel) isAnswer_Response() {}
 
 func (*Answer_Transfer) isAnswer_Response() {}
 
+func (*Answer_Upgrade) isAnswer_Response() {}
+
 func (*Answer_Accept) isAnswer_Response() {}
+
+func (*Answer_Bans) isAnswer_Response() {}
+
+func (*Answer_Retire) isAnswer_Response() {}
+
+func (*Answer_ListShards) isAnswer_Response() {}
+
+func (*Answer_Keyspace) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1117,12 +1425,14 @@ var File_tenure_v1_session_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
+	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/balance.proto\x1a\x17tenure/v1/cluster.proto\x1a\x18tenure/v1/keyspace.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x18tenure/v1/overview.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x92\v\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb5\x10\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
-	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
+	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12#\n" +
+	"\rneeds_version\x18= \x01(\rR\fneedsVersion\x12\x17\n" +
+	"\aone_way\x18Z \x01(\bR\x06oneWay\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +
@@ -1142,18 +1452,30 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"list_nodes\x18\x11 \x01(\v2\x1b.tenure.v1.ListNodesRequestH\x00R\tlistNodes\x12,\n" +
 	"\x04move\x18\x12 \x01(\v2\x16.tenure.v1.MoveRequestH\x00R\x04move\x12/\n" +
-	"\x05drain\x18\x13 \x01(\v2\x17.tenure.v1.DrainRequestH\x00R\x05drain\x122\n" +
-	"\x06status\x18\x14 \x01(\v2\x18.tenure.v1.StatusRequestH\x00R\x06status\x125\n" +
+	"\x05drain\x18\x13 \x01(\v2\x17.tenure.v1.DrainRequestH\x00R\x05drain\x12;\n" +
+	"\trebalance\x18P \x01(\v2\x1b.tenure.v1.RebalanceRequestH\x00R\trebalance\x12H\n" +
+	"\x0eplan_rebalance\x18Q \x01(\v2\x1f.tenure.v1.PlanRebalanceRequestH\x00R\rplanRebalance\x122\n" +
+	"\x06status\x18\x14 \x01(\v2\x18.tenure.v1.StatusRequestH\x00R\x06status\x128\n" +
+	"\boverview\x18F \x01(\v2\x1a.tenure.v1.OverviewRequestH\x00R\boverview\x125\n" +
 	"\ahistory\x18\x15 \x01(\v2\x19.tenure.v1.HistoryRequestH\x00R\ahistory\x125\n" +
 	"\areshape\x18\x16 \x01(\v2\x19.tenure.v1.ReshapeRequestH\x00R\areshape\x122\n" +
 	"\x06cancel\x18\x17 \x01(\v2\x18.tenure.v1.CancelRequestH\x00R\x06cancel\x128\n" +
-	"\btransfer\x18\x18 \x01(\v2\x1a.tenure.v1.TransferRequestH\x00R\btransfer\x122\n" +
+	"\btransfer\x18\x18 \x01(\v2\x1a.tenure.v1.TransferRequestH\x00R\btransfer\x125\n" +
+	"\aupgrade\x18< \x01(\v2\x19.tenure.v1.UpgradeRequestH\x00R\aupgrade\x12/\n" +
+	"\x05purge\x18> \x01(\v2\x17.tenure.v1.PurgeRequestH\x00R\x05purge\x122\n" +
 	"\x06accept\x18\x19 \x01(\v2\x18.tenure.v1.AcceptRequestH\x00R\x06accept\x12>\n" +
 	"\n" +
 	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
 	"deregister\x122\n" +
-	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revokeB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"\xa1\b\n" +
+	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x12)\n" +
+	"\x03ban\x182 \x01(\v2\x15.tenure.v1.BanRequestH\x00R\x03ban\x12,\n" +
+	"\x04bans\x183 \x01(\v2\x16.tenure.v1.BansRequestH\x00R\x04bans\x122\n" +
+	"\x06forget\x18( \x01(\v2\x18.tenure.v1.ForgetRequestH\x00R\x06forget\x122\n" +
+	"\x06retire\x18) \x01(\v2\x18.tenure.v1.RetireRequestH\x00R\x06retire\x12?\n" +
+	"\vlist_shards\x18* \x01(\v2\x1c.tenure.v1.ListShardsRequestH\x00R\n" +
+	"listShards\x128\n" +
+	"\bkeyspace\x18d \x01(\v2\x1a.tenure.v1.KeyspaceRequestH\x00R\bkeyspaceB\t\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"\xb8\v\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
@@ -1171,13 +1493,21 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"listLeases\x12=\n" +
 	"\n" +
 	"list_nodes\x18\r \x01(\v2\x1c.tenure.v1.ListNodesResponseH\x00R\tlistNodes\x120\n" +
-	"\x05drain\x18\x0e \x01(\v2\x18.tenure.v1.DrainResponseH\x00R\x05drain\x123\n" +
-	"\x06status\x18\x0f \x01(\v2\x19.tenure.v1.StatusResponseH\x00R\x06status\x126\n" +
+	"\x05drain\x18\x0e \x01(\v2\x18.tenure.v1.DrainResponseH\x00R\x05drain\x12I\n" +
+	"\x0eplan_rebalance\x18P \x01(\v2 .tenure.v1.PlanRebalanceResponseH\x00R\rplanRebalance\x123\n" +
+	"\x06status\x18\x0f \x01(\v2\x19.tenure.v1.StatusResponseH\x00R\x06status\x121\n" +
+	"\boverview\x18F \x01(\v2\x13.tenure.v1.OverviewH\x00R\boverview\x126\n" +
 	"\ahistory\x18\x10 \x01(\v2\x1a.tenure.v1.HistoryResponseH\x00R\ahistory\x126\n" +
 	"\areshape\x18\x11 \x01(\v2\x1a.tenure.v1.ReshapeResponseH\x00R\areshape\x123\n" +
 	"\x06cancel\x18\x12 \x01(\v2\x19.tenure.v1.CancelResponseH\x00R\x06cancel\x129\n" +
-	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
-	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06acceptB\n" +
+	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x126\n" +
+	"\aupgrade\x18< \x01(\v2\x1a.tenure.v1.UpgradeResponseH\x00R\aupgrade\x123\n" +
+	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x12-\n" +
+	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bans\x123\n" +
+	"\x06retire\x18( \x01(\v2\x19.tenure.v1.RetireResponseH\x00R\x06retire\x12@\n" +
+	"\vlist_shards\x18) \x01(\v2\x1d.tenure.v1.ListShardsResponseH\x00R\n" +
+	"listShards\x129\n" +
+	"\bkeyspace\x18d \x01(\v2\x1b.tenure.v1.KeyspaceResponseH\x00R\bkeyspaceB\n" +
 	"\n" +
 	"\bresponse\"\xb4\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1212,57 +1542,75 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 
 var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tenure_v1_session_proto_goTypes = []any{
-	(*Calls)(nil),              // 0: tenure.v1.Calls
-	(*Call)(nil),               // 1: tenure.v1.Call
-	(*Answer)(nil),             // 2: tenure.v1.Answer
-	(*Delivery)(nil),           // 3: tenure.v1.Delivery
-	(*Credit)(nil),             // 4: tenure.v1.Credit
-	(*View)(nil),               // 5: tenure.v1.View
-	(*HeartbeatRequest)(nil),   // 6: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 7: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 8: tenure.v1.StandRequest
-	(*BidRequest)(nil),         // 9: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),     // 10: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 11: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 12: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 13: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 14: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 15: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 16: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 17: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 18: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 19: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 20: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 21: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 22: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 23: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 24: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 25: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 26: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 27: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),      // 28: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),  // 29: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),      // 30: tenure.v1.RevokeRequest
-	(*Refusal)(nil),            // 31: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 32: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 33: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 34: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 35: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 36: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 37: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 38: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 39: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 40: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 41: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 42: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 43: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 44: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 45: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 46: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 47: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 48: tenure.v1.AcceptResponse
-	(*Notice)(nil),             // 49: tenure.v1.Notice
-	(*Configuration)(nil),      // 50: tenure.v1.Configuration
+	(*Calls)(nil),                 // 0: tenure.v1.Calls
+	(*Call)(nil),                  // 1: tenure.v1.Call
+	(*Answer)(nil),                // 2: tenure.v1.Answer
+	(*Delivery)(nil),              // 3: tenure.v1.Delivery
+	(*Credit)(nil),                // 4: tenure.v1.Credit
+	(*View)(nil),                  // 5: tenure.v1.View
+	(*HeartbeatRequest)(nil),      // 6: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),       // 7: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),          // 8: tenure.v1.StandRequest
+	(*BidRequest)(nil),            // 9: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),        // 10: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 11: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 12: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 13: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),          // 14: tenure.v1.CheckRequest
+	(*PutRequest)(nil),            // 15: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),         // 16: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),        // 17: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),       // 18: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),     // 19: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),      // 20: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),           // 21: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),          // 22: tenure.v1.DrainRequest
+	(*RebalanceRequest)(nil),      // 23: tenure.v1.RebalanceRequest
+	(*PlanRebalanceRequest)(nil),  // 24: tenure.v1.PlanRebalanceRequest
+	(*StatusRequest)(nil),         // 25: tenure.v1.StatusRequest
+	(*OverviewRequest)(nil),       // 26: tenure.v1.OverviewRequest
+	(*HistoryRequest)(nil),        // 27: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),        // 28: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),         // 29: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),       // 30: tenure.v1.TransferRequest
+	(*UpgradeRequest)(nil),        // 31: tenure.v1.UpgradeRequest
+	(*PurgeRequest)(nil),          // 32: tenure.v1.PurgeRequest
+	(*AcceptRequest)(nil),         // 33: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),     // 34: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),         // 35: tenure.v1.RevokeRequest
+	(*BanRequest)(nil),            // 36: tenure.v1.BanRequest
+	(*BansRequest)(nil),           // 37: tenure.v1.BansRequest
+	(*ForgetRequest)(nil),         // 38: tenure.v1.ForgetRequest
+	(*RetireRequest)(nil),         // 39: tenure.v1.RetireRequest
+	(*ListShardsRequest)(nil),     // 40: tenure.v1.ListShardsRequest
+	(*KeyspaceRequest)(nil),       // 41: tenure.v1.KeyspaceRequest
+	(*Refusal)(nil),               // 42: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),     // 43: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),      // 44: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),       // 45: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),         // 46: tenure.v1.RenewResponse
+	(*Lease)(nil),                 // 47: tenure.v1.Lease
+	(*WriteResponse)(nil),         // 48: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),       // 49: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),      // 50: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil),    // 51: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),     // 52: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),         // 53: tenure.v1.DrainResponse
+	(*PlanRebalanceResponse)(nil), // 54: tenure.v1.PlanRebalanceResponse
+	(*StatusResponse)(nil),        // 55: tenure.v1.StatusResponse
+	(*Overview)(nil),              // 56: tenure.v1.Overview
+	(*HistoryResponse)(nil),       // 57: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),       // 58: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),        // 59: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),      // 60: tenure.v1.TransferResponse
+	(*UpgradeResponse)(nil),       // 61: tenure.v1.UpgradeResponse
+	(*AcceptResponse)(nil),        // 62: tenure.v1.AcceptResponse
+	(*BansResponse)(nil),          // 63: tenure.v1.BansResponse
+	(*RetireResponse)(nil),        // 64: tenure.v1.RetireResponse
+	(*ListShardsResponse)(nil),    // 65: tenure.v1.ListShardsResponse
+	(*KeyspaceResponse)(nil),      // 66: tenure.v1.KeyspaceResponse
+	(*Notice)(nil),                // 67: tenure.v1.Notice
+	(*Configuration)(nil),         // 68: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1283,44 +1631,62 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	20, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
 	21, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
 	22, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	23, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	24, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	25, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	26, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	27, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	28, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	29, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	30, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	31, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	32, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	33, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	34, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	35, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	36, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	37, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	38, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	39, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	40, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	41, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	42, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	43, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	44, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	45, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	46, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	47, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	48, // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	2,  // 44: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	49, // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	5,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	4,  // 47: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	50, // 48: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 49: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 50: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	23, // 18: tenure.v1.Call.rebalance:type_name -> tenure.v1.RebalanceRequest
+	24, // 19: tenure.v1.Call.plan_rebalance:type_name -> tenure.v1.PlanRebalanceRequest
+	25, // 20: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	26, // 21: tenure.v1.Call.overview:type_name -> tenure.v1.OverviewRequest
+	27, // 22: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	28, // 23: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	29, // 24: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	30, // 25: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	31, // 26: tenure.v1.Call.upgrade:type_name -> tenure.v1.UpgradeRequest
+	32, // 27: tenure.v1.Call.purge:type_name -> tenure.v1.PurgeRequest
+	33, // 28: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	34, // 29: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	35, // 30: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	36, // 31: tenure.v1.Call.ban:type_name -> tenure.v1.BanRequest
+	37, // 32: tenure.v1.Call.bans:type_name -> tenure.v1.BansRequest
+	38, // 33: tenure.v1.Call.forget:type_name -> tenure.v1.ForgetRequest
+	39, // 34: tenure.v1.Call.retire:type_name -> tenure.v1.RetireRequest
+	40, // 35: tenure.v1.Call.list_shards:type_name -> tenure.v1.ListShardsRequest
+	41, // 36: tenure.v1.Call.keyspace:type_name -> tenure.v1.KeyspaceRequest
+	42, // 37: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	43, // 38: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	44, // 39: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	45, // 40: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	46, // 41: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	47, // 42: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	48, // 43: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	49, // 44: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	50, // 45: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	51, // 46: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	52, // 47: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	53, // 48: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	54, // 49: tenure.v1.Answer.plan_rebalance:type_name -> tenure.v1.PlanRebalanceResponse
+	55, // 50: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	56, // 51: tenure.v1.Answer.overview:type_name -> tenure.v1.Overview
+	57, // 52: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	58, // 53: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	59, // 54: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	60, // 55: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	61, // 56: tenure.v1.Answer.upgrade:type_name -> tenure.v1.UpgradeResponse
+	62, // 57: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	63, // 58: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	64, // 59: tenure.v1.Answer.retire:type_name -> tenure.v1.RetireResponse
+	65, // 60: tenure.v1.Answer.list_shards:type_name -> tenure.v1.ListShardsResponse
+	66, // 61: tenure.v1.Answer.keyspace:type_name -> tenure.v1.KeyspaceResponse
+	2,  // 62: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	67, // 63: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	5,  // 64: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	4,  // 65: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	68, // 66: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 67: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 68: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	68, // [68:69] is the sub-list for method output_type
+	67, // [67:68] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1328,10 +1694,13 @@ func file_tenure_v1_session_proto_init() {
 	if File_tenure_v1_session_proto != nil {
 		return
 	}
+	file_tenure_v1_balance_proto_init()
 	file_tenure_v1_cluster_proto_init()
+	file_tenure_v1_keyspace_proto_init()
 	file_tenure_v1_lease_proto_init()
 	file_tenure_v1_meta_proto_init()
 	file_tenure_v1_node_proto_init()
+	file_tenure_v1_overview_proto_init()
 	file_tenure_v1_refusal_proto_init()
 	file_tenure_v1_session_proto_msgTypes[1].OneofWrappers = []any{
 		(*Call_Heartbeat)(nil),
@@ -1351,14 +1720,25 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_ListNodes)(nil),
 		(*Call_Move)(nil),
 		(*Call_Drain)(nil),
+		(*Call_Rebalance)(nil),
+		(*Call_PlanRebalance)(nil),
 		(*Call_Status)(nil),
+		(*Call_Overview)(nil),
 		(*Call_History)(nil),
 		(*Call_Reshape)(nil),
 		(*Call_Cancel)(nil),
 		(*Call_Transfer)(nil),
+		(*Call_Upgrade)(nil),
+		(*Call_Purge)(nil),
 		(*Call_Accept)(nil),
 		(*Call_Deregister)(nil),
 		(*Call_Revoke)(nil),
+		(*Call_Ban)(nil),
+		(*Call_Bans)(nil),
+		(*Call_Forget)(nil),
+		(*Call_Retire)(nil),
+		(*Call_ListShards)(nil),
+		(*Call_Keyspace)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1373,12 +1753,19 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_ListLeases)(nil),
 		(*Answer_ListNodes)(nil),
 		(*Answer_Drain)(nil),
+		(*Answer_PlanRebalance)(nil),
 		(*Answer_Status)(nil),
+		(*Answer_Overview)(nil),
 		(*Answer_History)(nil),
 		(*Answer_Reshape)(nil),
 		(*Answer_Cancel)(nil),
 		(*Answer_Transfer)(nil),
+		(*Answer_Upgrade)(nil),
 		(*Answer_Accept)(nil),
+		(*Answer_Bans)(nil),
+		(*Answer_Retire)(nil),
+		(*Answer_ListShards)(nil),
+		(*Answer_Keyspace)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -37,7 +37,7 @@ const (
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
 // the message. Such a session is closed after a minute without a frame from the caller, or by a frame
-// of more than 32,768 calls.
+// of more than 32,768 calls, or of more than 262,144 fields at all depths.
 type SessionServiceClient interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Delivery], error)
@@ -79,7 +79,7 @@ type SessionService_OpenClient = grpc.BidiStreamingClient[Calls, Delivery]
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
 // the message. Such a session is closed after a minute without a frame from the caller, or by a frame
-// of more than 32,768 calls.
+// of more than 32,768 calls, or of more than 262,144 fields at all depths.
 type SessionServiceServer interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(grpc.BidiStreamingServer[Calls, Delivery]) error

@@ -98,7 +98,7 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	}
 	gone := "" // One that was removed before.
 	for _, old := range e.Remove {
-		is := func(s *pb.Server) bool { return s.Name == old || samePlace(s.Address, old) }
+		is := recognizer(old, history)
 		had := func(c *pb.Configuration) bool {
 			return slices.ContainsFunc(c.Servers, func(s *pb.Server) bool { return s.Role == pb.Voter && is(s) })
 		}
@@ -121,6 +121,16 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 		return nil, 0, fmt.Errorf("%s has been removed already; `tenure cluster status` lists the voters", gone)
 	}
 	return addresses, config.Number, nil
+}
+
+// recognizer takes a word for a server's name if it has been one, and otherwise for an address. A host may have
+// the name of a server that runs elsewhere, and one word must not remove both.
+func recognizer(word string, history *pb.HistoryResponse) func(*pb.Server) bool {
+	named := func(s *pb.Server) bool { return s.Name == word }
+	if slices.ContainsFunc(history.Configurations, func(c *pb.Configuration) bool { return slices.ContainsFunc(c.Servers, named) }) {
+		return named
+	}
+	return func(s *pb.Server) bool { return samePlace(s.Address, pb.WithPort(word)) }
 }
 
 // samePlace reports whether two addresses lead to one port, as a host's name and its IP do.

@@ -54,6 +54,8 @@ type Hooks struct {
 
 	// The longest that those hooks take.
 	PromoteTime, DemoteTime, StopTime time.Duration
+	// StopIsFinal says that nothing which Promote has set going can take effect after a Stop that began once that hook had ended.
+	StopIsFinal bool
 }
 
 // A Role is a job that is given a process of its own, so that it gets done whatever becomes of ours.

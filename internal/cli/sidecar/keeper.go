@@ -22,6 +22,8 @@ type keeper struct {
 	node *client.Node // Set before it stands.
 	// unfitUntil is a client.Instant before which a canvass is declined.
 	unfitUntil atomic.Int64
+	// serving is the lease under which the database leads, from the end of its promotion until it is to be demoted.
+	serving atomic.Pointer[client.Lease]
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
 	alone atomic.Bool
@@ -100,6 +102,10 @@ func (k *keeper) obstacle() error {
 }
 
 func (k *keeper) position(ctx context.Context) (uint64, error) {
+	// The shard is not vacant, so it is rebalancing that asks, and the answer cannot win a lease. It shows how far the replicas trail.
+	if lease := k.serving.Load(); lease != nil && lease.Held() {
+		return k.db.position(ctx)
+	}
 	if client.Now() < client.Instant(k.unfitUntil.Load()) {
 		return 0, errors.New("unfit for now")
 	}
@@ -145,7 +151,11 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 		k.declineUntil(0)
 		return
 	}
-	k.declineUntil(client.Now().Add(restTime))
+	if errors.Is(why, errYield) {
+		k.declineUntil(0) // It has not failed, and may have writes that no replica has.
+	} else {
+		k.declineUntil(client.Now().Add(restTime))
+	}
 	_ = lease.Release(context.Background()) // It goes on by itself.
 }
 
@@ -196,7 +206,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	why := promoter.promote(lease.Context())
 	if why == nil {
 		db.log().Info("leading")
+		k.serving.Store(lease)
 		why = serve(ctx, db, lease, dog, stirred)
+		k.serving.Store(nil)
 	}
 	db.log().Info("stepping down", "because", why)
 	k.stepDown(db, lease, promoter)
@@ -221,7 +233,11 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()
 	}
-	if !over || p.outOfSight() {
+	hookHasEnded := !over || !p.orphaned // If it is not over, it has succeeded.
+	switch doubtful := !over || p.outOfSight(); {
+	case doubtful && db.StopIsFinal && hookHasEnded:
+		db.stop()
+	case doubtful:
 		k.doubtUntil.Store(int64(p.deadline))
 		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))
 	}

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -37,7 +38,10 @@ import (
 // ErrClosed ends a Node that was asked to stop, and whatever it still had open.
 var ErrClosed = errors.New("the client is closed")
 
-// A Node is one incarnation of a database node. Its methods only note what happened or what is
+// ErrForgotten ends the calls that were open under an incarnation which the cluster has forgotten.
+var ErrForgotten = errors.New("the cluster had forgotten the node, which registers again by itself")
+
+// A Node is one process of a database node. It has one incarnation, unless the cluster forgets it. Its methods only note what happened or what is
 // wanted; nothing leaves before Flush.
 type Node struct {
 	leases     *leases.Book
@@ -46,6 +50,9 @@ type Node struct {
 	heartbeats *heartbeats.Sender
 	grants     *grants.Broker
 	candidacy  *candidacy.Candidate
+
+	registration *pb.RegisterRequest
+	registering  bool
 
 	rng   *rand.Rand
 	state state
@@ -79,7 +86,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	if refusal := register.Validate(); refusal != nil {
 		return nil, refusal
 	}
-	n := &Node{rng: rng}
+	n := &Node{rng: rng, registration: register.GetRegister(), registering: true}
 	n.leases = leases.New(cfg.terms(), &n.out.Leases)
 	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
@@ -192,8 +199,7 @@ func (n *Node) bypassesBook(call *pb.Call) bool {
 	if call.GetAcquire() == nil && call.GetAccept() == nil && call.GetDeregister() == nil {
 		return false
 	}
-	name, incarnation := call.Actor()
-	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
+	return n.calls.Own(call)
 }
 
 // Abandon finishes an Op whose caller no longer waits. A release or a change of candidacies goes
@@ -252,20 +258,36 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 			n.grants.AnsweredLate(now, op.Call, answer)
 		case calls.Final:
 			n.finished(now, op)
-			if n.superseded(op) {
-				// Registering again would take the name back, and the two processes would fight for ever.
-				n.end(now, fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), op.Err))
-			}
+			n.heed(now, op)
 		}
 	}
 }
 
-func (n *Node) superseded(op *Op) bool {
-	if op.Answer.GetRefusal().GetReason() != pb.Reason_STALE_INCARNATION {
-		return false
+// heed acts on a refusal of the node's own incarnation.
+func (n *Node) heed(now mono.Instant, op *Op) {
+	switch refusal := op.Answer.GetRefusal(); {
+	case refusal.GetReason() != pb.Reason_STALE_INCARNATION, !n.calls.Own(op.Call):
+	case refusal.Forgotten:
+		n.rejoin(now)
+	default: // Registering again would take the name back, and the two processes would fight for ever.
+		n.end(now, n.superseded(op))
 	}
-	name, incarnation := op.Call.Actor()
-	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
+}
+
+func (n *Node) superseded(op *Op) error {
+	return fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), op.Err)
+}
+
+// rejoin registers a node that the cluster has forgotten, unless another process has taken the name. The request id is
+// still the first one, so that a late copy of either request cannot supersede what the other has begun.
+func (n *Node) rejoin(now mono.Instant) {
+	if n.registering || n.state != running {
+		return
+	}
+	n.registering = true
+	again := proto.CloneOf(n.registration)
+	again.IfUnknown = true
+	n.calls.Start(now, calls.NewOp(calls.ToRegister, pb.CallOf(again)))
 }
 
 // finished takes an Op that has just finished to the part that started it.
@@ -279,18 +301,38 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.grants.Acquired(now, op)
 	case calls.ToRelease:
 		n.grants.Released(op)
+	case calls.ToStand:
+		n.out.Troubles = append(n.out.Troubles, n.candidacy.Stood(op)...)
 	case calls.ToBid:
 		n.candidacy.BidsFinished()
 	}
 }
 
 func (n *Node) registered(now mono.Instant, op *Op) {
-	if op.Err != nil {
+	n.registering = false
+	switch incarnation := Incarnation(op.Answer.GetRegister().GetIncarnation()); {
+	case incarnation > n.Incarnation():
+		n.begin(now, incarnation)
+	case op.Err == nil:
+		n.end(now, fmt.Errorf("the cluster has lost data: incarnation %d follows %d", incarnation, n.Incarnation()))
+	case n.Incarnation() == 0:
 		n.end(now, fmt.Errorf("register %s: %w", n.calls.Node(), op.Err))
-		return
+	case op.Answer.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION:
+		n.end(now, n.superseded(op))
+	case op.Answer != nil: // The cluster has no room. The next heartbeat is refused too, and so brings another try.
+		n.out.Troubles = append(n.out.Troubles, fmt.Errorf("register again: %w", op.Err))
 	}
-	n.calls.Registered(Incarnation(op.Answer.GetRegister().GetIncarnation()))
+}
+
+// begin starts an incarnation. Of the one before, if there was one, only the wish for its candidacies is kept.
+func (n *Node) begin(now mono.Instant, incarnation Incarnation) {
+	n.leases.LoseAll(now)
+	for op := range n.calls.FailOwn(now, ErrForgotten) {
+		n.finished(now, op)
+	}
+	n.calls.Registered(incarnation)
 	n.heartbeats.Start(now, n.rng)
+	n.candidacy.StandAgain(now)
 }
 
 func (n *Node) renewed(now mono.Instant, op *Op) {

@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"cmp"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -14,7 +13,7 @@ import (
 // its first. The outcome depends on the table and the command alone: now only sets deadlines, which are not
 // replicated.
 //
-// It returns nil where the table does not have the answer: for a command that is no call, for a write
+// It returns nil where the table does not have the answer: for a command that is no call, for a ban, for a write
 // that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
 // to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
@@ -31,10 +30,16 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.suspect(now, k.Suspect)
 	case *wire.Command_Revoke:
 		t.revoke(now, k.Revoke)
+	case *wire.Command_Rebalanced:
+		t.rebalanced(k.Rebalanced)
 	case *wire.Command_Warn:
 		t.warn(k.Warn)
 	case *wire.Command_Clear:
 		t.clear(k.Clear)
+	case *wire.Command_Forget:
+		for _, name := range k.Forget.Nodes {
+			_ = t.forget(name) // One that has been heard from meanwhile stays.
+		}
 	case *wire.Command_RaiseRevision:
 		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
 		t.restored.firstRevision = t.Revision()
@@ -51,11 +56,12 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		return refused(t.Fence(r.Put))
 	case *pb.Call_Delete:
 		return refused(t.Fence(r.Delete))
+	case *pb.Call_Purge, *pb.Call_Keyspace:
+		return nil
 	case *pb.Call_Register:
-		if refusal := cmp.Or(t.restored.refuseRegister(), t.roomForNode(r.Register.Node)); refusal != nil {
-			return refusal.Answer()
-		}
-		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register))}}}
+		return t.register(now, r.Register)
+	case *pb.Call_Retire:
+		return t.retire(r.Retire)
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
@@ -64,12 +70,18 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		refusal = t.deregister(now, r.Deregister)
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
+	case *pb.Call_Forget:
+		refusal = t.forget(r.Forget.Node)
+	case *pb.Call_Rebalance:
+		t.rebalance(r.Rebalance)
 	case *pb.Call_Release:
 		refusal = t.release(r.Release)
 	case *pb.Call_Stand:
 		refusal = t.stand(r.Stand)
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
+	case *pb.Call_Ban: // It is not about leases.
+		return nil
 	default: // No leader proposes one. But a panic here would come again at every replay.
 		refusal = pb.Refuse(pb.Reason_INVALID, "the call changes nothing")
 	}
@@ -115,7 +127,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
-		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has never registered", r.Node)
+		return pb.Refuse(pb.Reason_NOT_FOUND, "there is no node %s", r.Node)
 	}
 	t.editNode(n).Drained = !r.Undo
 	return nil

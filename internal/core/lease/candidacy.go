@@ -9,6 +9,25 @@ import (
 	"tenure/internal/core/wire"
 )
 
+// A roster has the nodes, the shards, and who stands for which, within the limits of limits.go. It grants and ends no lease.
+// A node is among a shard's Candidates just if the shard is in its Stands.
+type roster struct {
+	nodeIndex
+	shardIndex
+
+	candidacies int
+	limits      limits
+	dirtyPages  []page
+}
+
+func newRoster() roster {
+	return roster{
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
+		shardIndex: newShardIndex(),
+		limits:     limits{maxNodes, maxShards, maxCandidacies, maxCandidates, maxShare},
+	}
+}
+
 // A node's Stands are stored in pages of this many, so that a change to one costs the same however many
 // shards the node stands for.
 const pageSize = 128
@@ -38,7 +57,9 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	case r.RequestId != 0 && r.RequestId < n.LastStand:
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d has been overtaken by request %d", r.RequestId, n.LastStand)
 	}
-	if refusal := t.roomForCandidacies(n, r.Candidacies); refusal != nil {
+	ids := t.shardsOf(r.Candidacies)
+	t.displaceDead(n, ids)
+	if refusal := t.roomForCandidacies(n, ids); refusal != nil {
 		return refusal
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
@@ -57,13 +78,21 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	return nil
 }
 
+func (x *roster) shardsOf(candidacies []*pb.Candidacy) []ShardID {
+	names := make([]string, len(candidacies))
+	for i, c := range candidacies {
+		names[i] = c.Shard
+	}
+	return x.ShardsNamed(names)
+}
+
 // enter adds or replaces a candidacy, and returns its slot.
-func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
-	s := t.Shard(id)
+func (x *roster) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
+	s := x.Shard(id)
 	if s.Candidate(n.ID) == nil {
 		s.Candidates = append(s.Candidates, Candidate{Node: n.ID, slot: int32(len(n.Stands))})
 		n.Stands = append(n.Stands, id)
-		t.candidacies++
+		x.candidacies++
 	}
 	candidate := s.Candidate(n.ID)
 	candidate.Priority = c.Priority
@@ -72,55 +101,67 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
 }
 
 // withdraw ends a candidacy, and gives its slot to the node's last.
-func (t *Table) withdraw(n *Node, id ShardID) {
-	s := t.touch(id)
+func (x *roster) withdraw(n *Node, id ShardID) {
+	s := x.touch(id)
 	slot := s.Candidate(n.ID).slot
 	if n.Stands[slot] != id {
 		panic(fmt.Sprintf("shard %s is not in slot %d of the candidacies of node %s", s.Name, slot, n.Name))
 	}
 	last := int32(len(n.Stands) - 1)
-	t.Shard(n.Stands[last]).Candidate(n.ID).slot = slot
+	x.Shard(n.Stands[last]).Candidate(n.ID).slot = slot
 	n.Stands[slot] = n.Stands[last]
 	n.Stands = n.Stands[:last]
-	t.editPage(n, slot)
-	t.editPage(n, last)
+	x.editPage(n, slot)
+	x.editPage(n, last)
 
 	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
-	t.candidacies--
+	x.candidacies--
 	if s.Successor == n.ID {
-		t.editShard(id).Successor = 0
+		x.editShard(id).Successor = 0
 	}
 }
 
-func (t *Table) withdrawAll(n *Node) {
-	t.prefetch(n.Stands)
+func (x *roster) withdrawAll(n *Node) {
+	x.prefetch(n.Stands)
 	for len(n.Stands) > 0 {
-		t.withdraw(n, n.Stands[len(n.Stands)-1])
+		x.withdraw(n, n.Stands[len(n.Stands)-1])
 	}
 }
 
-func (t *Table) editPage(n *Node, slot int32) {
+func (x *roster) withdrawAllFrom(id ShardID) {
+	for s := x.Shard(id); len(s.Candidates) > 0; {
+		x.withdraw(x.Node(s.Candidates[0].Node), id)
+	}
+}
+
+func (x *roster) editPage(n *Node, slot int32) {
 	p := page{n.ID, slot / pageSize}
-	if last := len(t.dirtyPages) - 1; last < 0 || t.dirtyPages[last] != p {
-		t.dirtyPages = append(t.dirtyPages, p)
+	if last := len(x.dirtyPages) - 1; last < 0 || x.dirtyPages[last] != p {
+		x.dirtyPages = append(x.dirtyPages, p)
 	}
 }
 
-func (t *Table) takePages() (records []*wire.CandidacyPage) {
-	slices.SortFunc(t.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
-	for _, p := range slices.Compact(t.dirtyPages) {
-		n := t.nodes[p.node]
+// takePages returns the empty ones first. A node that was forgotten has those, and a namesake may have filled them since.
+func (x *roster) takePages() []*wire.CandidacyPage {
+	var emptied, records []*wire.CandidacyPage
+	slices.SortFunc(x.dirtyPages, func(a, b page) int { return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.number, b.number)) })
+	for _, p := range slices.Compact(x.dirtyPages) {
+		n := x.nodes[p.node]
 		first := min(int(p.number)*pageSize, len(n.Stands))
 		shards := n.Stands[first:min(first+pageSize, len(n.Stands))]
 		record := &wire.CandidacyPage{Node: n.Name, Page: uint32(p.number), Candidacies: make([]*pb.Candidacy, len(shards))}
 		for i, id := range shards {
-			c := t.Shard(id).Candidate(n.ID)
-			record.Candidacies[i] = &pb.Candidacy{Shard: t.Shard(id).Name, Priority: c.Priority, Unfit: c.Unfit}
+			c := x.Shard(id).Candidate(n.ID)
+			record.Candidacies[i] = &pb.Candidacy{Shard: x.Shard(id).Name, Priority: c.Priority, Unfit: c.Unfit}
 		}
-		records = append(records, record)
+		if len(shards) == 0 {
+			emptied = append(emptied, record)
+		} else {
+			records = append(records, record)
+		}
 	}
-	t.dirtyPages = t.dirtyPages[:0]
-	return records
+	x.dirtyPages = x.dirtyPages[:0]
+	return append(emptied, records...)
 }
 
 // PageBytes is about how much the pages of candidacies take to store. That can be pageSize times the
@@ -136,17 +177,17 @@ func (c Changes) PageBytes() (bytes int) {
 
 // LoadPage takes a node's pages in order. It reports false if one is missing, or if the record names a
 // node or a shard that the table lacks.
-func (t *Table) LoadPage(record *wire.CandidacyPage) bool {
-	n := t.NodeNamed(record.Node)
+func (x *roster) LoadPage(record *wire.CandidacyPage) bool {
+	n := x.NodeNamed(record.Node)
 	if n == nil || len(n.Stands) != int(record.Page)*pageSize {
 		return false
 	}
 	for _, c := range record.Candidacies {
-		id := t.ShardNamed(c.Shard)
+		id := x.ShardNamed(c.Shard)
 		if id == 0 {
 			return false
 		}
-		t.enter(n, id, c)
+		x.enter(n, id, c)
 	}
 	return true
 }

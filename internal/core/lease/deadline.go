@@ -24,6 +24,14 @@ func (t *Table) deadline(s *Shard) mono.Instant {
 	return max(s.ownDeadline, t.nodes[s.Holder].kept.Add(mono.AtLeast(s.ttl)))
 }
 
+// resumeCount takes back the fresh start that TakeOffice gave a node, if the node has not been heard from since and a majority
+// remembers when it last renewed. It is left until the node is silent, so that a live one has the time to find us.
+func (o *Office) resumeCount(n *Node) {
+	if o.LastSeen != nil && n.kept == o.tookAt {
+		n.kept = min(n.kept, o.LastSeen(n.Incarnation))
+	}
+}
+
 // suspected reports whether the log says that the node has fallen silent. It is granted nothing and renews
 // nothing until the log has cleared it.
 func (n *Node) suspected() bool { return n.SuspectRemainingNs != 0 }
@@ -83,6 +91,7 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 	}
 	t.startCountdown(now, n, time.Duration(m.RemainingNs))
 	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
+	n.lostAt = now
 	t.survey(n)
 }
 
@@ -94,7 +103,7 @@ func (t *Table) expire(m *wire.Expire) {
 			t.revision++ // A watcher may resume between any two changes.
 		}
 		if id := t.tokens.shard(Token(token)); id != 0 {
-			t.vacate(id, 0)
+			t.vacate(id, Releaser{})
 		}
 	}
 }

@@ -23,6 +23,9 @@ func newDisk() disk {
 }
 
 func (d disk) store(c Changes) {
+	for _, e := range c.Erased {
+		delete(d.nodes, e.Node)
+	}
 	for _, n := range c.Nodes {
 		d.nodes[n.Name] = n
 	}

@@ -32,10 +32,8 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
 	case n.Drained && !t.LastResort(n, s):
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
-	case s.unused():
-		return t.roomForShards(1)
 	}
-	return nil
+	return t.roomForLease(n, s)
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
@@ -112,18 +110,21 @@ func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
 		return refusal
 	}
 	id := t.ShardNamed(r.Shard)
-	t.vacate(id, t.Shard(id).Holder)
+	t.vacate(id, Releaser{t.Shard(id).Holder, r.Yielded})
 	return nil
 }
 
-func (t *Table) vacate(id ShardID, releaser NodeID) {
+func (t *Table) vacate(id ShardID, releaser Releaser) {
 	if t.changes.Vacated == nil {
-		t.changes.Vacated = map[ShardID]NodeID{}
+		t.changes.Vacated = map[ShardID]Releaser{}
 	}
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
+	if releaser.Node == 0 {
+		t.noteLoss(n, s)
+	}
 	if s.revoked {
-		releaser = n.ID // It too should come last in the choice of a successor.
+		releaser.Node = n.ID // It too should come last in the choice of a successor.
 	}
 	t.changes.Vacated[id] = releaser
 	if s.grantedTo(n) && s.request > n.SpentAcquire {

@@ -13,16 +13,23 @@ import (
 // a node, but cannot make two holders.
 const rememberedRegistrations = 16
 
+func registered(incarnation uint64) *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: incarnation}}}
+}
+
 // register begins an incarnation. The leases of the one before run out.
-func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
-	n := t.NodeNamed(r.Node)
-	if n == nil {
-		n = t.LoadNode(&wire.Node{Name: r.Node})
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) *pb.Answer {
+	if refusal := cmp.Or(t.restored.refuseRegister(), t.roomForNode(r.Node)); refusal != nil {
+		return refusal.Answer()
 	}
-	for _, earlier := range n.Registrations {
-		if earlier.RequestId == r.RequestId {
-			return Incarnation(earlier.Incarnation)
-		}
+	n := t.NodeNamed(r.Node)
+	switch earlier := n.registeredBy(r.RequestId); {
+	case n == nil:
+		n = t.LoadNode(&wire.Node{Name: r.Node, FirstIncarnation: t.Revision()})
+	case earlier != 0:
+		return registered(earlier)
+	case r.IfUnknown:
+		return pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s is at incarnation %d", n.Name, n.Incarnation).Answer()
 	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
@@ -34,12 +41,23 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	t.editNode(n).Node = &wire.Node{
 		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
+		FirstIncarnation:    n.FirstIncarnation,
 		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
 	}
 	n.tokenSum = 0
 	n.heard = now
 	t.survey(n)
-	return n.newest()
+	return registered(n.Incarnation)
+}
+
+// registeredBy returns the incarnation that an earlier copy of a request began, or zero. The node may be nil.
+func (n *Node) registeredBy(request uint64) uint64 {
+	for i := 0; n != nil && i < len(n.Registrations); i++ {
+		if n.Registrations[i].RequestId == request {
+			return n.Registrations[i].Incarnation
+		}
+	}
+	return 0
 }
 
 // deregister ends an incarnation, and releases the leases that the caller vouches for.
@@ -56,6 +74,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 		t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 		t.withdrawAll(n)
 		t.editNode(n).Deregistered = true
+		n.lostAt = now
 		t.survey(n)
 	}
 	released := slices.DeleteFunc(slices.Clone(n.Held), func(id ShardID) bool { return !t.Shard(id).releasedBy(r) })
@@ -63,7 +82,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 	slices.SortFunc(released, func(a, b ShardID) int { return cmp.Compare(t.Shard(a).Name, t.Shard(b).Name) })
 	for _, id := range released {
 		t.revision++ // A watcher may resume between any two changes.
-		t.vacate(id, 0)
+		t.vacate(id, Releaser{})
 	}
 	return nil
 }

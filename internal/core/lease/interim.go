@@ -74,7 +74,8 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 	case *wire.Command_Expire:
 		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
-	case *wire.Command_Step, *wire.Command_LiftEmbargo:
+	case *wire.Command_Forget: // It follows a warning or a deregistration, as does the call.
+	case *wire.Command_Step, *wire.Command_LiftEmbargo, *wire.Command_Rebalanced, *wire.Command_Lapse:
 	default:
 		i.unknown = true
 	}
@@ -92,7 +93,8 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 	case *pb.Call_Accept:
 		i.revision += uint64(len(r.Accept.Shards))
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
-	case *pb.Call_Acquire, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
+	case *pb.Call_Forget, *pb.Call_Retire, *pb.Call_Purge, *pb.Call_Keyspace: // None touches a shard's lease.
+	case *pb.Call_Acquire, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Rebalance, *pb.Call_Put, *pb.Call_Delete, *pb.Call_Ban:
 	default:
 		i.unknown = true
 	}

@@ -49,7 +49,7 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 		{stand("n2", "a d e"), ""},
 	}
 
-	small := limits{nodes: 2, shards: 3, candidacies: 4}
+	small := limits{nodes: 2, shards: 3, candidacies: 4, candidates: 2, share: 4}
 	d := newDisk()
 	restart := func(old *Table) *Table { d.store(old.TakeChanges()); return d.load(t, old) }
 	for server, between := range map[string]func(*Table) *Table{

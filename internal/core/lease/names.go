@@ -14,7 +14,7 @@ type names struct {
 	count int
 }
 
-// A part is at most half full, and its size is a power of two.
+// A part is from an eighth to half full, and its size is a power of two.
 type part struct {
 	slots []slot
 	count int
@@ -58,13 +58,18 @@ func (ns *names) add(name string, id ShardID) {
 	p := ns.partOf(added.hash)
 	ns.count++
 	p.count++
-	if old := p.slots; 2*p.count > len(old) {
-		p.slots = make([]slot, 2*len(old))
-		for _, s := range old {
-			p.place(s)
-		}
+	if 2*p.count > len(p.slots) {
+		p.resize(2 * len(p.slots))
 	}
 	p.place(added)
+}
+
+func (p *part) resize(size int) {
+	old := p.slots
+	p.slots = make([]slot, size)
+	for _, s := range old {
+		p.place(s)
+	}
 }
 
 func (p *part) place(s slot) {
@@ -94,6 +99,9 @@ func (ns *names) remove(name string, id ShardID) {
 		s := p.slots[i]
 		p.slots[i] = slot{}
 		p.place(s)
+	}
+	if 8*p.count < len(p.slots) && len(p.slots) > 1 {
+		p.resize(len(p.slots) / 2)
 	}
 }
 

@@ -23,6 +23,10 @@ const usualHeartbeat = 500 * time.Millisecond // Of a node that has not said.
 //   - put what Propose collects in the log in that order, in that term or never.
 type Office struct {
 	*Table
+	// LastSeen, if set, gives an instant after which an incarnation has sent nothing that any leader has renewed by.
+	LastSeen func(incarnation uint64) mono.Instant
+
+	tookAt    mono.Instant
 	proposals []*wire.Command
 
 	// How many proposals that are not yet applied may end each lease, or change each node's standing.
@@ -34,6 +38,7 @@ type Office struct {
 	lifting  bool
 	backlog  backlog
 	lateness lateness
+	reaper   reaper
 
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name.
@@ -52,6 +57,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		panic("a leader takes office before the last has left")
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
+	t.office.tookAt = now
 	t.office.warning = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
@@ -114,6 +120,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetRevoke() != nil:
 		add(o.changing, cmd.GetRevoke().Node, by)
+	case cmd.GetForget() != nil:
+		o.reaper.proposed += by
 	case cmd.GetWarn() != nil:
 		add(o.warning, cmd.GetWarn().Node, by)
 	case cmd.GetClear() != nil:

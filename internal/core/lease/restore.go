@@ -40,6 +40,12 @@ func (r restoration) refuseRegister() *pb.Refusal {
 // Embargoed reports whether leases of an earlier cluster may still be running.
 func (t *Table) Embargoed() bool { return t.restored.embargo }
 
+// Reissuing reports whether the cluster was restored, and has yet to raise its revision.
+func (t *Table) Reissuing() bool { return t.restored.reissuing() }
+
+// FirstRevision is where that was raised to, or zero.
+func (t *Table) FirstRevision() uint64 { return t.restored.firstRevision }
+
 // RevisionAfter returns where a cluster that is restored from a backup starts to count: at the wall clock
 // in microseconds. No earlier cluster has got that far, since each started at or below the clock and took
 // fewer than a million revisions a second. That holds only of a clock that has not gone back, so one is

@@ -23,7 +23,7 @@ import (
 // they showed. Times are in seconds.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &story{t: t}
+		s := &story{t: t, forgetAfter: ForgetAfter}
 		s.start(&wire.Head{})
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			first := d.Cmd
@@ -49,6 +49,7 @@ type story struct {
 	leader, follower *server
 	office           *Office
 	disk             disk // The follower's.
+	forgetAfter      time.Duration
 }
 
 type server struct {
@@ -74,6 +75,8 @@ func (s *story) play() {
 			s.say("%v", err)
 		}
 		s.commit()
+	case "limits": // [nodes=N] [candidates=N] [share=N] [forget=DURATION]
+		s.limit()
 	case "propose": // CALL, which waits for commit.
 		s.words = s.words[1:]
 		s.office.Propose(s.command())
@@ -87,6 +90,7 @@ func (s *story) play() {
 		s.office = s.leader.TakeOffice(s.clock(s.leader))
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
+		s.follower.limits = s.leader.limits
 	case "renew": // NODE [token=N], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
 	case "keep": // NODE [token=N] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
@@ -112,13 +116,26 @@ func (s *story) play() {
 	}
 }
 
+func (s *story) limit() {
+	l := &s.leader.limits
+	l.nodes = cmp.Or(int(s.number("nodes")), l.nodes)
+	l.candidates = cmp.Or(int(s.number("candidates")), l.candidates)
+	l.share = cmp.Or(int(s.number("share")), l.share)
+	s.follower.limits = *l
+	s.forgetAfter = s.duration(cmp.Or(s.option("forget"), s.forgetAfter.String()))
+}
+
 // command reads VERB NODE [SHARD]. A call is made by the newest incarnation unless it says as=N.
 func (s *story) command() *wire.Command {
 	node, id, c := s.words[1], s.number("id"), &pb.Call{}
 	switch s.words[0] {
 	case "register":
 		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
-		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
+		c = pb.CallOf(&pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval, IfUnknown: slices.Contains(s.words, "again")})
+	case "forget":
+		c = pb.CallOf(&pb.ForgetRequest{Node: node})
+	case "retire": // SHARD,SHARD [force]
+		c = pb.CallOf(&pb.RetireRequest{Shards: strings.Split(s.words[1], ","), Force: slices.Contains(s.words, "force")})
 	case "deregister": // NODE [all | token=N]
 		r := &pb.DeregisterRequest{Node: node, Incarnation: s.incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: s.number("token")}}
 		if slices.Contains(s.words, "all") {
@@ -214,6 +231,7 @@ func (s *story) run(d time.Duration, uncommitted bool) {
 		s.now += 10 * time.Millisecond
 		s.office.Sweep(s.clock(s.leader), slices.Contains(s.words, "slowly"))
 		s.office.LiftEmbargo(s.clock(s.leader))
+		s.office.ForgetDead(s.clock(s.leader), s.forgetAfter)
 		if !uncommitted {
 			s.commit()
 		}
@@ -250,6 +268,8 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 		s.say("%.1f: %s is warned", at, k.Warn.Node)
 	case *wire.Command_Clear:
 		s.say("%.1f: %s is cleared", at, k.Clear.Node)
+	case *wire.Command_Forget:
+		s.say("%.1f: %v are to be forgotten; %d nodes are left", at, k.Forget.Nodes, len(s.leader.Nodes()))
 	case *wire.Command_LiftEmbargo:
 		s.say("%.1f: the embargo ends", at)
 	case *wire.Command_RaiseRevision:
@@ -277,8 +297,12 @@ func describe(a *pb.Answer) string {
 	switch {
 	case a == nil:
 		return "waits"
+	case a.GetRefusal().GetForgotten():
+		return a.GetRefusal().Reason.String() + ", forgotten"
 	case a.GetRefusal() != nil:
 		return a.GetRefusal().Reason.String()
+	case len(a.GetRetire().GetLeases()) > 0:
+		return fmt.Sprint("all but ", a.GetRetire().Leases[0].Shard)
 	case a.GetRegister() != nil:
 		return fmt.Sprint("incarnation ", a.GetRegister().Incarnation)
 	case a.GetAcquire() != nil:

@@ -98,6 +98,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 		case !n.silent(now):
 			o.proposeClear(n)
 		case !slowLog && o.forewarn(n):
+			o.resumeCount(n)
 			o.proposeSuspect(now, n)
 			swept += len(n.Held)
 		}
@@ -174,4 +175,8 @@ func (a *agenda) Push(node any) {
 	*a = append(*a, n)
 }
 
-func (a *agenda) Pop() any { panic("a node leaves the agenda") }
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	*a = slices.Delete(*a, last, last+1)
+	return nil
+}

@@ -18,7 +18,8 @@
 //     time has not run out when the answer comes, which for that very reason no leader has begun to expire. While one
 //     of the node's leases is revoked, and so is extended no more, such a heartbeat keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
-//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable);
+//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable), or a majority
+//     remembers the last that it confirmed (Office.resumeCount, and package lastseen);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
 //     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
 //
@@ -48,7 +49,7 @@ type Incarnation uint64
 type Token uint64
 
 // NodeID and ShardID are places in one server's Table, and mean nothing outside it. They stand in for
-// pointers so that the garbage collector has little to follow. Zero is none.
+// pointers so that the garbage collector has little to follow, and are used again once free. Zero is none.
 type (
 	NodeID  int32
 	ShardID int32
@@ -68,6 +69,7 @@ type Node struct {
 	// The rest is not replicated.
 	heard   mono.Instant // When it last gave a sign of life...
 	kept    mono.Instant // ...and when all of its renewable leases were last covered.
+	lostAt  mono.Instant // When this server saw it suspected or deregistered, if it is.
 	horizon horizon
 	visit   visit
 }
@@ -104,23 +106,19 @@ type Candidate struct {
 // A Table is the replicated state of nodes and shards. Between commands:
 //
 //   - a shard has a token just if it has a holder, and is then in tokens and in that node's Held;
-//   - no token is above the revision;
-//   - a node is among a shard's Candidates just if the shard is in its Stands.
+//   - no token is above the revision.
 type Table struct {
 	revision Revision
 	restored restoration
 
-	nodeIndex
-	shardIndex
-	tokens liveTokens
+	rebalancing *wire.Rebalancing
 
-	candidacies int
-	revoked     int // Of the leases.
-	limits      limits
+	roster
+	tokens  liveTokens
+	revoked int // Of the leases.
 
-	office     *Office // Nil unless this server leads.
-	dirtyPages []page
-	changes    Changes
+	office  *Office // Nil unless this server leads.
+	changes Changes
 }
 
 // Changes is what commands have done to a Table since it was last asked.
@@ -130,12 +128,29 @@ type Changes struct {
 	Shards  []*wire.Shard
 	Pages   []*wire.CandidacyPage
 	Removed []string
+	// What to delete before those are stored, in order.
+	Erased []Erasure
 	// Every change of holder, in order.
 	Holders []HolderChange
-	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
-	// it released or was revoked.
+	// Only on the leader.
+	Losses []Loss
+	// The shards that have changed in any way. Of those, the ones that lost a holder.
 	Touched []ShardID
-	Vacated map[ShardID]NodeID
+	Vacated map[ShardID]Releaser
+	// The nodes that were forgotten. From now on their ids may be those of others.
+	Forgotten []NodeID
+}
+
+// A Releaser is a shard's last holder, if that released or was revoked. Otherwise it is zero.
+type Releaser struct {
+	Node    NodeID
+	Yielded bool // It says that it was asked to.
+}
+
+// An Erasure is the end of all that is stored of a node, or else of a shard's metadata.
+type Erasure struct {
+	Revision    uint64
+	Node, Shard string
 }
 
 // A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's
@@ -154,12 +169,12 @@ func (c HolderChange) Lease() *pb.Lease {
 // NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
-		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
-		restored:   restorationOf(head),
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
-		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
-		tokens:     newLiveTokens(),
-		limits:     limits{maxNodes, maxShards, maxCandidacies},
+		revision: Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
+		restored: restorationOf(head),
+		roster:   newRoster(),
+		tokens:   newLiveTokens(),
+
+		rebalancing: head.GetRebalancing(),
 	}
 }
 
@@ -198,7 +213,7 @@ func (t *Table) Leases() int      { return t.tokens.count }
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.Revision(),
+		Applied: applied, Revision: t.Revision(), Rebalancing: t.rebalancing,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
 }
@@ -230,8 +245,8 @@ func (t *Table) Check(shard string, token Token) *pb.Refusal {
 // Current returns the node, or refuses any incarnation but its newest.
 func (t *Table) Current(node string, incarnation uint64) (*Node, *pb.Refusal) {
 	switch n := t.NodeNamed(node); {
-	case n == nil:
-		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s has not registered", node)
+	case n == nil, incarnation < n.FirstIncarnation:
+		return nil, refuseForgotten(node, incarnation)
 	case n.Incarnation != incarnation:
 		return nil, pb.Refuse(pb.Reason_STALE_INCARNATION, "node %s is at incarnation %d, not %d", node, n.Incarnation, incarnation)
 	case n.Deregistered:
@@ -276,7 +291,8 @@ func (n *Node) newest() Incarnation { return Incarnation(n.Incarnation) }
 func (t *Table) TakeChanges() Changes {
 	c := t.changes
 	c.Shards = make([]*wire.Shard, 0, len(t.touched))
-	c.Nodes = t.takeNodes()
+	c.Pages = t.takePages() // While forgotten nodes still have their ids.
+	c.Nodes, c.Forgotten = t.takeNodes()
 	for _, id := range t.touched {
 		s := t.Shard(id)
 		switch {
@@ -289,7 +305,6 @@ func (t *Table) TakeChanges() Changes {
 		s.dirty = false
 		s.touched = false
 	}
-	c.Pages = t.takePages()
 	c.Touched = slices.Clone(t.touched)
 	t.changes = Changes{}
 	t.touched = t.touched[:0]

@@ -29,6 +29,8 @@ type Health struct {
 	MaxLag time.Duration
 	// The spare that answers at its address, if it has lost its data.
 	Spare *pb.Server
+	// What it ran when it was last heard.
+	Build *pb.Build
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
 	// The voters, old and new, with which it has no link that works both ways.

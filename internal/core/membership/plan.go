@@ -34,7 +34,7 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 	answer := &pb.ReshapeResponse{
 		Change: &pb.Change{From: from, To: to},
 		Before: tolerance(up, from), During: tolerance(up, from, to), After: tolerance(up, to),
-		Warnings: warnings(to, up),
+		Warnings: append(Warnings(to), downWarning(to, up)...),
 	}
 	last := s.LastChange()
 	switch {
@@ -101,6 +101,8 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 		return config.Server(id), nil
 	case !validID(id) || pb.ValidName("server", found.Server.Name) != nil:
 		return nil, pb.Refuse(pb.Reason_INVALID, "what answers at %s has no valid id and name", seen.Address)
+	case !found.Build.Runs(config.Version):
+		return nil, pb.Refuse(pb.Reason_UNSUPPORTED, "%s %s", seen.Address, Misfit(found.Build, config.Version))
 	case slices.ContainsFunc(found.Asides, func(a *pb.Aside) bool { return a.ClusterId != "" && a.ClusterId != config.ClusterId }):
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s has set aside data of another cluster, which may need it back; "+
 			"`tenure cluster status --servers %[1]s` says more", seen.Address)
@@ -114,10 +116,21 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 	return nil, pb.Refuse(pb.Reason_OVERLOADED, "%s is still leaving a cancelled change", seen.Address).After(retrySoon)
 }
 
-func warnings(to []*pb.Server, up func(id uint64) bool) (warnings []string) {
-	if len(to)%2 == 0 {
-		warnings = append(warnings, fmt.Sprintf("%d voters survive no more failures than %d do", len(to), len(to)-1))
+// Warnings says what is unwise about a set of voters.
+func Warnings(voters []*pb.Server) (warnings []string) {
+	if len(voters)%2 == 0 {
+		warnings = append(warnings, fmt.Sprintf("%d voters survive no more failures than %d do", len(voters), len(voters)-1))
 	}
+	for _, s := range voters {
+		zone := filter(voters, func(other *pb.Server) bool { return other.Zone == s.Zone })
+		if s.Zone != "" && s == zone[0] && len(voters)-len(zone) < majority(voters) {
+			warnings = append(warnings, fmt.Sprintf("zone %q has %d of the %d voters, so no majority would survive its loss", s.Zone, len(zone), len(voters)))
+		}
+	}
+	return warnings
+}
+
+func downWarning(to []*pb.Server, up func(id uint64) bool) (warnings []string) {
 	if down := filter(to, func(s *pb.Server) bool { return !up(s.Id) }); len(down) > 0 {
 		warnings = append(warnings, "these voters stay although they are down: "+names(down))
 	}

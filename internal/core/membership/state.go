@@ -93,21 +93,25 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 	case step.Kind == wire.Step_BEGIN && c == nil && validVoters(step.To):
 		return s.begin(step), true
 	case step.Kind == wire.Step_BEGIN && catchingUp && c.Repair && validVoters(step.To):
-		return s.inPhase(pb.Change_CANCELLED, step.Config+1).begin(step), true
+		return s.ended(pb.Change_CANCELLED, step.Config+1, step).begin(step), true
+	case step.Kind == wire.Step_UPGRADE && c == nil && step.Version > s.Config().Version:
+		next = s.configured(s.Config().Servers, false)
+		next.Config().Version = step.Version
+		return next, true
 	case step.Kind == wire.Step_RETARGET && catchingUp && validVoters(step.To):
-		next = s.inPhase(pb.Change_CATCHING_UP, 0)
+		next = s.inPhase(pb.Change_CATCHING_UP)
 		next.LastChange().To = step.To
 		return next.configured(staged(c.From, step.To, pb.Learner), false), true
 	case step.Kind == wire.Step_CANCEL && catchingUp:
-		return s.inPhase(pb.Change_CANCELLED, step.Config+1).configured(c.From, false), true
+		return s.ended(pb.Change_CANCELLED, step.Config+1, step).configured(c.From, false), true
 	case step.Kind == wire.Step_ENTER && catchingUp:
-		return s.inPhase(pb.Change_JOINT, 0).configured(staged(c.From, c.To, pb.Voter), true), true
+		return s.inPhase(pb.Change_JOINT).configured(staged(c.From, c.To, pb.Voter), true), true
 	case step.Kind == wire.Step_BARRIER && step.Phase == pb.Change_JOINT:
-		return s.inPhase(pb.Change_HANDING_OVER, 0), true
+		return s.inPhase(pb.Change_HANDING_OVER), true
 	case step.Kind == wire.Step_LEAVE && step.Phase == pb.Change_HANDING_OVER:
-		return s.inPhase(pb.Change_LEAVING, 0).configured(c.To, false), true
+		return s.inPhase(pb.Change_LEAVING).configured(c.To, false), true
 	case step.Kind == wire.Step_BARRIER && step.Phase == pb.Change_LEAVING:
-		return s.inPhase(pb.Change_DONE, step.Config), true
+		return s.ended(pb.Change_DONE, step.Config, step), true
 	}
 	return s, false
 }
@@ -119,25 +123,32 @@ func (s State) At(entry *wire.EntryID) State {
 
 func (s State) begin(step *wire.Step) State {
 	from := asVoters(Outgoing(s.Config()))
-	change := &pb.Change{Id: step.Config + 1, Phase: pb.Change_CATCHING_UP, From: from, To: step.To, By: step.By, Repair: step.Repair}
+	change := &pb.Change{Id: step.Config + 1, Phase: pb.Change_CATCHING_UP, From: from, To: step.To, By: step.By, Repair: step.Repair, BeginTime: step.Time}
 	next := s.At(s.Entry)
 	next.Changes = remember(s.Changes, change)
 	return next.configured(staged(from, step.To, pb.Learner), false)
 }
 
-func (s State) inPhase(phase pb.Change_Phase, endedAt uint64) State {
+func (s State) inPhase(phase pb.Change_Phase) State {
 	change := proto.CloneOf(s.LastChange())
 	change.Phase = phase
-	change.EndedAt = endedAt
 	next := s.At(s.Entry)
 	next.Changes = remember(s.Changes[:len(s.Changes)-1], change)
 	return next
 }
 
+func (s State) ended(phase pb.Change_Phase, config uint64, step *wire.Step) State {
+	next := s.inPhase(phase)
+	next.LastChange().EndedAt = config
+	next.LastChange().EndTime = step.Time
+	return next
+}
+
 func (s State) configured(servers []*pb.Server, joint bool) State {
 	next := s.At(s.Entry)
+	last := s.Config()
 	next.Configurations = remember(s.Configurations,
-		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint})
+		&pb.Configuration{ClusterId: last.ClusterId, Number: last.Number + 1, Servers: servers, Joint: joint, Version: last.Version})
 	return next
 }
 

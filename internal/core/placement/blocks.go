@@ -34,9 +34,10 @@ func (q *queue[T]) pop() T {
 	return item
 }
 
-// vacancies are found by their shards.
+// vacancies are found by their shards. A block that has none is dropped.
 type vacancies struct {
 	blocks []*[blockSize]*vacancy
+	counts []int // Of each block.
 	count  int
 }
 
@@ -51,15 +52,22 @@ func (vs *vacancies) add(v *vacancy) {
 	block := int(v.shard / blockSize)
 	for len(vs.blocks) <= block {
 		vs.blocks = append(vs.blocks, nil)
+		vs.counts = append(vs.counts, 0)
 	}
 	if vs.blocks[block] == nil {
 		vs.blocks[block] = new([blockSize]*vacancy)
 	}
 	vs.blocks[block][v.shard%blockSize] = v
+	vs.counts[block]++
 	vs.count++
 }
 
 func (vs *vacancies) remove(id lease.ShardID) {
-	vs.blocks[id/blockSize][id%blockSize] = nil
+	block := id / blockSize
+	vs.blocks[block][id%blockSize] = nil
+	vs.counts[block]--
 	vs.count--
+	if vs.counts[block] == 0 {
+		vs.blocks[block] = nil
+	}
 }

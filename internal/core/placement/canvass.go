@@ -23,10 +23,13 @@ const (
 type vacancy struct {
 	name     string
 	shard    lease.ShardID
-	releaser lease.NodeID
+	releaser lease.Releaser
 	since    uint64 // A revision by which the last holder had gone.
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
+	// Only for Explain: when this leader found it, and whether any canvass has come to nothing.
+	foundAt   mono.Instant
+	fruitless bool
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -52,6 +55,8 @@ const (
 	unheard    // It was asked and did not answer.
 	passedOver // It was invited and did not answer. If it does after all, it is still the best.
 )
+
+func (b *bid) mayAccept() bool { return b != nil && (b.stage == invited || b.stage == passedOver) }
 
 func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
 func (b *bid) running() bool { return b.awaited() || b.stage == offered }
@@ -181,12 +186,17 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 // nobody could be. A candidate that lives and never answers must not keep the shard from everybody, itself included.
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
-	if b := v.bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
+	if b := v.bid(node); b.mayAccept() {
 		c.answered(now, b)
 		b.accepted = true
 		return true
 	}
 	return v != nil && v.ignored || !c.hasOther(now, c.office.Shard(shard))
+}
+
+// Invites reports whether an invitation that the node was sent for the shard still stands.
+func (c *Chooser) Invites(shard lease.ShardID, node lease.NodeID) bool {
+	return c.vacancies.at(shard).bid(node).mayAccept()
 }
 
 // canvass asks the candidates who have not been asked, and invites the best once all have answered.
@@ -214,6 +224,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 		c.enter(now, v, c.best(v, s), invited)
 	case len(v.bids) > 0:
 		v.ignored = !v.has(out)
+		v.fruitless = true
 		c.dismiss(v)
 		v.waitIn(&c.idle, now.Add(retryAfter))
 	default:
@@ -244,14 +255,17 @@ func (c *Chooser) best(v *vacancy, s *lease.Shard) (best *bid) {
 	return best
 }
 
-// compare ranks bids: anyone before the node that has just given the shard up, then the furthest
-// ahead, then by priority, then the least loaded.
+// compare ranks bids: anyone before a node that has just given the shard up of its own accord, then the furthest ahead, then by
+// priority, then the least loaded. One that has yielded may have writes that no other has, and whoever asked it to may be gone.
 func (c *Chooser) compare(v *vacancy, s *lease.Shard, a, b *bid) int {
+	if heir := c.heirs[v.shard]; heir != 0 {
+		return compareForHeir(heir, v.releaser.Node, a, b)
+	}
 	load := func(n lease.NodeID) int { return len(c.office.Node(n).Held) + c.node(n).invited }
 	switch v.releaser {
-	case a.node:
+	case lease.Releaser{Node: a.node}:
 		return -1
-	case b.node:
+	case lease.Releaser{Node: b.node}:
 		return +1
 	}
 	return cmp.Or(

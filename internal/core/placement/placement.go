@@ -57,6 +57,7 @@ type Chooser struct {
 
 	moving map[lease.ShardID]bool // The shards that are in moves.
 	moves  queue[wait]
+	heirs  map[lease.ShardID]lease.NodeID
 }
 
 // A wait is a shard's place in a queue.
@@ -76,11 +77,16 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 		releaser, vacated := changes.Vacated[id]
 		c.review(now, id, vacated, releaser)
 	}
+	for _, id := range changes.Forgotten {
+		if c.node(id).awaited == 0 {
+			c.nodes[id] = nil
+		}
+	}
 }
 
 // review catches up with a change to a shard. One that has just lost its holder has its candidates
 // already, and need not gather them.
-func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, releaser lease.NodeID) {
+func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, releaser lease.Releaser) {
 	s := c.office.Shard(id)
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
 		c.dismiss(v)
@@ -95,7 +101,7 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{name: s.Name, shard: id, releaser: releaser, since: c.office.Revision()}
+		v = &vacancy{name: s.Name, shard: id, releaser: releaser, since: c.office.Revision(), foundAt: now}
 		v.bids = v.room[:0]
 		c.vacancies.add(v)
 	}
@@ -136,7 +142,7 @@ func (c *Chooser) survey(now mono.Instant) {
 		id := c.unseen
 		c.unseen--
 		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0) && c.vacancies.at(id) == nil {
-			c.review(now, id, true, 0)
+			c.review(now, id, true, lease.Releaser{})
 			budget -= skipsPerStep
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -25,7 +26,7 @@ func newCallers() callers { return callers{incarnations: map[string]uint64{}} }
 
 func (s *script) callOn(c command) {
 	switch c.verb {
-	case "ask": // SERVER CALL [via=session] [seen=REVISION]. It waits for the answer.
+	case "ask": // SERVER CALL [via=session] [seen=REVISION] [needs=new]. It waits for the answer.
 		s.wait(s.send(c, s.show(c)))
 	case "send": // The same, but the answer shows when it comes. With every=DURATION [for=DURATION] it never does.
 		if every := c.options["every"]; every != "" {
@@ -33,8 +34,8 @@ func (s *script) callOn(c command) {
 		} else {
 			s.send(c, s.show(c))
 		}
-	case "holds": // NODE [ttl=DURATION]: the node registers, and gets the shard.
-		s.must(parse("ask leader register node=" + c.words[0]))
+	case "holds": // NODE [ttl=DURATION] [heartbeat=INTERVAL]: the node registers, and gets the shard.
+		s.must(parse("ask leader register node=" + c.words[0] + " heartbeat=" + c.options["heartbeat"]))
 		s.must(parse("ask leader acquire node=" + c.words[0] + " ttl=" + c.options["ttl"]))
 	}
 }
@@ -64,6 +65,12 @@ func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 	node, answered := cmp.Or(c.options["node"], "n1"), new(false)
 	call, server := s.call(node, c), s.server(c.words[0])
 	call.SeenRevision = s.number(c.options["seen"])
+	if c.options["needs"] == "new" {
+		call.NeedsVersion = world.NewBuild.Newest
+	}
+	if c.options["with"] == "novelty" { // A field that no build knows, and that the host has failed to drop.
+		call.GetRegister().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))
+	}
 	submit := server.Call
 	if c.options["via"] == "session" {
 		submit = server.Relay
@@ -81,8 +88,12 @@ func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 func (s *script) call(node string, c command) *pb.Call {
 	incarnation, args := s.incarnations[node], c.words[2:]
 	switch c.words[1] {
-	case "register":
-		return &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}}
+	case "register": // [heartbeat=INTERVAL]
+		request := &pb.RegisterRequest{Node: node}
+		if interval := c.options["heartbeat"]; interval != "" {
+			request.HeartbeatInterval = durationpb.New(s.duration(interval))
+		}
+		return &pb.Call{Request: &pb.Call_Register{Register: request}}
 	case "acquire": // [ttl=DURATION]
 		ttl := durationpb.New(s.duration(cmp.Or(c.options["ttl"], "60s")))
 		return &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: incarnation, Ttl: ttl}}}
@@ -96,6 +107,10 @@ func (s *script) call(node string, c command) *pb.Call {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("%0250d", i), Unfit: true})
 		}
 		return &pb.Call{Request: &pb.Call_Stand{Stand: r}}
+	case "offer": // To be a candidate for the shard.
+		return pb.CallOf(&pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}})
+	case "poll": // A heartbeat that names no lease.
+		return pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation})
 	case "accept": // The first of the shards that it stands for.
 		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{fmt.Sprintf("%0250d", 0)}, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
 		return &pb.Call{Request: &pb.Call_Accept{Accept: r}}
@@ -108,6 +123,10 @@ func (s *script) call(node string, c command) *pb.Call {
 			Shard: shard, Token: s.token, Node: node, Incarnation: incarnation, RequestId: s.number(c.options["id"]),
 			Key: args[0], Value: []byte(args[1] + strings.Repeat(" ", int(s.number(c.options["pad"])))),
 		}}}
+	case "delete": // KEY
+		return pb.CallOf(&pb.DeleteRequest{Shard: shard, Token: s.token, Node: node, Incarnation: incarnation, Key: args[0]})
+	case "purge": // PREFIX
+		return pb.CallOf(&pb.PurgeRequest{Shard: shard, Key: args[0], Prefix: true})
 	case "get": // KEY
 		return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: shard, Key: args[0]}}}
 	case "reshape": // SERVER...; those not yet named start as spares.
@@ -115,6 +134,8 @@ func (s *script) call(node string, c command) *pb.Call {
 			s.Server(name)
 		}
 		return &pb.Call{Request: &pb.Call_Reshape{Reshape: &pb.ReshapeRequest{Voters: args}}}
+	case "upgrade":
+		return pb.CallOf(&pb.UpgradeRequest{Version: world.NewBuild.Newest})
 	case "cancel":
 		return &pb.Call{Request: &pb.Call_Cancel{Cancel: &pb.CancelRequest{}}}
 	case "transfer": // SERVER
@@ -135,6 +156,9 @@ func describeAnswer(a *pb.Answer) string {
 	case *pb.Answer_Heartbeat:
 		if r.Heartbeat.Interim {
 			return "ok, in the interim"
+		}
+		if notice := r.Heartbeat.Notice; notice != nil {
+			return fmt.Sprintf("canvassed for %v, invited to %v", notice.Canvass, notice.Invite)
 		}
 		return "stale"
 	case *pb.Answer_Accept:

@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
 
@@ -41,6 +42,9 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	}
 	if e.Gossip != nil && e.Gossip == p.Gossip { // Otherwise it has been overtaken.
 		r.hearGossip(p, e)
+	}
+	if r.lastSeen != nil {
+		r.lastSeen.Hear(e)
 	}
 	// A removed server may have any term, and must not be able to raise ours.
 	if !r.peers.Removed(p) {
@@ -133,18 +137,29 @@ func (r *Replica) Appended(now mono.Instant, n int) {
 	}
 }
 
-// Stored notes that the oldest Update is in the store, and takes the answers to its writes.
-func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
+// Stored notes that the oldest Update is in the store, and takes what came of it.
+func (r *Replica) Stored(now mono.Instant, done state.Stored) {
 	r.env.Now = now
 	r.state.Stored()
-	r.requests.Stored(answers)
+	r.state.Keyspace.Stored(r.state.LeaseTime(), done.Keyspace)
+	r.lead.KeyspaceStored(done.Keyspace)
+	r.requests.Stored(done.Answers)
 }
 
 // Queried takes the store's answer to a Query.
 func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
 	r.env.Now = now
-	r.state.Queried()
+	r.state.Queried(ticket)
 	r.requests.Queried(ticket, a)
+}
+
+// Measured takes this server's quota, and how its disk stands. Until it is first called there is no limit.
+func (r *Replica) Measured(space *pb.Space) { r.quota.Measured(space) }
+
+// Counted takes the size of the store.
+func (r *Replica) Counted(now mono.Instant, usage *pb.Usage) {
+	r.env.Now = now
+	r.quota.Counted(usage)
 }
 
 // Fetched takes entries read from the log, or none if they have been trimmed.

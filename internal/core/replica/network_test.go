@@ -28,7 +28,7 @@ func newNetwork() network { return network{steps: map[string]uint64{}} }
 // A part is an envelope with one thing in it.
 type part struct {
 	from, to *world.Server
-	kind     string // "gossip", "tail", "calls", "replies", or the type of a Raft message.
+	kind     string // "gossip", "tail", "last-seen", "calls", "replies", or the type of a Raft message.
 	envelope *wire.Envelope
 	raft     *raftpb.Message
 }
@@ -88,6 +88,7 @@ func (s *script) intercept(m *world.Message) world.Fate {
 			some = true
 		}
 	}
+	passed.Named = m.Envelope.Named // Every part has them, and merging has repeated them.
 	if m.Envelope = passed; !some {
 		return world.Drop
 	}
@@ -95,7 +96,10 @@ func (s *script) intercept(m *world.Message) world.Fate {
 }
 
 func emptied(e *wire.Envelope) *wire.Envelope {
-	return &wire.Envelope{ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window}
+	return &wire.Envelope{
+		ClusterId: e.ClusterId, From: e.From, To: e.To, Config: e.Config, Boot: e.Boot, Lane: e.Lane, Clock: e.Clock, Window: e.Window,
+		Named: e.Named, NamedBefore: e.NamedBefore,
+	}
 }
 
 func (s *script) takeApart(m *world.Message) (parts []part) {
@@ -112,6 +116,9 @@ func (s *script) takeApart(m *world.Message) (parts []part) {
 	}
 	if m.Envelope.Tail != nil {
 		add("tail", nil).Tail = m.Envelope.Tail
+	}
+	if m.Envelope.LastSeen != nil {
+		add("last-seen", nil).LastSeen = m.Envelope.LastSeen
 	}
 	if m.Envelope.Calls != nil {
 		add("calls", nil).Calls = m.Envelope.Calls

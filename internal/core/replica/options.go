@@ -17,12 +17,18 @@ import (
 type Options struct {
 	// This server's name, zone and addresses. Its id comes from the Identity.
 	Self *pb.Server
+	// Where it serves etcd's API, if it does.
+	EtcdAddress string
+	// Which versions it can serve in. Nil means those of package wire.
+	Build *pb.Build
 	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.
 	ElectionTimeout time.Duration
 	// Never settle for a bare majority's word after a restart.
 	Strict bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration
+	// How long a dead node is kept. Zero means the default.
+	ForgetAfter time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
 	// When calls are refused for load. Nil means the default.

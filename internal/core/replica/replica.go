@@ -8,6 +8,8 @@
 //	peers       the other servers: what each last said, who is alive, and the envelopes for them
 //	consensus   the Raft library, and the log in memory
 //	applier     the state in memory, and its way to the store
+//	quota       how large the state is, and whether there is room for more
+//	lastseen    when each node last renewed, as far as this server has confirmed it
 //	latency     how slow each server's disk is
 //	lifecycle   may this disk take part, and whom may it vote for?
 //	election    whom to back, and when to campaign
@@ -27,16 +29,19 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/election"
+	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/leader"
 	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/replica/quota"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -50,12 +55,14 @@ type Replica struct {
 	peers    *peers.Table
 	life     *lifecycle.Life
 	disks    *latency.Gauge
+	quota    *quota.Meter
 	requests *requests.Table
 	post     *leader.Post
 
 	// Nil until a state is installed, and at a server that has started retired.
 	raft     *consensus.Node
 	state    *applier.Applier
+	lastSeen *lastseen.Record
 	election *election.Elector
 
 	lead    *leader.Term // Nil unless Raft calls this server leader.
@@ -65,7 +72,7 @@ type Replica struct {
 }
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
-	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Rand: opts.Rand, Now: now}
+	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Rand: opts.Rand, Now: now, Build: cmp.Or(opts.Build, wire.Build())}
 	r := &Replica{env: env, self: opts.Self, tickedAt: now}
 	timeout := cmp.Or(opts.ElectionTimeout, timing.ElectionTimeout)
 	var members *membership.State
@@ -76,7 +83,9 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	if disk.State != nil && !disk.Identity.Retired {
 		r.raft = consensus.Start(env, r.peers, disk.Log, disk.State.Applied, opts.LogCache)
 		r.state = applier.New(env, disk.State)
+		r.lastSeen = lastseen.New(env, r.peers, r.raft, r.state)
 	}
+	r.quota = quota.New(env, r.peers, r.state)
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
 	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: opts.Strict, Trust: disk.Trust})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
@@ -84,8 +93,10 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
 	}
 	r.post = &leader.Post{
-		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
+		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Quota: r.quota, LastSeen: r.lastSeen,
+		Disks: r.disks, Election: r.election, Requests: r.requests,
 		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger,
+		ForgetAfter: cmp.Or(opts.ForgetAfter, lease.ForgetAfter), EtcdAddress: opts.EtcdAddress,
 	}
 	return r
 }
@@ -115,6 +126,7 @@ func (r *Replica) Tick(now mono.Instant) {
 
 func (r *Replica) tickRaft(gap time.Duration) {
 	r.disks.Tick(gap, r.lead.Wait())
+	r.quota.Tick()
 	r.reconsider = true
 	if !r.life.Member() {
 		r.life.Verify()
@@ -138,6 +150,9 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	if !r.life.Ended() && r.peers.Gossip(r.life.Member(), r.tell) {
 		r.life.Join()
 	}
+	if r.lastSeen != nil {
+		r.lastSeen.Stamp()
+	}
 	r.peers.Seal()
 	out := r.env.Out
 	r.env.Out = Effects{}
@@ -151,6 +166,9 @@ func (r *Replica) flushRaft() {
 		r.resumeApplying()
 		if r.raft.HasReady() {
 			r.takeReady()
+			if r.life.Ended() {
+				return
+			}
 			r.flushLeader() // To act on what Raft has just reported, without waiting for another event.
 		}
 		if r.life.Member() {
@@ -158,6 +176,9 @@ func (r *Replica) flushRaft() {
 		}
 		r.life.CheckCaughtUp(r.lead.InOffice())
 		r.elect()
+	}
+	if r.life.Member() {
+		r.lastSeen.Report()
 	}
 	r.env.Out.More = r.state.Tired()
 }
@@ -188,7 +209,11 @@ func (r *Replica) takeReady() {
 	r.observeRole()
 	committed, confirmed := r.raft.Ready()
 	if len(committed) > 0 {
-		r.apply(committed)
+		if err := r.apply(committed); err != nil {
+			r.life.Halt(err)
+			r.standDown()
+			return
+		}
 		r.resumeApplying()
 	}
 	for i := 0; i < len(confirmed) && r.lead != nil; i++ {
@@ -222,12 +247,16 @@ func (r *Replica) observeRole() {
 	}
 }
 
-func (r *Replica) apply(entries []*raftpb.Entry) {
+// apply stops at an entry that this build does not understand. It then stores none of them, and the log keeps them all.
+func (r *Replica) apply(entries []*raftpb.Entry) error {
 	var writes []*requests.Call
 	for _, e := range entries {
 		before := r.state.Members
 		calls := r.lead.Applying(e)
-		answers := r.state.ApplyEntry(e, calls != nil)
+		answers, err := r.state.ApplyEntry(e, calls != nil)
+		if err != nil {
+			return err
+		}
 		if r.state.Members != before {
 			r.reconfigure(before.Config())
 		}
@@ -240,6 +269,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 	if r.lead.InOffice() {
 		r.lead.Changed(update.Changes)
 	}
+	return nil
 }
 
 func (r *Replica) resumeApplying() {
@@ -256,14 +286,17 @@ func (r *Replica) reconfigure(before *pb.Configuration) {
 		return
 	}
 	r.raft.Reconfigure(before, config)
+	r.lastSeen.Reconfigured()
 	r.life.Learn(config)
-	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
+	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "version", config.Version, "joint", config.Joint, "servers", len(config.Servers))
 }
 
 // tell has each part add what it has to say to another server.
 func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.life.Tell(p, g)
 	r.disks.Tell(g)
+	g.EtcdAddress = r.post.EtcdAddress
+	g.Space = r.quota.Space(r.env.ID)
 	if r.election != nil {
 		r.election.Tell(p, g)
 	}

@@ -82,7 +82,7 @@ func (s *script) playBlock(_ *testing.T, d *datadriven.TestData) string {
 
 func (s *script) play(c command) {
 	switch c.verb {
-	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
+	case "found": // SERVER... [strict] [build=old] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
@@ -130,6 +130,8 @@ func (s *script) found(c command) {
 	if keep := s.number(c.options["keep"]); keep != 0 {
 		s.KeepEntries, s.LimitEntries = keep, keep
 	}
+	s.Replica.Build = builds[c.options["build"]]
+	s.OnHalt = func(server *world.Server) { s.say("%s halts", server.Name) }
 	s.Replica.LogCache = int(s.number(c.options["cache"]))
 	s.Replica.ElectionTimeout = s.duration(cmp.Or(c.options["timeout"], "0"))
 	if every := c.options["flush"]; every != "" {
@@ -142,6 +144,8 @@ func (s *script) found(c command) {
 	s.Run(100 * time.Millisecond) // For gossip to go round.
 }
 
+var builds = map[string]*pb.Build{"old": world.OldBuild, "new": world.NewBuild}
+
 // befall carries out the commands of the form VERB SERVER...
 func (s *script) befall(server *world.Server, c command) {
 	switch c.verb {
@@ -153,6 +157,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.Terminate()
 	case "start":
 		server.Start()
+	case "install": // build=old|new, for its next start.
+		server.Build = builds[c.options["build"]]
+	case "space": // [quota=BYTES] [free=BYTES], of a disk whose reserve is a million.
+		server.Space = &pb.Space{Quota: int64(s.number(c.options["quota"])), DiskBytes: 1e9, FreeBytes: int64(s.number(cmp.Or(c.options["free"], "999999999"))), ReserveBytes: 1e6}
 	case "pause":
 		server.Pause()
 	case "resume":

@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
+	"tenure/internal/core/overview"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/timing"
 )
@@ -17,14 +19,19 @@ type Status struct {
 	Description *pb.Description
 	View        *pb.View
 	// Nil unless this server is the leader in office.
-	Cluster *pb.StatusResponse
-	Stalled bool
+	Cluster   *pb.StatusResponse
+	Failovers overview.Totals
+	Stalled   bool
+	// As far as this server has applied the log.
+	Bans bans.List
 	// How long a call may stay open at present.
 	CallTimeout time.Duration
 	Counts      Counts
 	Load        Load
 	// Some server still needs the entries after this index.
 	Needed uint64
+	// Nil until the state has been counted.
+	Usage *pb.Usage
 }
 
 // Counts are totals since the replica started.
@@ -57,13 +64,15 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall,
 		CallTimeout: r.requests.Timeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
-		Load: r.requests.Load(),
+		Load: r.requests.Load(), Usage: r.quota.Usage(),
 	}
 	if r.state != nil {
+		s.Bans = r.state.Bans
 		s.Needed = r.peers.Needed(r.state.StoredIndex())
 	}
 	if r.lead.InOffice() {
 		s.Cluster = r.lead.Status()
+		s.Failovers = r.lead.Failovers()
 	}
 	return s
 }
@@ -71,7 +80,7 @@ func (r *Replica) Status() Status {
 func (r *Replica) describe() *pb.Description {
 	d := &pb.Description{
 		Server: proto.CloneOf(r.self), Stage: r.life.Stage(), Configuration: r.peers.Known(),
-		Leader: r.peers.Name(r.life.Leader()), Download: r.life.Download(),
+		Leader: r.peers.Name(r.life.Leader()), Download: r.life.Download(), Build: r.env.Build, Space: r.quota.Space(r.env.ID),
 	}
 	d.Server.Id = r.env.ID
 	if r.life.Member() {

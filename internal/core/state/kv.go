@@ -15,6 +15,8 @@ type Writer interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeleteRange deletes the keys in [from, to), in a time that does not grow with their number.
+	DeleteRange(from, to []byte) error
 }
 
 // HeadKey is where the encoded wire.Head is kept.

@@ -29,10 +29,10 @@ func LastProposal(r Reader) (last *wire.Proposal, err error) {
 	return last, err
 }
 
-// ProposalIn returns nil for an entry that is only Raft's, or a step of a reshape.
+// ProposalIn returns nil for an entry that is only Raft's, or a step of a reshape. It need not understand the commands.
 func ProposalIn(e *raftpb.Entry) *wire.Proposal {
-	batch, err := BatchIn(e)
-	if err != nil {
+	batch := &wire.Batch{}
+	if e.GetType() != raftpb.EntryNormal || codec.Decode(e.Data, batch) != nil {
 		return nil
 	}
 	return proposalOf(e, batch)
@@ -44,8 +44,8 @@ func BatchIn(e *raftpb.Entry) (*wire.Batch, error) {
 	if e.GetType() != raftpb.EntryNormal {
 		return batch, nil
 	}
-	if err := codec.Decode(e.Data, batch); err != nil {
-		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	if err := decodeWhole(e.Data, batch); err != nil {
+		return nil, fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 	}
 	return batch, nil
 }

@@ -7,12 +7,14 @@
 //
 //	h                    wire.Head
 //	c                    wire.Membership
+//	b                    wire.Bans
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
 //	p TERM               the last wire.Proposal of that term
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
+//	e, v, w              those of package keyspace
 package state
 
 import (
@@ -23,7 +25,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/codec"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
@@ -33,7 +37,7 @@ import (
 // ErrCorrupt marks a record or an entry that we cannot have written.
 var ErrCorrupt = errors.New("the state is corrupt")
 
-var membershipKey = []byte("c")
+var membershipKey, bansKey = []byte("c"), []byte("b")
 
 const (
 	nodePrefix     = "n"
@@ -49,8 +53,12 @@ type Memory struct {
 	Applied *wire.EntryID
 	Leases  *lease.Table
 	Members membership.State
+	Bans    bans.List
+	// It follows the store, and so is a little behind the rest.
+	Keyspace *keyspace.Leases
 
 	stored    *wire.Membership
+	newBans   *wire.Bans
 	writes    []Write
 	proposals []*wire.Proposal
 }
@@ -59,19 +67,35 @@ type Memory struct {
 type Update struct {
 	Head       *wire.Head
 	Membership *wire.Membership // Nil if unchanged.
+	Bans       *wire.Bans       // Likewise.
 	lease.Changes
 	Writes []Write
 	// The last of each term.
 	Proposals []*wire.Proposal
 }
 
-// A Write is a put or a delete that has been through the fence.
+// A Write is a put or a delete that has been through the fence, or a purge; or it is a change to the keyspace.
 type Write struct {
-	Call     *pb.Call
-	Revision uint64
-	Refusal  *pb.Refusal
+	// One of these three.
+	Call  *pb.Call
+	Lapse *wire.Lapse
+	Raise *wire.RaiseRevision
+
+	Revision  uint64
+	Refusal   *pb.Refusal
+	OverQuota bool
 	// Whether somebody on this server waits for its answer.
 	Awaited bool
+}
+
+// Growth is the most that its writes can add to the state.
+func (u *Update) Growth() (bytes int64) {
+	for _, w := range u.Writes {
+		if w.Refusal == nil && !w.OverQuota {
+			bytes += Growth(w.Call)
+		}
+	}
+	return bytes
 }
 
 // Load reads the memory's part of the state.
@@ -85,6 +109,17 @@ func Load(r Reader) (*Memory, error) {
 		return nil, fmt.Errorf("%w: it has no position or no configuration", ErrCorrupt)
 	}
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
+	// Before any other record, since one of a later version could pass for damage.
+	if err := m.checkVersion(); err != nil {
+		return nil, err
+	}
+	var err error
+	if m.Bans, err = Bans(r); err != nil {
+		return nil, err
+	}
+	if m.Keyspace, err = keyspace.LoadLeases(r); err != nil {
+		return nil, blame(err)
+	}
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
 		return nil, err
 	}
@@ -95,6 +130,10 @@ func Load(r Reader) (*Memory, error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+func (m *Memory) checkVersion() error {
+	return wire.Outgrown(wire.Build(), "the cluster", m.Members.Config().Version)
 }
 
 // loadAll gives each record to load, which reports whether it fits with those before.
@@ -111,7 +150,8 @@ func loadAll[T any, P record[T]](r Reader, prefix string, load func(P) bool) err
 }
 
 // Apply applies the next entry. It returns what lease.Table.Apply said of each command, except that a
-// write's answer always comes from the Storer; awaited says whether to ask it for them.
+// write's answer always comes from the Storer; awaited says whether to ask it for them. After an error, nothing of the
+// Memory may be stored.
 func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.Answer, error) {
 	if e.GetIndex() != m.Applied.Index+1 {
 		panic(fmt.Sprintf("entry %d applied after %d", e.GetIndex(), m.Applied.Index))
@@ -124,7 +164,7 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		}
 		m.Members, _ = m.Members.Apply(step)
 		m.Members = m.Members.At(m.Applied)
-		return nil, nil
+		return nil, m.checkVersion()
 	}
 	batch, err := BatchIn(e)
 	if err != nil {
@@ -138,12 +178,37 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
-			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), awaited})
+			write := Write{Call: cmd.GetCall(), Revision: m.Leases.Revision(), Refusal: answer.GetRefusal(), OverQuota: cmd.OverQuota, Awaited: awaited}
+			m.write(write)
+		case cmd.GetLapse() != nil && m.Leases.Reissuing(): // The keyspace has no window, and no revision of its own, until it is raised.
+		case cmd.GetLapse() != nil, cmd.GetRaiseRevision() != nil:
+			m.write(Write{Lapse: cmd.GetLapse(), Raise: cmd.GetRaiseRevision(), Revision: m.Leases.Revision()})
+		case cmd.GetCall().GetBan() != nil:
+			answers[i] = m.ban(cmd.GetCall().GetBan())
 		default:
 			answers[i] = answer
 		}
 	}
 	return answers, nil
+}
+
+func (m *Memory) write(w Write) {
+	if r := w.Call.GetKeyspace(); r.GetOp() == pb.KeyspaceRequest_REVOKE {
+		m.Keyspace.Ending(keyspace.Revoke{Lease: r.Lease, Scope: string(r.Scope)})
+	} else if w.Lapse != nil {
+		m.Keyspace.Ending(keyspace.Revoke{Lease: w.Lapse.Lease})
+	}
+	m.writes = append(m.writes, w)
+}
+
+func (m *Memory) ban(r *pb.BanRequest) *pb.Answer {
+	list, refusal := m.Bans.Apply(r)
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	m.Bans = list
+	m.newBans = &wire.Bans{Bans: list}
+	return &pb.Answer{}
 }
 
 // TakeUpdate returns what the entries applied since the last call have done.
@@ -153,11 +218,13 @@ func (m *Memory) TakeUpdate() *Update {
 		Changes:   m.Leases.TakeChanges(),
 		Writes:    m.writes,
 		Proposals: m.proposals,
+		Bans:      m.newBans,
 	}
 	if m.Members.Membership != m.stored {
 		u.Membership = m.Members.Membership
 	}
 	m.stored = m.Members.Membership
+	m.newBans = nil
 	m.writes = nil
 	m.proposals = nil
 	return u
@@ -176,8 +243,11 @@ func ConfChange(step *wire.Step) *raftpb.ConfChangeV2 {
 func decodeStep(e *raftpb.Entry) (*wire.Step, error) {
 	var cc raftpb.ConfChangeV2
 	var step wire.Step
-	if err := errors.Join(proto.Unmarshal(e.Data, &cc), proto.Unmarshal(cc.Context, &step)); err != nil {
+	if err := proto.Unmarshal(e.Data, &cc); err != nil {
 		return nil, fmt.Errorf("%w: entry %d: %v", ErrCorrupt, e.GetIndex(), err)
+	}
+	if err := decodeWhole(cc.Context, &step); err != nil {
+		return nil, fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 	}
 	return &step, nil
 }
@@ -194,14 +264,24 @@ func Found(w Writer, first *pb.Configuration) error {
 	return nil
 }
 
-// IsMetadata reports whether a key is of the part of the state that outlives a cluster.
-func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
+func isMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0] }
+
+func inKeyspace(key []byte) bool { return len(key) > 0 && key[0] == keyspace.Prefix[0] }
+
+// IsCallers reports whether a record is a key that some caller has put.
+func IsCallers(key []byte) bool { return isMetadata(key) || keyspace.IsKey(key) }
+
+// Outlives reports whether a key is of the part of the state that outlives a cluster: the metadata, and the keyspace.
+func Outlives(key []byte) bool {
+	return isMetadata(key) || inKeyspace(key)
+}
 
 // Seed makes a store that holds only a dead cluster's metadata ready for Found. That cluster may have
 // granted leases that its backup does not show, so the new one starts under embargo; lease/restore.go
 // says how it ends.
-func Seed(w Writer, revision uint64, takenAtUnix int64) {
-	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true, BackupTakenAtUnix: takenAtUnix}))
+func Seed(w Writer, from *wire.BackupHeader) {
+	w.Set(bansKey, wire.Encode(&wire.Bans{Bans: from.Bans}))
+	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: from.Revision, Embargo: true, BackupTakenAtUnix: from.TakenAtUnix}))
 }
 
 // Replay applies entries straight to a store, as a recovery does with the tail of a survivor's log.
@@ -219,6 +299,14 @@ func Replay(w Writer, entries []*raftpb.Entry) error {
 	return err
 }
 
+// blame has damage to the keyspace treated like any other.
+func blame(err error) error {
+	if errors.Is(err, keyspace.ErrCorrupt) {
+		return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	return err
+}
+
 func get(r Reader, key []byte, into proto.Message) error {
 	value, _, err := r.Get(key)
 	if err != nil {
@@ -228,10 +316,20 @@ func get(r Reader, key []byte, into proto.Message) error {
 }
 
 func decode(key, value []byte, into proto.Message) error {
-	if err := codec.Decode(value, into); err != nil {
-		return fmt.Errorf("%w: record %q: %v", ErrCorrupt, key, err)
+	if err := decodeWhole(value, into); err != nil {
+		return fmt.Errorf("record %q: %w", key, err)
 	}
 	return nil
+}
+
+// decodeWhole refuses a message of which this build would skip any part. A server that skipped it would go on to a
+// state that differs from the others', and could grant a shard that they know to be held.
+func decodeWhole(b []byte, into proto.Message) error {
+	if err := codec.Decode(b, into); err != nil {
+		return fmt.Errorf("%w: %v", ErrCorrupt, err)
+	}
+	_, err := wire.Needs(b, into)
+	return err
 }
 
 // scanKeys visits the keys that have the prefix and are above after, until visit returns false.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	etcd "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -22,6 +23,11 @@ type records map[string]string
 
 func (r records) Set(key, value []byte) { r[string(key)] = string(value) }
 func (r records) Delete(key []byte)     { delete(r, string(key)) }
+
+func (r records) DeleteRange(from, to []byte) error {
+	maps.DeleteFunc(r, func(key, _ string) bool { return key >= string(from) && key < string(to) })
+	return nil
+}
 
 func (r records) Get(key []byte) ([]byte, bool, error) {
 	value, found := r[string(key)]
@@ -88,7 +94,8 @@ func (s *server) commit(kind raftpb.EntryType, data proto.Message) []*pb.Answer 
 	e := &raftpb.Entry{Index: new(s.Applied.Index + 1), Term: new(uint64(2)), Type: &kind, Data: wire.Encode(data)}
 	answers, err := s.Apply(0, e, true)
 	must(s.t, err)
-	written, err := s.storer.Store(s.disk, s.TakeUpdate())
+	stored, err := s.storer.Store(s.disk, s.TakeUpdate())
+	written := stored.Answers
 	must(s.t, err)
 	s.log = append(s.log, e)
 	return append(slices.DeleteFunc(answers, func(a *pb.Answer) bool { return a == nil }), written...)
@@ -361,4 +368,86 @@ func FuzzEntry(f *testing.F) {
 		_, err := Load(disk)
 		must(t, err)
 	})
+}
+
+func TestNothingIsLeftOfAForgottenNodeAndARetiredShard(t *testing.T) {
+	s := newServer(t)
+	s.do(pb.CallOf(&pb.StandRequest{Node: "n1", Incarnation: s.incarnation, Candidacies: []*pb.Candidacy{{Shard: "a"}}}))
+	s.do(s.put("early", "v", &pb.PutRequest{RequestId: 1}))
+	s.do(
+		s.put("late", "v", &pb.PutRequest{RequestId: 2}),
+		pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: s.incarnation, Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}),
+		pb.CallOf(&pb.RetireRequest{Shards: []string{"a"}}),
+		pb.CallOf(&pb.ForgetRequest{Node: "n1"}),
+	)
+	if left := slices.Sorted(maps.Keys(s.disk)); !slices.Equal(left, []string{"c", "h"}) || len(s.storer.receipts) > 0 {
+		t.Errorf("the store still has %q, and the receipts of %d nodes are in memory", left, len(s.storer.receipts))
+	}
+
+	// The names return, and a server that stores the whole log as one update comes to the same state.
+	s.register()
+	s.token = s.acquire("a")
+	s.do(s.put("early", "again", &pb.PutRequest{RequestId: 1}))
+	other := founded(t)
+	must(t, Replay(other, s.log))
+	if !maps.Equal(other, s.disk) {
+		t.Errorf("one server has %q, and another %q", s.disk, other)
+	}
+}
+
+// A leader whose clock is wrong does not raise the revision, and sweeps all the same.
+func TestARestoredKeyspaceDoesNotChangeBeforeItsRevisionIsRaised(t *testing.T) {
+	old := newServer(t)
+	session := old.do(pb.CallOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}))[0].GetKeyspace().Session
+	old.do(pb.CallOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_GRANT, Session: session, Lease: 7, Ttl: 2}))
+	lapse := &wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_Lapse{Lapse: &wire.Lapse{Lease: 7, Serial: old.Leases.Revision()}}}}}
+	put := &etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: &etcd.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20), Lease: 7}}}
+	txn := wire.Encode(&etcd.TxnRequest{Success: []*etcd.RequestOp{put}})
+	for n := uint64(1); n <= 32; n++ { // Each event has two values, so these fill the window, which a backup leaves out.
+		old.do(pb.CallOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_PUT, Session: session, Sequence: n, Txn: txn}))
+	}
+
+	s := &server{t: t, disk: records{}}
+	must(t, ScanOutliving(old.disk, func(key, record []byte) bool { s.disk.Set(key, record); return true }))
+	Seed(s.disk, &wire.BackupHeader{Revision: old.Leases.Revision()})
+	must(t, Found(s.disk, old.Members.Config()))
+	s.restart()
+	found := func() bool { return s.disk["ekk"] != "" }
+	if s.commit(raftpb.EntryNormal, lapse); !found() {
+		t.Error("the key has gone, at a revision that the old cluster may have issued")
+	}
+	s.commit(raftpb.EntryNormal, &wire.Batch{Commands: []*wire.Command{{Kind: &wire.Command_RaiseRevision{RaiseRevision: &wire.RaiseRevision{Revision: 1e9}}}}})
+	if s.commit(raftpb.EntryNormal, lapse); found() {
+		t.Error("the key outlives its lease")
+	}
+}
+
+// The event of a deletion has its key twice, so one revision can fill a frame between servers all by itself.
+func TestAPageOfEventsFitsInAFrame(t *testing.T) {
+	s := newServer(t)
+	session := s.do(pb.CallOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_OPEN_SESSION}))[0].GetKeyspace().Session
+	var sequence uint64
+	write := func(op *etcd.RequestOp) (revision int64) {
+		sequence++
+		txn := wire.Encode(&etcd.TxnRequest{Success: []*etcd.RequestOp{op}})
+		request := &pb.KeyspaceRequest{Op: pb.KeyspaceRequest_PUT, Effort: pb.KeyspaceRequest_HEAVY, Session: session, Sequence: sequence, Txn: txn}
+		return s.do(pb.CallOf(request))[0].GetKeyspace().Revision
+	}
+	var from int64
+	for i := range 32 {
+		from = write(&etcd.RequestOp{Request: &etcd.RequestOp_RequestPut{RequestPut: &etcd.PutRequest{Key: fmt.Appendf(nil, "%0260000d", i)}}})
+	}
+	last := write(&etcd.RequestOp{Request: &etcd.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcd.DeleteRangeRequest{Key: []byte("0"), RangeEnd: []byte("1")}}})
+	if last != from+1 {
+		t.Fatal("the keys were not deleted")
+	}
+	const frame = 16 << 20
+	for from <= last {
+		page := s.query(pb.CallOf(&pb.KeyspaceRequest{Op: pb.KeyspaceRequest_EVENTS, FromRevision: from}))
+		events := page.GetKeyspace().Events
+		if len(events) == 0 || page.SizeVT() >= frame {
+			t.Fatalf("a page has %d revisions in %d bytes", len(events), page.SizeVT())
+		}
+		from += int64(len(events))
+	}
 }

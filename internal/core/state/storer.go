@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
 )
@@ -21,34 +23,101 @@ type Storer struct {
 
 func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}} }
 
-// Store writes an update, and returns the answers to its awaited writes, in order.
-func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
+// Stored is what came of an update.
+type Stored struct {
+	Answers  []*pb.Answer // To its awaited writes, in order.
+	Keyspace keyspace.Changes
+}
+
+// Store writes an update.
+func (s *Storer) Store(w Writer, u *Update) (done Stored, err error) {
+	erased, keys := u.Erased, keyspace.NewStorer(w)
 	for _, write := range u.Writes {
-		revision, refusal, err := s.finish(w, write)
-		switch {
-		case err != nil:
-			return nil, err
-		case write.Awaited && refusal != nil:
-			answers = append(answers, refusal.Answer())
-		case write.Awaited:
-			answers = append(answers, &pb.Answer{Response: &pb.Answer_Write{Write: &pb.WriteResponse{Revision: revision}}})
+		// Servers cut the log into updates at different places, so erasures and writes must keep the log's order.
+		if erased, err = s.eraseBefore(w, write.Revision, erased); err != nil {
+			return Stored{}, err
+		}
+		answer, err := s.write(w, keys, u.Head, write)
+		if err != nil {
+			return Stored{}, err
+		}
+		if write.Awaited {
+			done.Answers = append(done.Answers, answer)
 		}
 	}
-	for _, r := range s.dirty {
-		s.value = r.encode(s.value[:0])
-		w.Set(r.key, s.value)
-		r.dirty = false
+	if _, err := s.eraseBefore(w, math.MaxUint64, erased); err != nil {
+		return Stored{}, err
 	}
-	s.dirty = s.dirty[:0]
+	if done.Keyspace, err = keys.Finish(); err != nil {
+		return Stored{}, blame(err)
+	}
+	s.storeReceipts(w)
 	s.storeChanges(w, u.Changes)
 	for _, p := range u.Proposals {
 		w.Set(proposalKey(p), wire.Encode(p))
+	}
+	if u.Bans != nil {
+		w.Set(bansKey, wire.Encode(u.Bans))
 	}
 	if u.Membership != nil {
 		w.Set(membershipKey, wire.Encode(u.Membership))
 	}
 	w.Set(HeadKey, wire.Encode(u.Head))
-	return answers, nil
+	return done, nil
+}
+
+// write may return no answer to a write that is not awaited.
+func (s *Storer) write(w Writer, keys *keyspace.Storer, head *wire.Head, write Write) (*pb.Answer, error) {
+	switch req := write.Call.GetKeyspace(); {
+	case req != nil:
+		return keyspaceAnswer(head, keys.Write(req, write.Revision, write.OverQuota)), nil
+	case write.Lapse != nil:
+		keys.Lapse(write.Lapse)
+		return nil, nil
+	case write.Raise != nil:
+		keys.Raise(write.Raise.Revision)
+		return nil, nil
+	}
+	switch revision, refusal, err := s.finish(w, write); {
+	case err != nil, !write.Awaited:
+		return nil, err
+	case refusal != nil:
+		return refusal.Answer(), nil
+	default:
+		return &pb.Answer{Response: &pb.Answer_Write{Write: &pb.WriteResponse{Revision: revision}}}, nil
+	}
+}
+
+// eraseBefore carries out the erasures below a revision, and returns the rest.
+func (s *Storer) eraseBefore(w Writer, revision uint64, erasures []lease.Erasure) (rest []lease.Erasure, err error) {
+	for ; len(erasures) > 0 && erasures[0].Revision < revision && err == nil; erasures = erasures[1:] {
+		if e := erasures[0]; e.Node != "" {
+			s.forget(w, e.Node)
+		} else {
+			err = w.DeleteRange(appendMetaKey(nil, e.Shard, ""), appendMetaKey(nil, e.Shard, "\xff"))
+		}
+	}
+	return erasures, err
+}
+
+func (s *Storer) forget(w Writer, node string) {
+	if r := s.receipts[node]; r != nil {
+		r.dirty = false
+		delete(s.receipts, node)
+	}
+	w.Delete([]byte(receiptsPrefix + node))
+	w.Delete([]byte(nodePrefix + node))
+}
+
+func (s *Storer) storeReceipts(w Writer) {
+	for _, r := range s.dirty {
+		if r.dirty {
+			s.value = r.encode(s.value[:0])
+			w.Set(r.key, s.value)
+			r.dirty = false
+		}
+	}
+	s.dirty = s.dirty[:0]
 }
 
 func (s *Storer) storeChanges(w Writer, c lease.Changes) {
@@ -92,6 +161,9 @@ func requestOf(write *pb.Call) (req writeRequest, ifRevision *uint64) {
 
 // finish carries out a write, unless a copy of it has been before.
 func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Refusal, err error) {
+	if r := write.Call.GetPurge(); r != nil {
+		return write.Revision, nil, purge(w, r)
+	}
 	req, ifRevision := requestOf(write.Call)
 	incarnation := lease.Incarnation(req.GetIncarnation())
 	id := req.GetRequestId()
@@ -119,11 +191,13 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 			return 0, nil, err
 		}
 		if current != *ifRevision {
-			done.revision = 0
+			done.revision = conflicted
 		}
 	}
 	switch put := write.Call.GetPut(); {
-	case done.revision == 0:
+	case done.revision == conflicted:
+	case write.OverQuota:
+		done.revision = overQuota
 	case put != nil:
 		s.value = append(binary.BigEndian.AppendUint64(s.value[:0], write.Revision), put.Value...)
 		w.Set(s.key, s.value)
@@ -138,6 +212,15 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 		}
 	}
 	return done.outcome()
+}
+
+func purge(w Writer, r *pb.PurgeRequest) error {
+	key := appendMetaKey(nil, r.Shard, r.Key)
+	if r.Prefix {
+		return w.DeleteRange(key, appendMetaKey(nil, r.Shard, r.Key+"\xff"))
+	}
+	w.Delete(key)
+	return nil
 }
 
 // receiptsOf keeps only those of nodes known to exist, so that made-up names cannot fill the memory.
@@ -170,15 +253,20 @@ type receipts struct {
 	dirty       bool
 }
 
-// A receipt's revision is zero if the write's condition failed.
+// A write that was refused has one of these for a revision.
+const conflicted, overQuota lease.Revision = 0, math.MaxUint64
+
 type receipt struct {
 	id       uint64
 	revision lease.Revision
 }
 
 func (r receipt) outcome() (uint64, *pb.Refusal, error) {
-	if r.revision == 0 {
+	switch r.revision {
+	case conflicted:
 		return 0, pb.Refuse(pb.Reason_CONFLICT, "the key is not at the revision given; read it again"), nil
+	case overQuota:
+		return 0, pb.Refuse(pb.Reason_QUOTA_EXCEEDED, "the cluster has no room for more metadata; `tenure cluster status` says why, and what to delete"), nil
 	}
 	return uint64(r.revision), nil, nil
 }

@@ -9,6 +9,7 @@ package wire
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	v1 "tenure/api/tenure/v1"
@@ -34,6 +35,8 @@ const (
 	Step_ENTER    Step_Kind = 4
 	Step_BARRIER  Step_Kind = 5
 	Step_LEAVE    Step_Kind = 6
+	// Raise the cluster's version. It is no part of any change, and the servers stay as they are.
+	Step_UPGRADE Step_Kind = 7
 )
 
 // Enum value maps for Step_Kind.
@@ -46,6 +49,7 @@ var (
 		4: "ENTER",
 		5: "BARRIER",
 		6: "LEAVE",
+		7: "UPGRADE",
 	}
 	Step_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -55,6 +59,7 @@ var (
 		"ENTER":            4,
 		"BARRIER":          5,
 		"LEAVE":            6,
+		"UPGRADE":          7,
 	}
 )
 
@@ -82,7 +87,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -214,8 +219,14 @@ type Command struct {
 	//	*Command_Step
 	//	*Command_RaiseRevision
 	//	*Command_Revoke
+	//	*Command_Rebalanced
 	//	*Command_Warn
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	//	*Command_Forget
+	//	*Command_Lapse
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The call is a put for which the leader found no room, and has lost its value. It is here to be answered as an earlier
+	// copy was, if there was one, and to have any later copy refused.
+	OverQuota     bool `protobuf:"varint,60,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +340,15 @@ func (x *Command) GetRevoke() *Revoke {
 	return nil
 }
 
+func (x *Command) GetRebalanced() *Rebalanced {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rebalanced); ok {
+			return x.Rebalanced
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetWarn() *Warn {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Warn); ok {
@@ -336,6 +356,31 @@ func (x *Command) GetWarn() *Warn {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetForget() *Forget {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLapse() *Lapse {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Lapse); ok {
+			return x.Lapse
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
 }
 
 type isCommand_Kind interface {
@@ -376,8 +421,20 @@ type Command_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,12,opt,name=revoke,proto3,oneof"`
 }
 
+type Command_Rebalanced struct {
+	Rebalanced *Rebalanced `protobuf:"bytes,80,opt,name=rebalanced,proto3,oneof"`
+}
+
 type Command_Warn struct {
 	Warn *Warn `protobuf:"bytes,20,opt,name=warn,proto3,oneof"`
+}
+
+type Command_Forget struct {
+	Forget *Forget `protobuf:"bytes,40,opt,name=forget,proto3,oneof"`
+}
+
+type Command_Lapse struct {
+	Lapse *Lapse `protobuf:"bytes,100,opt,name=lapse,proto3,oneof"`
 }
 
 func (*Command_Call) isCommand_Kind() {}
@@ -396,7 +453,13 @@ func (*Command_RaiseRevision) isCommand_Kind() {}
 
 func (*Command_Revoke) isCommand_Kind() {}
 
+func (*Command_Rebalanced) isCommand_Kind() {}
+
 func (*Command_Warn) isCommand_Kind() {}
+
+func (*Command_Forget) isCommand_Kind() {}
+
+func (*Command_Lapse) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -665,6 +728,211 @@ func (x *Revoke) GetTokens() []uint64 {
 	return nil
 }
 
+// Forget deletes those of the nodes that are still dead.
+type Forget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forget) Reset() {
+	*x = Forget{}
+	mi := &file_wire_disk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forget) ProtoMessage() {}
+
+func (x *Forget) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
+func (*Forget) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Forget) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// Lapse revokes a lease of the keyspace that has run out, if it is still the one that the command of that serial granted.
+type Lapse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         int64                  `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapse) Reset() {
+	*x = Lapse{}
+	mi := &file_wire_disk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapse) ProtoMessage() {}
+
+func (x *Lapse) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
+func (*Lapse) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Lapse) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Lapse) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// Rebalanced ends a single run of rebalancing, if the operator's last request is still that of revision asked_at.
+type Rebalanced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AskedAt       uint64                 `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalanced) Reset() {
+	*x = Rebalanced{}
+	mi := &file_wire_disk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalanced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalanced) ProtoMessage() {}
+
+func (x *Rebalanced) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalanced.ProtoReflect.Descriptor instead.
+func (*Rebalanced) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Rebalanced) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+// Rebalancing is what operators have asked for. A rate of zero is off.
+type Rebalancing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the last request.
+	AskedAt       uint64 `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	AutomaticRate uint32 `protobuf:"varint,2,opt,name=automatic_rate,json=automaticRate,proto3" json:"automatic_rate,omitempty"`
+	OnceRate      uint32 `protobuf:"varint,3,opt,name=once_rate,json=onceRate,proto3" json:"once_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalancing) Reset() {
+	*x = Rebalancing{}
+	mi := &file_wire_disk_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalancing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalancing) ProtoMessage() {}
+
+func (x *Rebalancing) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalancing.ProtoReflect.Descriptor instead.
+func (*Rebalancing) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Rebalancing) GetAskedAt() uint64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *Rebalancing) GetAutomaticRate() uint32 {
+	if x != nil {
+		return x.AutomaticRate
+	}
+	return 0
+}
+
+func (x *Rebalancing) GetOnceRate() uint32 {
+	if x != nil {
+		return x.OnceRate
+	}
+	return 0
+}
+
 // RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
 type RaiseRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -675,7 +943,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +955,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +968,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -719,7 +987,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +999,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,27 +1012,30 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
 // nothing if the state has moved since.
 type Step struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
-	Config        uint64                 `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
-	Change        uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
-	Phase         v1.Change_Phase        `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
-	To            []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
-	By            string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
-	Repair        bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Kind   Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
+	Config uint64                 `protobuf:"varint,2,opt,name=config,proto3" json:"config,omitempty"`
+	Change uint64                 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
+	Phase  v1.Change_Phase        `protobuf:"varint,4,opt,name=phase,proto3,enum=tenure.v1.Change_Phase" json:"phase,omitempty"`
+	To     []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
+	By     string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	Repair bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
+	// By the clock of the leader that proposed it.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
+	Version       uint32                 `protobuf:"varint,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1047,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1060,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -841,6 +1112,20 @@ func (x *Step) GetRepair() bool {
 	return false
 }
 
+func (x *Step) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Step) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -851,7 +1136,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1148,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1161,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -903,14 +1188,15 @@ type Head struct {
 	// When that backup was taken.
 	BackupTakenAtUnix int64 `protobuf:"varint,4,opt,name=backup_taken_at_unix,json=backupTakenAtUnix,proto3" json:"backup_taken_at_unix,omitempty"`
 	// Where RaiseRevision put the revision. Those below it may have been issued by another cluster.
-	FirstRevision uint64 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	FirstRevision uint64       `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	Rebalancing   *Rebalancing `protobuf:"bytes,80,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1208,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1221,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -973,6 +1259,13 @@ func (x *Head) GetFirstRevision() uint64 {
 	return 0
 }
 
+func (x *Head) GetRebalancing() *Rebalancing {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return nil
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. The last configuration is in force; the last change may be in flight.
@@ -986,7 +1279,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1291,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1304,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1035,6 +1328,51 @@ func (x *Membership) GetEntry() *EntryID {
 	return nil
 }
 
+// Bans is the one record of the certificates that are cut off.
+type Bans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bans          []*v1.Ban              `protobuf:"bytes,1,rep,name=bans,proto3" json:"bans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bans) Reset() {
+	*x = Bans{}
+	mi := &file_wire_disk_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bans) ProtoMessage() {}
+
+func (x *Bans) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bans.ProtoReflect.Descriptor instead.
+func (*Bans) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Bans) GetBans() []*v1.Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
 type Node struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1052,14 +1390,16 @@ type Node struct {
 	// The incarnation has ended, and no other has begun.
 	Deregistered bool `protobuf:"varint,11,opt,name=deregistered,proto3" json:"deregistered,omitempty"`
 	// From a Warn to the next Clear.
-	Warned        bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warned bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
+	// The incarnation with which this record began. Any earlier one has been forgotten.
+	FirstIncarnation uint64 `protobuf:"varint,12,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1411,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1424,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetName() string {
@@ -1171,6 +1511,13 @@ func (x *Node) GetWarned() bool {
 	return false
 }
 
+func (x *Node) GetFirstIncarnation() uint64 {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return 0
+}
+
 // A Shard is recorded while it has a holder or a candidate.
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1536,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1548,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1561,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shard) GetName() string {
@@ -1293,7 +1640,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1652,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1665,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1342,6 +1689,226 @@ func (x *CandidacyPage) GetCandidacies() []*v1.Candidacy {
 	return nil
 }
 
+// KeyspaceHead says how far the keyspace has got.
+type KeyspaceHead struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The window has the events of every revision from this one on, in so many bytes.
+	OldestEvents int64 `protobuf:"varint,2,opt,name=oldest_events,json=oldestEvents,proto3" json:"oldest_events,omitempty"`
+	WindowBytes  int64 `protobuf:"varint,3,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// How many there are.
+	Leases        int64 `protobuf:"varint,4,opt,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceHead) Reset() {
+	*x = KeyspaceHead{}
+	mi := &file_wire_disk_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceHead) ProtoMessage() {}
+
+func (x *KeyspaceHead) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceHead.ProtoReflect.Descriptor instead.
+func (*KeyspaceHead) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *KeyspaceHead) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *KeyspaceHead) GetOldestEvents() int64 {
+	if x != nil {
+		return x.OldestEvents
+	}
+	return 0
+}
+
+func (x *KeyspaceHead) GetWindowBytes() int64 {
+	if x != nil {
+		return x.WindowBytes
+	}
+	return 0
+}
+
+func (x *KeyspaceHead) GetLeases() int64 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+type KeyspaceLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// In seconds.
+	Ttl int64 `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// Tenure's own revision of the command that granted it.
+	Serial uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	Scope  []byte `protobuf:"bytes,4,opt,name=scope,proto3" json:"scope,omitempty"`
+	// The work of deleting its keys.
+	Weight        int64 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceLease) Reset() {
+	*x = KeyspaceLease{}
+	mi := &file_wire_disk_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceLease) ProtoMessage() {}
+
+func (x *KeyspaceLease) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceLease.ProtoReflect.Descriptor instead.
+func (*KeyspaceLease) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *KeyspaceLease) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetTtl() int64 {
+	if x != nil {
+		return x.Ttl
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *KeyspaceLease) GetScope() []byte {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *KeyspaceLease) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// A KeyspaceSession has a receipt for each request that it has carried out, from floor up to next.
+type KeyspaceSession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Floor uint64                 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	Next  uint64                 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	// The serial of its last request.
+	UsedAt        uint64 `protobuf:"varint,4,opt,name=used_at,json=usedAt,proto3" json:"used_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyspaceSession) Reset() {
+	*x = KeyspaceSession{}
+	mi := &file_wire_disk_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyspaceSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyspaceSession) ProtoMessage() {}
+
+func (x *KeyspaceSession) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyspaceSession.ProtoReflect.Descriptor instead.
+func (*KeyspaceSession) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeyspaceSession) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyspaceSession) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *KeyspaceSession) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *KeyspaceSession) GetUsedAt() uint64 {
+	if x != nil {
+		return x.UsedAt
+	}
+	return 0
+}
+
 // Identity is what a server knows about itself apart from the replicated state.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1357,7 +1924,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1936,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1949,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1428,7 +1995,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +2007,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +2020,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1494,7 +2061,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +2073,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +2086,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1540,14 +2107,14 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"U\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"U\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
 	"\bproposer\x18\x02 \x01(\x06R\bproposer\"P\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xca\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xff\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1556,8 +2123,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\flift_embargo\x18\x05 \x01(\v2\x18.tenure.wire.LiftEmbargoH\x00R\vliftEmbargo\x12'\n" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
-	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
-	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warnB\x06\n" +
+	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x129\n" +
+	"\n" +
+	"rebalanced\x18P \x01(\v2\x17.tenure.wire.RebalancedH\x00R\n" +
+	"rebalanced\x12'\n" +
+	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12-\n" +
+	"\x06forget\x18( \x01(\v2\x13.tenure.wire.ForgetH\x00R\x06forget\x12*\n" +
+	"\x05lapse\x18d \x01(\v2\x12.tenure.wire.LapseH\x00R\x05lapse\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18< \x01(\bR\toverQuotaB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +
@@ -1573,10 +2147,22 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"4\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\"+\n" +
+	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\"\x1e\n" +
+	"\x06Forget\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"5\n" +
+	"\x05Lapse\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"'\n" +
+	"\n" +
+	"Rebalanced\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\"l\n" +
+	"\vRebalancing\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x04R\aaskedAt\x12%\n" +
+	"\x0eautomatic_rate\x18\x02 \x01(\rR\rautomaticRate\x12\x1b\n" +
+	"\tonce_rate\x18\x03 \x01(\rR\bonceRate\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
-	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\x99\x03\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
@@ -1584,7 +2170,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\x0e2\x17.tenure.v1.Change.PhaseR\x05phase\x12!\n" +
 	"\x02to\x18\x05 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
-	"\x06repair\x18\a \x01(\bR\x06repair\"d\n" +
+	"\x06repair\x18\a \x01(\bR\x06repair\x12.\n" +
+	"\x04time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\rR\aversion\"q\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\f\n" +
@@ -1593,21 +2182,25 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06CANCEL\x10\x03\x12\t\n" +
 	"\x05ENTER\x10\x04\x12\v\n" +
 	"\aBARRIER\x10\x05\x12\t\n" +
-	"\x05LEAVE\x10\x06\"3\n" +
+	"\x05LEAVE\x10\x06\x12\v\n" +
+	"\aUPGRADE\x10\a\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc4\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x80\x02\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
 	"\aembargo\x18\x03 \x01(\bR\aembargo\x12/\n" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
-	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\"\xa7\x01\n" +
+	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12:\n" +
+	"\vrebalancing\x18P \x01(\v2\x18.tenure.wire.RebalancingR\vrebalancing\"\xa7\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\x81\x04\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"*\n" +
+	"\x04Bans\x12\"\n" +
+	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\"\xae\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1622,7 +2215,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"last_stand\x18\n" +
 	" \x01(\x04R\tlastStand\x12\"\n" +
 	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
-	"\x06warned\x18\x0f \x01(\bR\x06warned\x1aO\n" +
+	"\x06warned\x18\x0f \x01(\bR\x06warned\x12+\n" +
+	"\x11first_incarnation\x18\f \x01(\x04R\x10firstIncarnation\x1aO\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -1641,7 +2235,23 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
-	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xab\x01\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\x8a\x01\n" +
+	"\fKeyspaceHead\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
+	"\roldest_events\x18\x02 \x01(\x03R\foldestEvents\x12!\n" +
+	"\fwindow_bytes\x18\x03 \x01(\x03R\vwindowBytes\x12\x16\n" +
+	"\x06leases\x18\x04 \x01(\x03R\x06leases\"w\n" +
+	"\rKeyspaceLease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
+	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05scope\x18\x04 \x01(\fR\x05scope\x12\x16\n" +
+	"\x06weight\x18\x05 \x01(\x03R\x06weight\"d\n" +
+	"\x0fKeyspaceSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x17\n" +
+	"\aused_at\x18\x04 \x01(\x04R\x06usedAt\"\xab\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1667,63 +2277,79 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_disk_proto_goTypes = []any{
-	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
-	(*Batch)(nil),             // 1: tenure.wire.Batch
-	(*Proposal)(nil),          // 2: tenure.wire.Proposal
-	(*Command)(nil),           // 3: tenure.wire.Command
-	(*Expire)(nil),            // 4: tenure.wire.Expire
-	(*Suspect)(nil),           // 5: tenure.wire.Suspect
-	(*Warn)(nil),              // 6: tenure.wire.Warn
-	(*Clear)(nil),             // 7: tenure.wire.Clear
-	(*Revoke)(nil),            // 8: tenure.wire.Revoke
-	(*RaiseRevision)(nil),     // 9: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 10: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 11: tenure.wire.Step
-	(*EntryID)(nil),           // 12: tenure.wire.EntryID
-	(*Head)(nil),              // 13: tenure.wire.Head
-	(*Membership)(nil),        // 14: tenure.wire.Membership
-	(*Node)(nil),              // 15: tenure.wire.Node
-	(*Shard)(nil),             // 16: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 17: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 18: tenure.wire.Identity
-	(*HighWater)(nil),         // 19: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 20: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 21: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 22: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 23: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 24: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 25: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 26: tenure.v1.Candidacy
+	(Step_Kind)(0),                // 0: tenure.wire.Step.Kind
+	(*Batch)(nil),                 // 1: tenure.wire.Batch
+	(*Proposal)(nil),              // 2: tenure.wire.Proposal
+	(*Command)(nil),               // 3: tenure.wire.Command
+	(*Expire)(nil),                // 4: tenure.wire.Expire
+	(*Suspect)(nil),               // 5: tenure.wire.Suspect
+	(*Warn)(nil),                  // 6: tenure.wire.Warn
+	(*Clear)(nil),                 // 7: tenure.wire.Clear
+	(*Revoke)(nil),                // 8: tenure.wire.Revoke
+	(*Forget)(nil),                // 9: tenure.wire.Forget
+	(*Lapse)(nil),                 // 10: tenure.wire.Lapse
+	(*Rebalanced)(nil),            // 11: tenure.wire.Rebalanced
+	(*Rebalancing)(nil),           // 12: tenure.wire.Rebalancing
+	(*RaiseRevision)(nil),         // 13: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),           // 14: tenure.wire.LiftEmbargo
+	(*Step)(nil),                  // 15: tenure.wire.Step
+	(*EntryID)(nil),               // 16: tenure.wire.EntryID
+	(*Head)(nil),                  // 17: tenure.wire.Head
+	(*Membership)(nil),            // 18: tenure.wire.Membership
+	(*Bans)(nil),                  // 19: tenure.wire.Bans
+	(*Node)(nil),                  // 20: tenure.wire.Node
+	(*Shard)(nil),                 // 21: tenure.wire.Shard
+	(*CandidacyPage)(nil),         // 22: tenure.wire.CandidacyPage
+	(*KeyspaceHead)(nil),          // 23: tenure.wire.KeyspaceHead
+	(*KeyspaceLease)(nil),         // 24: tenure.wire.KeyspaceLease
+	(*KeyspaceSession)(nil),       // 25: tenure.wire.KeyspaceSession
+	(*Identity)(nil),              // 26: tenure.wire.Identity
+	(*HighWater)(nil),             // 27: tenure.wire.HighWater
+	(*Node_Registration)(nil),     // 28: tenure.wire.Node.Registration
+	(*v1.Call)(nil),               // 29: tenure.v1.Call
+	(v1.Change_Phase)(0),          // 30: tenure.v1.Change.Phase
+	(*v1.Server)(nil),             // 31: tenure.v1.Server
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*v1.Configuration)(nil),      // 33: tenure.v1.Configuration
+	(*v1.Change)(nil),             // 34: tenure.v1.Change
+	(*v1.Ban)(nil),                // 35: tenure.v1.Ban
+	(*v1.Candidacy)(nil),          // 36: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	21, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	29, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	7,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	10, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	11, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	9,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	14, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	15, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	13, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	8,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
-	6,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	0,  // 10: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	22, // 11: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	23, // 12: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	12, // 13: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	24, // 14: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	25, // 15: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	12, // 16: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	20, // 17: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	26, // 18: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	24, // 19: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	19, // 20: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 9: tenure.wire.Command.rebalanced:type_name -> tenure.wire.Rebalanced
+	6,  // 10: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
+	9,  // 11: tenure.wire.Command.forget:type_name -> tenure.wire.Forget
+	10, // 12: tenure.wire.Command.lapse:type_name -> tenure.wire.Lapse
+	0,  // 13: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	30, // 14: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	31, // 15: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	32, // 16: tenure.wire.Step.time:type_name -> google.protobuf.Timestamp
+	16, // 17: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	12, // 18: tenure.wire.Head.rebalancing:type_name -> tenure.wire.Rebalancing
+	33, // 19: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	34, // 20: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	16, // 21: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	35, // 22: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	28, // 23: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	36, // 24: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	33, // 25: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	27, // 26: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1740,7 +2366,10 @@ func file_wire_disk_proto_init() {
 		(*Command_Step)(nil),
 		(*Command_RaiseRevision)(nil),
 		(*Command_Revoke)(nil),
+		(*Command_Rebalanced)(nil),
 		(*Command_Warn)(nil),
+		(*Command_Forget)(nil),
+		(*Command_Lapse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1748,7 +2377,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

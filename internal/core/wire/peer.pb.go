@@ -77,7 +77,7 @@ func (x Gossip_Claim) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Gossip_Claim.Descriptor instead.
 func (Gossip_Claim) EnumDescriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1, 0}
+	return file_wire_peer_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // An Envelope is everything that one replica has to say to another on one lane at one moment. Any
@@ -98,7 +98,12 @@ type Envelope struct {
 	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
 	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that is recovering.
 	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
-	Lane uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
+	// On the control lane: the incarnations whose calls the sender has just asked to have confirmed, and how many such
+	// names this replica has given before.
+	Named       []uint64  `protobuf:"varint,11,rep,packed,name=named,proto3" json:"named,omitempty"`
+	NamedBefore uint64    `protobuf:"varint,12,opt,name=named_before,json=namedBefore,proto3" json:"named_before,omitempty"`
+	LastSeen    *LastSeen `protobuf:"bytes,13,opt,name=last_seen,json=lastSeen,proto3" json:"last_seen,omitempty"`
+	Lane        uint32    `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
 	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
@@ -207,6 +212,27 @@ func (x *Envelope) GetTail() []byte {
 	return nil
 }
 
+func (x *Envelope) GetNamed() []uint64 {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *Envelope) GetNamedBefore() uint64 {
+	if x != nil {
+		return x.NamedBefore
+	}
+	return 0
+}
+
+func (x *Envelope) GetLastSeen() *LastSeen {
+	if x != nil {
+		return x.LastSeen
+	}
+	return nil
+}
+
 func (x *Envelope) GetLane() uint32 {
 	if x != nil {
 		return x.Lane
@@ -228,6 +254,77 @@ func (x *Envelope) GetWindow() uint32 {
 	return 0
 }
 
+// LastSeen tells the leader of a term how long ago, at least, each incarnation sent the last call that the sender helped
+// an earlier leader to confirm.
+type LastSeen struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Term         uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Incarnations []uint64               `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	AgesMs       []uint32               `protobuf:"varint,3,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	// The age of any that is not listed.
+	AnyoneMs      uint32 `protobuf:"varint,4,opt,name=anyone_ms,json=anyoneMs,proto3" json:"anyone_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastSeen) Reset() {
+	*x = LastSeen{}
+	mi := &file_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastSeen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastSeen) ProtoMessage() {}
+
+func (x *LastSeen) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastSeen.ProtoReflect.Descriptor instead.
+func (*LastSeen) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LastSeen) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LastSeen) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *LastSeen) GetAgesMs() []uint32 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
+func (x *LastSeen) GetAnyoneMs() uint32 {
+	if x != nil {
+		return x.AnyoneMs
+	}
+	return 0
+}
+
 // Gossip is what servers tell each other beside Raft, many times a second.
 type Gossip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -239,6 +336,8 @@ type Gossip struct {
 	Removed bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The newest configuration entry that the sender knows to be committed.
 	CommitHint *EntryID             `protobuf:"bytes,4,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
+	Build      *v1.Build            `protobuf:"bytes,60,opt,name=build,proto3" json:"build,omitempty"`
+	Space      *v1.Space            `protobuf:"bytes,61,opt,name=space,proto3" json:"space,omitempty"`
 	Stage      v1.Description_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=tenure.v1.Description_Stage" json:"stage,omitempty"`
 	// What the sender's disk holds, and how far its state has got.
 	Own           *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
@@ -270,6 +369,8 @@ type Gossip struct {
 	PreVote uint64 `protobuf:"varint,42,opt,name=pre_vote,json=preVote,proto3" json:"pre_vote,omitempty"`
 	// The order in which servers are backed, the lowest first. One that has never been accused is left out.
 	Turns map[uint64]uint64 `protobuf:"bytes,43,rep,name=turns,proto3" json:"turns,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Where it serves etcd's API, if it does.
+	EtcdAddress string `protobuf:"bytes,100,opt,name=etcd_address,json=etcdAddress,proto3" json:"etcd_address,omitempty"`
 	// The rest comes only from a leader. How long its oldest work has waited, and how long a write usually takes:
 	WaitNanos        int64 `protobuf:"varint,44,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
@@ -287,7 +388,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +400,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[1]
+	mi := &file_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +413,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Gossip) GetRaftAddress() string {
@@ -339,6 +440,20 @@ func (x *Gossip) GetRemoved() bool {
 func (x *Gossip) GetCommitHint() *EntryID {
 	if x != nil {
 		return x.CommitHint
+	}
+	return nil
+}
+
+func (x *Gossip) GetBuild() *v1.Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+func (x *Gossip) GetSpace() *v1.Space {
+	if x != nil {
+		return x.Space
 	}
 	return nil
 }
@@ -483,6 +598,13 @@ func (x *Gossip) GetTurns() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Gossip) GetEtcdAddress() string {
+	if x != nil {
+		return x.EtcdAddress
+	}
+	return ""
+}
+
 func (x *Gossip) GetWaitNanos() int64 {
 	if x != nil {
 		return x.WaitNanos
@@ -541,7 +663,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +675,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +688,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -618,7 +740,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +752,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +765,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -683,11 +805,14 @@ func (x *RelayedReply) GetNotice() *v1.Notice {
 
 // A Greeting opens every connection between two servers.
 type Greeting struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ClusterId string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	From      uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
-	To        uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest version of the sender's build. It is there for the error that builds before version 6 print.
+	Version        uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Build          *v1.Build `protobuf:"bytes,7,opt,name=build,proto3" json:"build,omitempty"`
+	ClusterVersion uint32    `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterId      string    `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	From           uint64    `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	To             uint64    `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The connection is for a snapshot, or else for this lane.
 	Snapshot      bool   `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -697,7 +822,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +834,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,12 +847,26 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Greeting) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Greeting) GetBuild() *v1.Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+func (x *Greeting) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -769,8 +908,10 @@ func (x *Greeting) GetLane() uint32 {
 
 // A Welcome answers a greeting.
 type Welcome struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Greeting.
+	Version uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Build   *v1.Build `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	// Set if the greeting was meant for another server: this is who received it.
 	Stranger      *v1.Description `protobuf:"bytes,2,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -779,7 +920,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +932,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +945,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -812,6 +953,13 @@ func (x *Welcome) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Welcome) GetBuild() *v1.Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 func (x *Welcome) GetStranger() *v1.Description {
@@ -825,7 +973,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf5\x02\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xe2\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -838,17 +986,26 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\x12\x12\n" +
+	" \x01(\fR\x04tail\x12\x14\n" +
+	"\x05named\x18\v \x03(\x04R\x05named\x12!\n" +
+	"\fnamed_before\x18\f \x01(\x04R\vnamedBefore\x122\n" +
+	"\tlast_seen\x18\r \x01(\v2\x15.tenure.wire.LastSeenR\blastSeen\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xb9\n" +
-	"\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"x\n" +
+	"\bLastSeen\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\x12\x17\n" +
+	"\aages_ms\x18\x03 \x03(\rR\x06agesMs\x12\x1b\n" +
+	"\tanyone_ms\x18\x04 \x01(\rR\banyoneMs\"\xac\v\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x125\n" +
 	"\vcommit_hint\x18\x04 \x01(\v2\x14.tenure.wire.EntryIDR\n" +
-	"commitHint\x122\n" +
+	"commitHint\x12&\n" +
+	"\x05build\x18< \x01(\v2\x10.tenure.v1.BuildR\x05build\x12&\n" +
+	"\x05space\x18= \x01(\v2\x10.tenure.v1.SpaceR\x05space\x122\n" +
 	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12(\n" +
 	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12.\n" +
 	"\aapplied\x18\" \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x16\n" +
@@ -875,7 +1032,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"outOfReach\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
 	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
-	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12\x1d\n" +
+	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12!\n" +
+	"\fetcd_address\x18d \x01(\tR\vetcdAddress\x12\x1d\n" +
 	"\n" +
 	"wait_nanos\x18, \x01(\x03R\twaitNanos\x12,\n" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +
@@ -907,17 +1065,20 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12)\n" +
 	"\x06answer\x18\x03 \x01(\v2\x11.tenure.v1.AnswerR\x06answer\x12\x18\n" +
 	"\asession\x18\x04 \x01(\x04R\asession\x12)\n" +
-	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\"\x97\x01\n" +
+	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\"\xe8\x01\n" +
 	"\bGreeting\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12&\n" +
+	"\x05build\x18\a \x01(\v2\x10.tenure.v1.BuildR\x05build\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\x06R\x02to\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\bR\bsnapshot\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"W\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\x7f\n" +
 	"\aWelcome\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x122\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12&\n" +
+	"\x05build\x18\x03 \x01(\v2\x10.tenure.v1.BuildR\x05build\x122\n" +
 	"\bstranger\x18\x02 \x01(\v2\x16.tenure.v1.DescriptionR\bstrangerB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
@@ -933,50 +1094,58 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
-	(*Gossip)(nil),            // 2: tenure.wire.Gossip
-	(*RelayedCall)(nil),       // 3: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 4: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 5: tenure.wire.Greeting
-	(*Welcome)(nil),           // 6: tenure.wire.Welcome
-	nil,                       // 7: tenure.wire.Gossip.TurnsEntry
-	(*v1.Configuration)(nil),  // 8: tenure.v1.Configuration
-	(*EntryID)(nil),           // 9: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 10: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 11: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 12: tenure.v1.Download
-	(*v1.Call)(nil),           // 13: tenure.v1.Call
-	(*v1.Answer)(nil),         // 14: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 15: tenure.v1.Notice
-	(*v1.Description)(nil),    // 16: tenure.v1.Description
+	(*LastSeen)(nil),          // 2: tenure.wire.LastSeen
+	(*Gossip)(nil),            // 3: tenure.wire.Gossip
+	(*RelayedCall)(nil),       // 4: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 5: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 6: tenure.wire.Greeting
+	(*Welcome)(nil),           // 7: tenure.wire.Welcome
+	nil,                       // 8: tenure.wire.Gossip.TurnsEntry
+	(*v1.Configuration)(nil),  // 9: tenure.v1.Configuration
+	(*EntryID)(nil),           // 10: tenure.wire.EntryID
+	(*v1.Build)(nil),          // 11: tenure.v1.Build
+	(*v1.Space)(nil),          // 12: tenure.v1.Space
+	(v1.Description_Stage)(0), // 13: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 14: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 15: tenure.v1.Download
+	(*v1.Call)(nil),           // 16: tenure.v1.Call
+	(*v1.Answer)(nil),         // 17: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 18: tenure.v1.Notice
+	(*v1.Description)(nil),    // 19: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
-	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	3,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	4,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	8,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	9,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	10, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	11, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	9,  // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	12, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	11, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	9,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 11: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	7,  // 12: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	9,  // 13: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	13, // 14: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	14, // 15: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	15, // 16: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	16, // 17: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
+	4,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	5,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	2,  // 3: tenure.wire.Envelope.last_seen:type_name -> tenure.wire.LastSeen
+	9,  // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	10, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	11, // 6: tenure.wire.Gossip.build:type_name -> tenure.v1.Build
+	12, // 7: tenure.wire.Gossip.space:type_name -> tenure.v1.Space
+	13, // 8: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	14, // 9: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	10, // 10: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	15, // 11: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	14, // 12: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	10, // 13: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 14: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	8,  // 15: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	10, // 16: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	16, // 17: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	17, // 18: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	18, // 19: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	11, // 20: tenure.wire.Greeting.build:type_name -> tenure.v1.Build
+	11, // 21: tenure.wire.Welcome.build:type_name -> tenure.v1.Build
+	19, // 22: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -991,7 +1160,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,10 +11,6 @@ import (
 	"tenure/internal/core/codec"
 )
 
-// Version is the version of every format here, and of the files and frames around them. A data
-// directory, a backup and a peer's greeting each carry it, and one that differs is refused.
-const Version = 5
-
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.
 type Lane uint8

@@ -18,15 +18,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/overview"
 	"tenure/internal/core/replica"
+	"tenure/internal/server/callers"
 )
 
 // A Reading is what a server can say of itself at any moment.
 type Reading struct {
 	*replica.Status
 	Sessions int
-	// When its certificate expires; zero for plain text.
-	Expires time.Time
+	Callers  callers.Totals
+	// When its certificate expires, and the first of its authorities; zero for plain text.
+	Expires, AuthorityExpires time.Time
 }
 
 // Metrics are those of one server. They are safe for concurrent use.
@@ -62,7 +65,7 @@ func New(read func() Reading) *Metrics {
 // Replied counts the answers among the replies.
 func (m *Metrics) Replied(replies []replica.Reply) {
 	for i := range replies {
-		if r := &replies[i]; r.Answer != nil {
+		if r := &replies[i]; r.Answer != nil && !r.Kind.Is(pb.LongPoll) {
 			m.waits[r.Kind.Class].Observe(r.Waited.Seconds())
 			if r.UsedPercent > 0 {
 				m.used.Observe(float64(r.UsedPercent) / 100)
@@ -135,8 +138,12 @@ func (c collector) Collect(to chan<- prometheus.Metric) {
 	}
 	s.server(reading)
 	s.load(reading.Load)
+	s.callers(reading.Callers)
 	if reading.Cluster != nil {
 		s.cluster(reading.Cluster)
+		s.histogram("failover_seconds", "Time from the last renewal of a lease that was lost to the next grant of its shard, in this term.",
+			overview.Bounds[:], reading.Failovers.Buckets[:], reading.Failovers.Sum.Seconds())
+		s.rebalancing(reading.Cluster.Rebalancing)
 	}
 }
 
@@ -149,12 +156,43 @@ func (s scrape) server(r Reading) {
 	s.flag("has_leader", "Whether this server knows of a leader.", d.Leader != "")
 	s.flag("disk_stalled", "Whether a read or a write has been waiting for this server's disk for too long.", r.Stalled)
 	s.gauge("configuration", "The number of the newest configuration that this server has heard of.", float64(d.Configuration.GetNumber()))
+	s.gauge("cluster_version", "The cluster's version, as this server knows it.", float64(d.Configuration.GetVersion()))
+	s.gauge("build_newest_version", "The newest version that this server's build knows.", float64(d.Build.GetNewest()))
+	if space := d.Space; space.GetDiskBytes() > 0 {
+		s.gauge("disk_size_bytes", "The size of the file system that has the data directory.", float64(space.DiskBytes))
+		s.gauge("disk_free_bytes", "How much of that is free.", float64(space.FreeBytes))
+		s.gauge("disk_reserve_bytes", "How much of that this server wants left free, for leases and deletes.", float64(space.ReserveBytes))
+	}
 	s.gauge("sessions", "Open sessions, and unary calls that are waiting for an answer.", float64(r.Sessions))
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {
-		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires.", float64(r.Expires.Unix()))
+		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires, or an authority if that is sooner.", float64(min(r.Expires.Unix(), r.AuthorityExpires.Unix())))
+		s.gauge("authority_expiry_timestamp_seconds", "When the first of this server's authorities expires.", float64(r.AuthorityExpires.Unix()))
 	}
+}
+
+func (s scrape) rebalancing(r *pb.Rebalancing) {
+	const rate, moves = "The most moves that rebalancing may begin in a second. Zero is off.", "Rebalancing's moves in this term, by how they ended."
+	s.gauge("rebalance_rate_limit", rate, float64(r.GetAutomaticRate()), "mode", "automatic")
+	s.gauge("rebalance_rate_limit", rate, float64(r.GetOnceRate()), "mode", "once")
+	s.flag("rebalance_paused", "Whether a storm, or the leader's load, would keep rebalancing still.", r.GetPaused())
+	s.gauge("rebalance_remaining_moves", "Moves that are planned or under way.", float64(r.GetRemaining()))
+	s.counter("rebalance_moves_total", moves, r.GetMoved(), "outcome", "moved")
+	s.counter("rebalance_moves_total", moves, r.GetAbandoned(), "outcome", "abandoned")
+	s.counter("rebalance_moves_total", moves, r.GetDiverted(), "outcome", "diverted")
+	if b := r.GetBalance(); b != nil {
+		s.gauge("uneven_nodes", "Nodes that were a tenth or more from their fair share when rebalancing last looked.", float64(b.Uneven))
+		s.gauge("outranked_shards", "Shards that had a candidate of higher priority than their holder when rebalancing last looked.", float64(b.Outranked))
+	}
+}
+
+func (s scrape) callers(t callers.Totals) {
+	s.gauge("callers", "Certificates, and addresses without one, that have a connection.", float64(t.Callers))
+	s.gauge("caller_connections", "Callers' connections, on all ports.", float64(t.Connections))
+	s.gauge("caller_held_bytes", "Memory held for callers: their connections, unfinished messages and unsent answers.", float64(t.HeldBytes))
+	s.counter("caller_pauses_total", "Times that a connection had to wait because its caller was over its share of time.", t.Pauses)
+	s.counter("caller_evictions_total", "Connections closed to make room, of the callers that had most.", t.Evictions)
 }
 
 func (s scrape) load(l replica.Load) {
@@ -169,6 +207,11 @@ func (s scrape) load(l replica.Load) {
 
 func (s scrape) cluster(c *pb.StatusResponse) {
 	s.gauge("failures_tolerated", "How many more voters may fail, whichever they are.", float64(c.Tolerates))
+	if q := c.Quota; q != nil {
+		s.gauge("quota_bytes", "The least quota of any voter.", float64(q.Bytes))
+		s.gauge("quota_used_bytes", "The size of the state when it was last counted.", float64(q.Used.GetBytes()))
+		s.flag("quota_exceeded", "Whether puts are refused, for the quota or for the disks' reserves.", q.Exceeded())
+	}
 	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
 	s.gauge("leases", "Leases held.", float64(c.Leases))
 	s.gauge("unled_shards", "Shards that have a candidate and no holder, or a holder that is revoked or late.", float64(c.Unled))

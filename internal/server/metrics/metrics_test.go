@@ -17,13 +17,15 @@ import (
 
 // repairing is a leader that is replacing s2 with a new s2.
 func repairing() Reading {
-	return Reading{Expires: time.Unix(1e9, 0), Status: &replica.Status{
-		Description: &pb.Description{Stage: pb.Description_MEMBER, Leader: "s1"},
+	return Reading{Expires: time.Unix(2e9, 0), AuthorityExpires: time.Unix(1e9, 0), Status: &replica.Status{
+		Description: &pb.Description{Stage: pb.Description_MEMBER, Leader: "s1", Space: &pb.Space{DiskBytes: 800, FreeBytes: 300}},
 		Cluster: &pb.StatusResponse{
-			Granting: &pb.Granting{Filled: 9, Saturated: durationpb.New(3 * time.Second)},
-			Change:   &pb.Change{Phase: pb.Change_JOINT},
-			Servers:  []*pb.Server{{Id: 2, Name: "s2", Role: pb.Voter}, {Id: 3, Name: "s2", Role: pb.Voter}},
-			Progress: []*pb.Progress{{Id: 2, Name: "s2"}, {Id: 3, Name: "s2", Live: true, Download: &pb.Download{Bytes: 7}}},
+			Rebalancing: &pb.Rebalancing{Diverted: 4, Balance: &pb.Balance{Uneven: 5}},
+			Granting:    &pb.Granting{Filled: 9, Saturated: durationpb.New(3 * time.Second)},
+			Quota:       &pb.Quota{Bytes: 100, Used: &pb.Usage{Bytes: 100}},
+			Change:      &pb.Change{Phase: pb.Change_JOINT},
+			Servers:     []*pb.Server{{Id: 2, Name: "s2", Role: pb.Voter}, {Id: 3, Name: "s2", Role: pb.Voter}},
+			Progress:    []*pb.Progress{{Id: 2, Name: "s2"}, {Id: 3, Name: "s2", Live: true, Download: &pb.Download{Bytes: 7}}},
 		},
 	}}
 }
@@ -57,6 +59,10 @@ func TestScrape(t *testing.T) {
 		`lease_used_ratio_count 2`,
 		`refusals_total{reason="NO_QUORUM"} 1`,
 		`vacancies_filled_total 9`,
+		`rebalance_moves_total{outcome="diverted"} 4`,
+		`uneven_nodes 5`,
+		`quota_exceeded 1`,
+		`disk_free_bytes 300`,
 		`granting_saturated_seconds 3`,
 		`change_phase{phase="joint"} 1`,
 		`server_live{id="0000000000000002",role="voter",server="s2"} 0`,

@@ -33,6 +33,17 @@ func (s scrape) summary(name, help string, count uint64, sum float64, labels ...
 	s <- prometheus.MustNewConstSummary(describe(name, help, labels), count, sum, nil)
 }
 
+// histogram takes a count for each bound, and one more for what is beyond the last.
+func (s scrape) histogram(name, help string, bounds []float64, counts []uint64, sum float64) {
+	within := map[float64]uint64{}
+	var total uint64
+	for i, bound := range bounds {
+		total += counts[i]
+		within[bound] = total
+	}
+	s <- prometheus.MustNewConstHistogram(describe(name, help, nil), total+counts[len(bounds)], sum, within)
+}
+
 func describe(name, help string, labels []string) *prometheus.Desc {
 	named := prometheus.Labels{}
 	for i := 0; i < len(labels); i += 2 {

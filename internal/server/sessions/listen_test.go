@@ -18,7 +18,7 @@ func accepted(t *testing.T, l net.Listener) *socket {
 
 func TestHandshakesTakeTurnsButNotWhileTheyWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3)) // One turn.
-	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), 10)
+	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), newLedger())
 	defer l.Close()
 	first, second := accepted(t, l), accepted(t, l)
 	must(first.Read(make([]byte, 1)))

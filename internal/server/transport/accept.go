@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,7 +10,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"tenure/internal/certs"
@@ -17,17 +17,12 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
 	"tenure/internal/punctual"
+	"tenure/internal/server/callers"
 )
 
-const (
-	// maxLobby bounds the connections that have yet to greet us. Thirteen other servers with four
-	// lanes and three dials each need 156. One more pushes out the oldest, so that connections which
-	// say nothing cannot keep a server out.
-	maxLobby = 256
-	// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
-	// job, so this only has to free it in the end.
-	abandonAfter = 5 * maxSilence
-)
+// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
+// job, so this only has to free it in the end.
+const abandonAfter = 5 * maxSilence
 
 func (l *Links) accept() {
 	for {
@@ -39,29 +34,14 @@ func (l *Links) accept() {
 			l.warn("cannot accept on the Raft port", "error", err)
 			time.Sleep(redialAfter)
 		default:
-			l.enterLobby(socket)
-			l.running.Go(func() { l.serve(socket) })
+			stranger := l.opts.Callers.Enter(socket)
+			l.running.Go(func() { l.serve(stranger) })
 		}
 	}
 }
 
-func (l *Links) enterLobby(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.lobby) == maxLobby {
-		l.lobby[0].Close()
-		l.lobby = l.lobby[1:]
-	}
-	l.lobby = append(l.lobby, socket)
-}
-
-func (l *Links) leaveLobby(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lobby = slices.DeleteFunc(l.lobby, func(c net.Conn) bool { return c == socket })
-}
-
-func (l *Links) serve(socket net.Conn) {
+// serve treats a connection as any other caller's until it has greeted us, so that those which say nothing cannot keep a server out.
+func (l *Links) serve(socket *callers.Conn) {
 	ctx, hangUp := context.WithCancel(l.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -69,7 +49,9 @@ func (l *Links) serve(socket net.Conn) {
 	socket.SetDeadline(time.Now().Add(greetingTimeout))
 	conn, g, err := l.welcome(socket)
 	socket.SetDeadline(time.Time{})
-	l.leaveLobby(socket)
+	if err == nil {
+		socket.Trust()
+	}
 	switch {
 	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
 	case err != nil:
@@ -97,15 +79,13 @@ func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
 	if err := readOpening(conn, greetingFrame, g); err != nil {
 		return nil, nil, err
 	}
-	w := &wire.Welcome{Version: wire.Version}
+	w := &wire.Welcome{Version: wire.Version, Build: wire.Build()}
 	own := l.opts.Describe()
-	var refused error
-	switch {
-	case g.Version != wire.Version:
-		refused = fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", g.Version, wire.Version)
-	case !identityOf(own).answersTo(g):
+	refused := shareVersion(g.Build)
+	if refused == nil && !identityOf(own).answersTo(g) {
 		w.Stranger = own
 		refused = fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
+		refused = cmp.Or(wire.Outgrown(w.Build, "the cluster that looks for a server here", g.ClusterVersion), refused)
 	}
 	return conn, g, errors.Join(refused, writeOne(conn, welcomeFrame, w))
 }

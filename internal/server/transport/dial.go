@@ -72,6 +72,8 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 		c.Conn = tls.Client(socket, l.opts.Certs.ClientConfig())
 	}
 	g.Version = wire.Version
+	g.Build = wire.Build()
+	g.ClusterVersion = l.opts.Describe().Configuration.GetVersion()
 	g.ClusterId = c.as.cluster
 	g.From = c.as.id
 
@@ -97,10 +99,17 @@ func greet(c net.Conn, g *wire.Greeting) error {
 	switch {
 	case err != nil:
 		return err
-	case w.Version != wire.Version:
-		return fmt.Errorf("it speaks version %d of the protocol, and this server speaks %d", w.Version, wire.Version)
 	case w.Stranger != nil:
 		return strangerError{w.Stranger}
+	}
+	return shareVersion(w.Build)
+}
+
+// shareVersion refuses a build that could be in no cluster with this one. Whether it can be in ours is for the replicas to
+// tell, and one that cannot must be let in to hear so.
+func shareVersion(theirs *pb.Build) error {
+	if own := wire.Build(); !own.Meets(theirs) {
+		return fmt.Errorf("it knows %s, and this server %s: upgrade one version at a time", theirs.Versions(), own.Versions())
 	}
 	return nil
 }

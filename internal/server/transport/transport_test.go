@@ -18,6 +18,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/callers"
 )
 
 // patience is for things that take milliseconds on a machine with nothing else to do.
@@ -34,6 +35,8 @@ type end struct {
 	strangers chan *pb.Description
 }
 
+const maxStrangers = 256
+
 func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end {
 	listener := listen(t)
 	e := &end{
@@ -46,6 +49,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 	e.become(id, cluster)
 	e.Links = Start(Options{
 		Listener: listener,
+		Callers:  callers.NewLedger(callers.Limits{Cores: 1, Connections: maxStrangers, Bytes: 1 << 30}),
 		Certs:    store,
 		Log:      slog.New(slog.DiscardHandler),
 		Describe: e.own.Load,
@@ -288,7 +292,7 @@ func TestASlowLinkConnectsAndStaysUp(t *testing.T) {
 	never(t, b.closed, time.Millisecond, "a dial that was overtaken was taken for a death")
 }
 
-func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
+func TestOnlyServersThatShareAVersionAreWelcomed(t *testing.T) {
 	t.Parallel()
 	issue := issuer(t)
 	b := startEnd(t, 2, "c", issue(certs.Server))
@@ -296,20 +300,22 @@ func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
 	outsider.VerifyConnection = nil
 	for name, c := range map[string]struct {
 		config  *tls.Config
-		version uint32
+		build   *pb.Build
 		welcome bool
 	}{
-		"a server":            {issue(certs.Server).ClientConfig(), wire.Version, true},
-		"a later version":     {issue(certs.Server).ClientConfig(), wire.Version + 1, false},
-		"an operator":         {issue(certs.Operator).ClientConfig(), wire.Version, false},
-		"another authority's": {outsider, wire.Version, false},
-		"no certificate":      {&tls.Config{InsecureSkipVerify: true}, wire.Version, false},
+		"a server":             {issue(certs.Server).ClientConfig(), wire.Build(), true},
+		"the next build":       {issue(certs.Server).ClientConfig(), &pb.Build{Oldest: wire.Version, Newest: wire.Version + 1}, true},
+		"the one after":        {issue(certs.Server).ClientConfig(), &pb.Build{Oldest: wire.Version + 1, Newest: wire.Version + 2}, false},
+		"one before version 6": {issue(certs.Server).ClientConfig(), nil, false},
+		"an operator":          {issue(certs.Operator).ClientConfig(), wire.Build(), false},
+		"another authority's":  {outsider, wire.Build(), false},
+		"no certificate":       {&tls.Config{InsecureSkipVerify: true}, wire.Build(), false},
 	} {
 		conn, err := tls.Dial("tcp", b.address, c.config)
 		if err != nil {
 			t.Fatal(err)
 		}
-		greet(conn, &wire.Greeting{Version: c.version, ClusterId: "c", From: 1, To: 2})
+		greet(conn, &wire.Greeting{Build: c.build, ClusterId: "c", From: 1, To: 2})
 		_, _, err = (&decoder{from: conn, limit: 1}).next()
 		if pulsed := err == nil; pulsed != c.welcome {
 			t.Errorf("%s: the first pulse: %v", name, err)
@@ -321,7 +327,7 @@ func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
 func TestSilentConnectionsCannotKeepAServerOut(t *testing.T) {
 	t.Parallel()
 	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
-	silent := make([]net.Conn, maxLobby+1)
+	silent := make([]net.Conn, maxStrangers+1)
 	for i := range silent {
 		var err error
 		if silent[i], err = net.Dial("tcp", b.address); err != nil {

@@ -1,10 +1,10 @@
 // Package backup gets a cluster's metadata out of a disaster: into a file, from a running cluster or
 // from the disk of a survivor, and out of that file into the seed of a new cluster.
 //
-// A backup holds the metadata and the revision. It leaves out the servers, the nodes and the leases,
+// A backup holds the metadata, the keyspace, the revision and the bans. It leaves out the servers, the nodes and the shards' leases,
 // all of which a new cluster must learn afresh.
 //
-//	"tenure backup 1\n"
+//	"tenure backup 6\n"   the version of the cluster that it was taken from
 //	frame      a wire.BackupHeader
 //	frames     records, in the order of their keys:  uvarint length, key, uvarint length, value
 //	frame      empty
@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"tenure/internal/core/state"
@@ -36,22 +35,21 @@ const (
 	frameTarget = 256 << 10
 )
 
-var firstLine = fmt.Sprintf("%s%d\n", magic, wire.Version)
-
 // ErrDamaged means that a file is not a whole backup, as it was written.
 var ErrDamaged = errors.New("the backup is truncated or altered")
 
 // A Summary describes a backup that has been read or written to its end.
 type Summary struct {
 	ClusterID string    `json:"cluster_id"`
+	Version   uint32    `json:"version"`
 	Revision  uint64    `json:"revision,string"`
 	TakenAt   time.Time `json:"taken_at"`
 	Keys      int       `json:"keys"`
 	Digest    string    `json:"digest"`
 }
 
-func summarize(h *wire.BackupHeader) Summary {
-	return Summary{ClusterID: h.ClusterId, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC()}
+func summarize(version uint32, h *wire.BackupHeader) Summary {
+	return Summary{ClusterID: h.ClusterId, Version: version, Revision: h.Revision, TakenAt: time.Unix(h.TakenAtUnix, 0).UTC()}
 }
 
 // Write writes a backup of a state, which must not change meanwhile. No write to w is much over 256 KB
@@ -63,13 +61,17 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	}
 	// Or a restored cluster whose clock has been refused could write a backup that such a clock would pass.
 	takenAt := max(now.Unix(), head.BackupTakenAtUnix)
-	header := &wire.BackupHeader{Revision: head.Revision, TakenAtUnix: takenAt}
-	if header.ClusterId, err = state.ClusterID(from); err != nil {
+	config, err := state.Config(from)
+	if err != nil {
 		return Summary{}, err
 	}
-	summary, digest := summarize(header), sha256.New()
+	header := &wire.BackupHeader{ClusterId: config.ClusterId, Revision: head.Revision, TakenAtUnix: takenAt}
+	if header.Bans, err = state.Bans(from); err != nil {
+		return Summary{}, err
+	}
+	summary, digest := summarize(config.Version, header), sha256.New()
 	hashed := io.MultiWriter(digest, w)
-	if _, err := io.WriteString(hashed, firstLine); err != nil {
+	if _, err := fmt.Fprintf(hashed, "%s%d\n", magic, config.Version); err != nil {
 		return Summary{}, err
 	}
 	if err := frame.WriteMessage(hashed, header); err != nil {
@@ -87,13 +89,13 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 	var records []byte
 	var failed error
-	err = state.ScanMetadata(from, func(key, value []byte) bool {
+	err = state.ScanOutliving(from, func(key, value []byte) bool {
 		if len(records) >= frameTarget {
 			failed = frame.Write(w, records)
 			records = records[:0]
 		}
 		records = appendField(appendField(records, key), value)
-		keys++
+		keys += countOf(key)
 		return failed == nil
 	})
 	if err = errors.Join(err, failed); err == nil && len(records) > 0 {
@@ -103,6 +105,14 @@ func writeRecords(w io.Writer, from state.Reader) (keys int, err error) {
 		return 0, err
 	}
 	return keys, frame.Write(w, nil)
+}
+
+// countOf leaves the keyspace's own records out of the number of keys.
+func countOf(key []byte) int {
+	if state.IsCallers(key) {
+		return 1
+	}
+	return 0
 }
 
 func appendField(b, field []byte) []byte {
@@ -122,7 +132,7 @@ func eachRecord(records []byte, visit func(key, value []byte)) error {
 	for len(records) > 0 {
 		key, rest, _ := cutField(records)
 		value, rest, ok := cutField(rest)
-		if !ok || !state.IsMetadata(key) {
+		if !ok || !state.Outlives(key) {
 			return fmt.Errorf("%w: it has a record that is not metadata", ErrDamaged)
 		}
 		visit(key, value)
@@ -133,24 +143,26 @@ func eachRecord(records []byte, visit func(key, value []byte)) error {
 
 // Verify reads a backup to its end.
 func Verify(r io.Reader) (Summary, error) {
-	return read(r, func([]byte) error { return nil })
+	return read(r, new(wire.BackupHeader), func([]byte) error { return nil })
 }
 
-// read passes each frame of records to use. Only its success shows that they were the whole backup.
-func read(file io.Reader, use func(records []byte) error) (Summary, error) {
+// read fills in the header, and passes each frame of records to use. Only its success shows that they were the whole backup.
+func read(file io.Reader, header *wire.BackupHeader, use func(records []byte) error) (Summary, error) {
 	r, digest := bufio.NewReader(file), sha256.New()
 	line, _ := r.ReadSlice('\n')
-	if version, ok := strings.CutPrefix(string(line), magic); !ok {
+	var version uint32
+	if _, err := fmt.Sscanf(string(line), magic+"%d\n", &version); err != nil {
 		return Summary{}, errors.New("the file is not a Tenure backup")
-	} else if string(line) != firstLine {
-		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only format %d", strings.TrimSpace(version), wire.Version)
+	}
+	if err := wire.Readable("the backup", version); err != nil {
+		return Summary{}, err
 	}
 	digest.Write(line)
-	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)
+	hashed := io.TeeReader(r, digest)
 	if err := frame.ReadMessage(hashed, header); err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	summary := summarize(header)
+	summary := summarize(version, header)
 	var err error
 	if summary.Keys, err = readRecords(hashed, use); err != nil {
 		return Summary{}, err
@@ -172,7 +184,7 @@ func readRecords(r io.Reader, use func(records []byte) error) (keys int, err err
 		} else if len(records) == 0 {
 			return keys, nil
 		}
-		if err := eachRecord(records, func(_, _ []byte) { keys++ }); err != nil {
+		if err := eachRecord(records, func(key, _ []byte) { keys += countOf(key) }); err != nil {
 			return 0, err
 		}
 		if err := use(records); err != nil {

@@ -28,7 +28,9 @@ var takenAt = time.Unix(1e9, 0)
 func found(t testing.TB, d disk.Disk, path, cluster string) *datadir.Dir {
 	dir, err := datadir.Open(d, path)
 	must(t, err)
-	must(t, dir.Found(func(w state.Writer) error { return state.Found(w, &pb.Configuration{ClusterId: cluster, Number: 1}) }))
+	must(t, dir.Found(func(w state.Writer) error {
+		return state.Found(w, &pb.Configuration{ClusterId: cluster, Number: 1, Version: wire.Version})
+	}))
 	return dir
 }
 
@@ -194,7 +196,7 @@ func FuzzVerify(f *testing.F) {
 			t.Errorf("%x passed for a backup", data)
 		}
 		_ = eachRecord(data, func(key, _ []byte) {
-			if !state.IsMetadata(key) {
+			if !state.Outlives(key) {
 				t.Errorf("a backup could set %q", key)
 			}
 		})

@@ -6,6 +6,7 @@ import (
 
 	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/store"
@@ -25,15 +26,16 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return Summary{}, err
 	}
-	err = datadir.Seed(d, dir, func(s *store.Store) (digest string, err error) {
-		summary, err = read(file, func(records []byte) error {
+	err = datadir.Seed(d, dir, summary.Version, func(s *store.Store) (digest string, err error) {
+		header := new(wire.BackupHeader)
+		summary, err = read(file, header, func(records []byte) error {
 			return s.Update(func(w state.Writer) error { return eachRecord(records, w.Set) })
 		})
 		if err != nil {
 			return "", err
 		}
 		return summary.Digest, s.Update(func(w state.Writer) error {
-			state.Seed(w, summary.Revision, summary.TakenAt.Unix())
+			state.Seed(w, header)
 			return nil
 		})
 	})

@@ -1,6 +1,7 @@
 // Package datadir owns a server's directory, and decides whether what is in it may be trusted.
 //
-//	tenure-format-N    empty; its name is the format's version, and its lock is the directory's
+//	tenure-format-N    empty; the highest is the version of the data, and the lowest is the directory's lock
+//	ballast            holds room for the next start, which deletes it
 //	data/              everything that belongs to one server id
 //	  identity         the id, and a seal that a copy of the file does not match
 //	  log/  state/     state/ is absent until the server founds or joins a cluster
@@ -23,7 +24,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,6 +39,7 @@ import (
 
 const (
 	formatPrefix    = "tenure-format-"
+	ballastFile     = "ballast"
 	dataDir         = "data"
 	asideDir        = "aside"
 	seedDir         = "seed"
@@ -63,6 +64,7 @@ type Dir struct {
 	lock io.Closer
 
 	mu       sync.Mutex // Held by whatever changes the directory.
+	version  uint32
 	identity atomic.Pointer[wire.Identity]
 	log      atomic.Pointer[raftlog.Log]
 	store    atomic.Pointer[store.Store]
@@ -95,7 +97,7 @@ func Open(d disk.Disk, path string) (*Dir, error) {
 	return dir, nil
 }
 
-// claim checks that the directory is ours and of this version, and locks it.
+// claim checks that the directory is ours and of a version that this build knows, and locks it.
 func claim(d disk.Disk, path string) (*Dir, error) {
 	if err := d.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
@@ -104,12 +106,11 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the data directory: %w", err)
 	}
-	format := fmt.Sprint(formatPrefix, wire.Version)
-	for _, name := range names {
-		if version, ok := strings.CutPrefix(name, formatPrefix); ok && name != format {
-			return nil, fmt.Errorf("%s is in format %s, and this program knows only format %d: run the version of Tenure that wrote it", path, version, wire.Version)
-		}
+	first, version := versionsIn(names)
+	if err := wire.Readable(path, version); err != nil {
+		return nil, err
 	}
+	format := fmt.Sprint(formatPrefix, first)
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
 	if len(names) > 0 && !slices.Contains(names, format) {
 		return nil, fmt.Errorf("%s is not empty and is not a Tenure data directory: name one that is, or an empty one", path)
@@ -123,7 +124,7 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 	if err := d.SyncDir(path); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	dir := &Dir{disk: d, root: path, lock: lock, damaged: make(chan struct{}, 1)}
+	dir := &Dir{disk: d, root: path, lock: lock, version: version, damaged: make(chan struct{}, 1)}
 	dir.identity.Store(new(wire.Identity))
 	dir.asides.Store(new([]aside))
 	return dir, nil
@@ -144,7 +145,7 @@ func (d *Dir) watched() disk.Disk {
 }
 
 func (d *Dir) start() error {
-	if err := d.emptyScratch(); err != nil {
+	if err := errors.Join(d.dropBallast(), d.emptyScratch()); err != nil {
 		return err
 	}
 	if err := d.findSeed(); err != nil {

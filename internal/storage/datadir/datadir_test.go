@@ -127,7 +127,7 @@ func expect(t *testing.T, dir *Dir, want summary) {
 func TestADirectoryThatIsNotOursToUseIsRefused(t *testing.T) {
 	for file, want := range map[string]string{
 		"notes.txt":       "not a Tenure data directory",
-		"tenure-format-1": "is in format 1",
+		"tenure-format-1": "is at version 1",
 		"lost+found":      "",
 	} {
 		path := t.TempDir()
@@ -186,8 +186,8 @@ func TestInstallRefusesASnapshotThatIsOlderThanTheLogOrDamaged(t *testing.T) {
 func TestFoundBuildsOnTheSeedAndThenDropsIt(t *testing.T) {
 	d := disktest.On(vfs.NewMem())
 	fill := func(s *store.Store) (string, error) { return "abc", s.Update(writeState(1, 6, 1)) }
-	must(t, Seed(d, "dir", fill))
-	if err := Seed(d, "dir", fill); err == nil {
+	must(t, Seed(d, "dir", wire.Version, fill))
+	if err := Seed(d, "dir", wire.Version, fill); err == nil {
 		t.Error("a directory was seeded twice")
 	}
 	dir := open(t, d, "dir")

@@ -80,6 +80,9 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 }
 
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
+	if err := d.markVersion(identity.Configuration.GetVersion()); err != nil {
+		return err
+	}
 	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites()}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)

@@ -38,9 +38,9 @@ func (d *Dir) dropSeed() error {
 	return d.remove(d.path(seedDir))
 }
 
-// Seed makes an empty directory into that of a spare which holds a restored backup. The function
+// Seed makes an empty directory into that of a spare which holds a restored backup, of the given version. The function
 // fills a store, and returns the backup's digest. If it fails, or the machine does, there is no seed.
-func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err error)) error {
+func Seed(d disk.Disk, path string, version uint32, fill func(*store.Store) (digest string, err error)) error {
 	dir, err := claim(d, path)
 	if err != nil {
 		return err
@@ -58,6 +58,9 @@ func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err 
 		}
 	}
 	if err := dir.emptyScratch(); err != nil {
+		return err
+	}
+	if err := dir.markVersion(version); err != nil {
 		return err
 	}
 	staged := dir.scratch()

@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +17,8 @@ import (
 // OpenPebble opens a database with the given tuning, and with the format and the handling of
 // failures that all of ours share.
 func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
-	o.FS = pebbleFS{d.FS, d}
+	o.FS = pebbleFS{d.stopWhenFull(), d}
+	o.MemTableSize = uint64(cmp.Or(d.Budget.MemTable, MemTableSize))
 	o.Logger = pebbleLogger{d}
 	o.FormatMajorVersion = pebble.FormatValueSeparation
 	o.BytesPerSync = WritebackBytes
@@ -37,6 +40,15 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
+}
+
+// stopWhenFull ends the process before Pebble hears that the disk is full. If that comes as it finishes a file of values it
+// panics, and an operator is told of a nil pointer.
+func (d Disk) stopWhenFull() vfs.FS {
+	if d.Fatal != nil {
+		return d.FS
+	}
+	return vfs.OnDiskFull(d.FS, func() { d.fatal(syscall.ENOSPC) })
 }
 
 // countValues notices that a file of values is missing. Pebble checks only for its tables, and panics
@@ -82,7 +94,7 @@ func (d Disk) fatal(err error) {
 	if d.Fatal != nil {
 		d.Fatal(err)
 	}
-	d.Log.Error("stopping: the disk failed", "err", err)
+	d.Log.Error("stopping: the disk failed", "err", Explain(err))
 	os.Exit(1)
 }
 

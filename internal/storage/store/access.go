@@ -63,6 +63,7 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 				break // Close returns the error.
 			}
 		}
+		r.store.noteLitter(from, to, it)
 		return disk.Judge(it.Close())
 	})
 }
@@ -128,47 +129,4 @@ func (v *View) release() error {
 		return nil
 	}
 	return v.snapshot.Close()
-}
-
-// A writer is the state.Writer of one update.
-type writer struct {
-	store   *Store
-	changes []change
-	// The last value of each key among the first so many changes. Most updates are never read, and are spared it.
-	latest  map[string][]byte
-	indexed int
-}
-
-func (w *writer) Set(key, value []byte) {
-	w.changes = append(w.changes, change{string(key), append([]byte{}, value...)})
-}
-
-func (w *writer) Delete(key []byte) { w.changes = append(w.changes, change{key: string(key)}) }
-
-func (w *writer) Get(key []byte) ([]byte, bool, error) {
-	if w.latest == nil {
-		w.latest = map[string][]byte{}
-	}
-	for _, c := range w.changes[w.indexed:] {
-		w.latest[c.key] = c.value
-	}
-	w.indexed = len(w.changes)
-	if value, changed := w.latest[string(key)]; changed {
-		return bytes.Clone(value), value != nil, nil
-	}
-	return w.store.Get(key)
-}
-
-func (w *writer) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if err := w.store.buffer.drain(); err != nil {
-		return err
-	}
-	batch := w.store.db.NewIndexedBatch()
-	defer batch.Close()
-	for _, c := range w.changes {
-		if err := c.addTo(batch); err != nil {
-			return err
-		}
-	}
-	return reader{w.store, batch}.Scan(from, to, visit)
 }

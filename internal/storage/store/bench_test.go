@@ -96,3 +96,36 @@ func eachMillisecond(f func()) {
 		f()
 	}
 }
+
+// BenchmarkRetire deletes Harrowgate's shards' worth of keys, in updates of as many ranges as one call may name.
+func BenchmarkRetire(b *testing.B) {
+	const shards, keysEach, together = 120_064, 65, 256
+	s, err := Create(disktest.On(vfs.Default), b.TempDir()+"/state")
+	disktest.Must(b, err)
+	defer s.Close()
+	each := func(do func(w state.Writer, shard int) error) {
+		for first := 0; first < shards; first += together {
+			disktest.Must(b, s.Update(func(w state.Writer) (err error) {
+				for i := 0; i < together && err == nil; i++ {
+					err = do(w, first+i)
+				}
+				return err
+			}))
+		}
+	}
+	for b.Loop() {
+		b.StopTimer()
+		each(func(w state.Writer, shard int) error {
+			for key := range keysEach {
+				w.Set(fmt.Append(nil, "m", shard, "/", key), make([]byte, 256))
+			}
+			return nil
+		})
+		disktest.Must(b, s.Flush())
+		b.StartTimer()
+		each(func(w state.Writer, shard int) error {
+			return w.DeleteRange(fmt.Append(nil, "m", shard, "/"), fmt.Append(nil, "m", shard, "0"))
+		})
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*shards), "µs/shard")
+}

@@ -21,6 +21,7 @@ import (
 
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
 	"tenure/internal/storage/disk"
 )
 
@@ -38,12 +39,16 @@ type Store struct {
 	buffer   *buffer
 	readOnly bool
 
-	lastChanges int // How many the last update made, which is a good guess for the next.
+	lastChanges     int // How many the last update made, which is a good guess for the next.
+	rangeTombstones int // Since it last had a memory table flushed for them.
 
-	synced  atomic.Uint64
-	dirty   atomic.Bool
-	flushed chan struct{}
-	tending sync.WaitGroup
+	synced   atomic.Uint64
+	dirty    atomic.Bool
+	deleted  span
+	littered span
+	sweeps   mailbox.Bell
+	flushed  chan struct{}
+	tending  sync.WaitGroup
 
 	// Whoever uses db shares inUse. Close sets closing, so that long scans give way, and then takes it.
 	inUse   sync.RWMutex
@@ -54,7 +59,7 @@ type Store struct {
 
 // Create makes an empty store in a new directory.
 func Create(d disk.Disk, dir string) (*Store, error) {
-	o := options()
+	o := options(d)
 	o.ErrorIfExists = true
 	return open(d, dir, o)
 }
@@ -69,20 +74,20 @@ func Open(d disk.Disk, dir string) (*Store, error) {
 	if err := s.Close(); err != nil {
 		return nil, err
 	}
-	o := options()
+	o := options(d)
 	o.ErrorIfNotExists = true
 	return open(d, dir, o)
 }
 
 // OpenReadOnly opens a store, and changes nothing in it.
 func OpenReadOnly(d disk.Disk, dir string) (*Store, error) {
-	o := options()
+	o := options(d)
 	o.ReadOnly = true
 	return open(d, dir, o)
 }
 
 func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
-	s := &Store{disk: d, flushed: make(chan struct{}, 1), stop: make(chan struct{})}
+	s := &Store{disk: d, sweeps: mailbox.NewBell(), flushed: make(chan struct{}, 1), stop: make(chan struct{})}
 	o.AddEventListener(pebble.EventListener{FlushEnd: func(pebble.FlushInfo) {
 		select {
 		case s.flushed <- struct{}{}:
@@ -100,6 +105,9 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the state: %w", err), db.Close())
 	}
 	s.tending.Go(s.tend)
+	if !s.readOnly {
+		s.tending.Go(s.sweep)
+	}
 	return s, nil
 }
 
@@ -149,12 +157,13 @@ func (s *Store) Update(write func(state.Writer) error) error {
 	}
 	return s.use(func() error {
 		w := &writer{store: s, changes: make([]change, 0, s.lastChanges)}
+		defer w.close()
 		if err := write(w); err != nil {
 			return err
 		}
 		s.lastChanges = len(w.changes)
 		defer s.dirty.Store(true) // Only afterwards, or a flush could clear it and miss this update.
-		return s.buffer.add(w.changes)
+		return w.commit()
 	})
 }
 
@@ -231,10 +240,12 @@ func (s *Store) tend() {
 		case <-time.After(cmp.Or(s.disk.FlushEvery, flushInterval)):
 			if s.dirty.Swap(false) {
 				err = s.flush()
+			} else {
+				err = s.reclaim()
 			}
 		}
 		if err != nil {
-			s.disk.Log.Warn("cannot tell how much of the state is on disk", "err", err)
+			s.disk.Log.Warn("cannot flush or compact the state, or tell how much of it is on disk", "err", err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
@@ -90,6 +91,76 @@ func TestAnUpdateReadsItsOwnWritesAndIsAllOrNothing(t *testing.T) {
 	}
 }
 
+// The keys may be in Pebble, in the buffer or in the update itself, and be few or many.
+func TestARangeIsDeletedWhereverItsKeysAre(t *testing.T) {
+	for _, each := range []int{0, 1, fewKeys} {
+		s := create(t)
+		fill := func(w state.Writer, where string) error {
+			for i := range each {
+				w.Set(fmt.Append(nil, "b", where, i), []byte("doomed"))
+			}
+			return nil
+		}
+		must(t, s.Update(func(w state.Writer) error { return fill(w, "flushed") }))
+		must(t, s.Flush())
+		must(t, s.Update(func(w state.Writer) error { return fill(w, "buffered") }))
+		must(t, s.Update(func(w state.Writer) error {
+			w.Set([]byte("a"), nil)
+			w.Set([]byte("c"), nil)
+			must(t, fill(w, "own"))
+			must(t, w.DeleteRange([]byte("b"), []byte("c")))
+			if _, found, _ := w.Get([]byte("bflushed0")); found {
+				t.Error("the update read a key that it had deleted")
+			}
+			w.Set([]byte("bown0"), nil)
+			return nil
+		}))
+		var left []string
+		must(t, s.Scan(nil, nil, func(key, _ []byte) bool {
+			left = append(left, string(key))
+			return true
+		}))
+		if !slices.Equal(left, []string{"a", "bown0", "c"}) {
+			t.Errorf("with %d keys in each place, %q are left", each, left)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestAQuietStoreGivesBackTheRoomOfWhatWasDeleted(t *testing.T) {
+	d := disktest.On(vfs.NewMem())
+	d.FlushEvery = 500 * time.Millisecond
+	s, err := Create(d, "state")
+	must(t, err)
+	defer s.Close()
+	update := func(do func(w state.Writer, shard int)) {
+		for first := 0; first < 1000; first += 250 {
+			must(t, s.Update(func(w state.Writer) error {
+				w.Set([]byte("a"), nil) // With these no table can simply be dropped.
+				w.Set([]byte("z"), nil)
+				for i := range 250 {
+					do(w, first+i)
+				}
+				return nil
+			}))
+		}
+		must(t, s.Flush())
+	}
+	update(func(w state.Writer, shard int) {
+		for key := range 2*fewKeys + 1 {
+			w.Set(fmt.Append(nil, "k", shard, "/", key), make([]byte, 2*minSeparatedValue))
+		}
+	})
+	update(func(w state.Writer, shard int) {
+		must(t, w.DeleteRange(fmt.Append(nil, "k", shard, "/"), fmt.Append(nil, "k", shard, "0")))
+	})
+	for deadline := time.Now().Add(30 * time.Second); s.db.Metrics().BlobFiles.LiveSize > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the values still take %d bytes", s.db.Metrics().BlobFiles.LiveSize)
+		}
+	}
+}
+
 func TestAViewStaysStillAndOutlivesTheStoreHarmlessly(t *testing.T) {
 	s := create(t)
 	advance(t, s, 1)
@@ -152,7 +223,7 @@ func TestACheckpointHasEveryUpdateAndNoLaterOne(t *testing.T) {
 func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
 	var synced []uint64
 	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
-		o := options()
+		o := options(disk.Disk{})
 		o.MemTableSize, o.MaxManifestFileSize = 32<<10, 1
 		d.BufferBytes = 8 << 10 // Two updates, so that memory tables fill and flush by themselves too.
 		s, err := open(d, "state", o)
@@ -217,5 +288,32 @@ func TestWhatPebbleHasOnlyInMemoryIsNotSynced(t *testing.T) {
 	must(t, s.findSynced())
 	if got := s.Synced(); got != 1 {
 		t.Errorf("entry 1 was flushed, and entry %d is said to be synced", got)
+	}
+}
+
+func TestAScanOverManyDeletedKeysOfTheKeyspaceHasThemCompactedAway(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	advance(t, s, 1)
+	must(t, s.Update(func(w state.Writer) error {
+		for i := range 2 * litterSteps {
+			w.Delete(fmt.Append(nil, "ek", i))
+		}
+		return nil
+	}))
+	must(t, s.Scan([]byte("ek"), []byte("el"), nil))
+	steps := func() int {
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte("ek"), UpperBound: []byte("el")})
+		must(t, err)
+		defer it.Close()
+		it.First()
+		return it.Stats().ForwardStepCount[pebble.InternalIterCall]
+	}
+	// Pebble would flush by itself after flushInterval.
+	for began := time.Now(); steps() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > flushInterval*9/10 {
+			t.Fatalf("a scan still takes %d steps", steps())
+		}
+		must(t, s.Scan([]byte("ek"), []byte("el"), nil))
 	}
 }

@@ -21,6 +21,7 @@ const (
 	riding    = "--style riding"
 	etcdNode  = "--system etcd --style node"
 	etcdShard = "--system etcd --style shard"
+	etcdAPI   = "--system etcd --style node-on-tenure"
 
 	// With more, and with a watch for each of three replicas, etcd has not got over one fault by the next.
 	etcdsLoad    = "writes_per_s=1000 reads_per_s=100 replicas=1 duration_s=86"
@@ -61,6 +62,14 @@ var rows = []row{
 	{"writes", []string{"borne_writes_per_s", "catchup_max_s", "@swap", "memory_max_mb"}, []entrant{
 		{"tenure", "bench/writes", riding, ""},
 		{"etcd", "bench/writes-etcd", etcdNode, ""},
+	}},
+	{"etcd-api-leader", []string{"@power", "lost_leases", "writes_per_s", "write_p99_ms", "server_cpu_cores", "memory_max_mb"}, []entrant{
+		{"tenure", "bench/etcd-api-leader", etcdAPI, ""},
+		{"etcd", "bench/etcd-api-leader", etcdNode, ""},
+	}},
+	{"etcd-api-writes", []string{"borne_writes_per_s", "lost_leases", "memory_max_mb"}, []entrant{
+		{"tenure", "bench/etcd-api-writes", etcdAPI, ""},
+		{"etcd", "bench/etcd-api-writes", etcdNode, ""},
 	}},
 	{"uneven", []string{"renew_p50_ms", "write_p99_ms", "server_cpu_cores", "@calm", "@surge", "@leader_disk", "@two_disks", "@power"}, []entrant{
 		{"tenure", "bench/uneven", "", ""},

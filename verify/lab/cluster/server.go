@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 
 const (
 	measureEvery = 100 * time.Millisecond
+	gaugeEvery   = 5 * time.Second
 	// A thread that is blocked on a stalled disk cannot stop, and does nothing either.
 	stopPatience = time.Second
 )
@@ -35,6 +37,7 @@ type Server struct {
 	seat    int // Guarded, like seated, by cluster.seating.
 	seated  bool
 
+	next     atomic.Bool // It runs the next build.
 	starting sync.Mutex
 	diskMu   sync.Mutex // Copying takes seconds, and must not hold up a signal.
 	disk     *disk.Disk
@@ -106,6 +109,13 @@ func (s *Server) Sound() bool {
 	return s.running() && s.life.pauses == 0 && s.cuts == 0 && s.stalls == 0
 }
 
+// Install chooses the server's build, from its next start.
+func (s *Server) Install(build string) {
+	if build == workload.BuildFirst || build == workload.BuildNext {
+		s.next.Store(build == workload.BuildNext)
+	}
+}
+
 // Start starts the server, unless it is running, on a disk that is kept, empty or a copy.
 func (s *Server) Start(onDisk string) error {
 	s.starting.Lock()
@@ -159,7 +169,9 @@ func (s *Server) expect() error {
 
 func (s *Server) spawn(newcomer bool) error {
 	rig := s.cluster.rig
-	cmd, err1 := rig.System.Command(s.Server)
+	installed := s.Server
+	installed.Next = s.next.Load()
+	cmd, err1 := rig.System.Command(installed)
 	log, err2 := os.OpenFile(s.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	output, input, err3 := os.Pipe()
 	if err := errors.Join(err1, err2, err3); err != nil {
@@ -187,6 +199,7 @@ func (s *Server) spawn(newcomer bool) error {
 	ctx, ended := context.WithCancel(context.Background())
 	s.life = &life{Process: p, end: ended, over: make(chan struct{})}
 	go s.measure(ctx, p)
+	go s.gauge(ctx, p)
 	go s.mourn(s.life)
 	return s.cluster.watcher.Watch(ctx, s.Name, s.Address.String())
 }
@@ -210,6 +223,22 @@ func (s *Server) measure(ctx context.Context, p *process.Process) {
 		}
 		return true
 	})
+}
+
+// gauge takes the samples that cost the server something, or may have to wait for it.
+func (s *Server) gauge(ctx context.Context, p *process.Process) {
+	for rig := s.cluster.rig; rig.Sleep(ctx, rig.Now()+gaugeEvery); {
+		var inside system.Inside
+		if gauged, can := rig.System.(system.Gauged); can {
+			asking, cancel := context.WithTimeout(ctx, gaugeEvery)
+			inside, _ = gauged.Gauge(s.Server)(asking, false) // It may be paused.
+			cancel()
+		}
+		disk := process.DiskUsage(s.DataDir)
+		if u, err := p.Usage(); err == nil {
+			rig.Note(history.Usage{At: rig.Now(), Process: s.Name, CPU: u.CPU, Memory: u.Memory, Disk: disk, Goroutines: inside.Goroutines})
+		}
+	}
 }
 
 func (s *Server) mourn(l *life) {

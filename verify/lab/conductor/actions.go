@@ -48,6 +48,10 @@ func (c *Conductor) prepare(e *event, due history.Time) (action, error) {
 			return c.undo(ctx, e, due)
 		case workload.Drain:
 			return c.drain(ctx, e)
+		case workload.Rebalance:
+			return c.rebalance(ctx, e)
+		case workload.Upgrade:
+			return c.upgrade(ctx, e)
 		case workload.Elsewhere:
 			return func() bool { return true }, nil
 		}
@@ -102,6 +106,7 @@ func (c *Conductor) kill(ctx context.Context, e *event) (func() bool, error) {
 
 func (c *Conductor) start(ctx context.Context, e *event, disk string) (func() bool, error) {
 	for _, s := range e.target.servers {
+		s.Install(e.Build)
 		if s.Running() && disk != workload.DiskKept {
 			c.rig.Remark("%s: %s is running, and keeps its disk", e.Label(), s.Name)
 		}
@@ -163,7 +168,7 @@ func (c *Conductor) undo(ctx context.Context, e *event, due history.Time) (func(
 	return func() bool { return undone.stages[workload.Done].await(ctx) }, nil
 }
 
-// fault imposes a pause, cut, lose_packets, slow_net, slow_sync, throttle or stall_disk.
+// fault imposes a pause, cut, lose_packets, slow_net, slow_sync, throttle, flood or stall_disk.
 func (c *Conductor) fault(ctx context.Context, e *event) (func() bool, error) {
 	var lift sequel
 	var err error
@@ -180,6 +185,8 @@ func (c *Conductor) fault(ctx context.Context, e *event) (func() bool, error) {
 		err = e.target.each(func(s *cluster.Server) error { lift.then(s.SlowSyncs(e.SyncDelay)); return nil }, nil)
 	case workload.Throttle:
 		err = e.target.each(func(s *cluster.Server) error { lift.then(s.Throttle(e.Run, e.Period)); return nil }, nil)
+	case workload.Flood:
+		err = e.target.each(func(s *cluster.Server) error { return c.flood(ctx, e, s, &lift) }, nil)
 	case workload.StallDisk:
 		err = e.target.each(func(s *cluster.Server) error {
 			free, err := s.Stall()

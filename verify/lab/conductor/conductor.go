@@ -39,6 +39,8 @@ type Config struct {
 	Cluster *cluster.Cluster
 	// Firewall is nil if there is none. A cut is then only recorded, and is someone else's to make.
 	Firewall *network.Firewall
+	// FloodCores are where floods run, if not anywhere.
+	FloodCores []int
 	// Publish updates the outside source from which nodes learn the voters.
 	Publish func(voters []system.Server) error
 }

@@ -110,6 +110,7 @@ func (c *Conductor) reconfigure(ctx context.Context, e *event) (func() bool, err
 	err := added.each(func(s *cluster.Server) error {
 		exited, _ := s.Kill(workload.Crash) // It may be left over from an earlier change.
 		exited()
+		s.Install(e.Build)
 		return s.Start(workload.DiskEmpty)
 	}, nil)
 

@@ -154,6 +154,24 @@ func (c *contact) Drain(ctx context.Context, node int32) (left int, err error) {
 	return int(answer.GetLeases() - answer.GetStranded()), err
 }
 
+func (c *contact) Rebalance(ctx context.Context, movesPerS int) error {
+	_, err := pb.NewLeaseServiceClient(c.conn).Rebalance(ctx, &pb.RebalanceRequest{Mode: pb.RebalanceRequest_ONCE, Rate: uint32(movesPerS)})
+	return err
+}
+
+func (c *contact) Rebalanced(ctx context.Context) (bool, error) {
+	status, err := c.cluster.Status(ctx, &pb.StatusRequest{})
+	return status.GetRebalancing().GetOnceRate() == 0, err
+}
+
+func (c *contact) Upgrade(ctx context.Context) error {
+	history, err := c.cluster.History(ctx, &pb.HistoryRequest{})
+	if err == nil {
+		_, err = c.cluster.Upgrade(ctx, &pb.UpgradeRequest{Version: history.Configurations[0].Version + 1})
+	}
+	return err
+}
+
 // considered marks a refusal that is about the request, and not about the server.
 func considered(err error) error {
 	if refusal := pb.RefusalOf(err); refusal != nil && !refusal.Reason.Transient() {

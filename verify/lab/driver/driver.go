@@ -4,6 +4,7 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/cli/operator"
 	"tenure/verify/history"
+	"tenure/verify/lab/flood"
 	"tenure/verify/lab/process"
 	"tenure/verify/lab/system"
 )
@@ -39,6 +41,8 @@ type tenure struct {
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.
 	operatorTLS func() (*tls.Config, error)
+	issuing     sync.Mutex
+	operator    func() (*operator.Operator, error)
 }
 
 func open(s system.Settings) (_ system.System, err error) {
@@ -57,17 +61,22 @@ func open(s system.Settings) (_ system.System, err error) {
 		}
 	}
 	t.operatorTLS = sync.OnceValues(func() (*tls.Config, error) { return t.clientTLS(certs.Operator, "lab") })
+	t.operator = sync.OnceValues(t.dialOperator)
 	return t, nil
 }
 
 // certificate returns the directory of a certificate. It is issued once, and outlives its owner's
 // processes.
 func (t *tenure) certificate(role certs.Role, name string) (dir string, err error) {
-	dir = filepath.Join(t.Dir, "certs", string(role), name)
+	dir = t.certificateDir(role, name)
 	if _, err = certs.Load(dir); errors.Is(err, fs.ErrNotExist) {
 		err = t.authority.Issue(dir, certs.Request{Role: role, Name: name})
 	}
 	return dir, err
+}
+
+func (t *tenure) certificateDir(role certs.Role, name string) string {
+	return filepath.Join(t.Dir, "certs", string(role), name)
 }
 
 func (t *tenure) clientTLS(role certs.Role, name string) (*tls.Config, error) {
@@ -83,6 +92,9 @@ func (t *tenure) clientTLS(role certs.Role, name string) (*tls.Config, error) {
 
 func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
 	args := []string{"serve", "--name", s.Name, "--data-dir", s.DataDir, "--listen", s.Address.String(), "--log-format", "json"}
+	if t.Workload != nil && t.Workload.VisitorsPerS > 0 {
+		args = append(args, "--forget-after", t.Workload.LeaseTTL.String())
+	}
 	if s.PeerListen != s.Peer {
 		args = append(args, "--raft-listen", s.PeerListen.String(), "--raft-advertise", s.Peer.String())
 	}
@@ -95,12 +107,36 @@ func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
 	} else if !s.Address.Addr().IsLoopback() {
 		args = append(args, "--insecure")
 	}
+	if s.Next {
+		return exec.Command(t.NextProgram, args...), nil
+	}
 	if t.Program != "" {
 		return exec.Command(t.Program, args...), nil
 	}
 	cmd := process.Self(args...)
 	cmd.Env = append(os.Environ(), lingerVariable+"="+t.Linger.String())
 	return cmd, nil
+}
+
+// floodAddress is no node's and no server's.
+const floodAddress = "127.255.0.1"
+
+func (t *tenure) Flood(how string, s system.Server) (*exec.Cmd, error) {
+	args := []string{"flood", how, s.Address.String()}
+	if s.Address.Addr().IsLoopback() {
+		args = append(args, "--from", floodAddress)
+	}
+	if t.authority == nil {
+		return process.Self(args...), nil
+	}
+	t.issuing.Lock() // The floods of several servers share one certificate.
+	defer t.issuing.Unlock()
+	dir, err := t.certificate(cmp.Or(flood.Role(how), certs.Reader), flood.Name)
+	return process.Self(append(args, "--certs", dir)...), err
+}
+
+func (t *tenure) ProbeHealth(ctx context.Context, s system.Server) time.Duration {
+	return flood.Probe(ctx, s.Address, t.authority != nil)
 }
 
 func (t *tenure) Hear(line []byte) (sign system.Sign) {

@@ -36,7 +36,7 @@ func (f *Fleet) Finish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.countSkips(record.Ops)
+	f.countSkips(record.Ops, record.Folds)
 	reads := f.finalReads(record.Ops)
 	began := time.Now()
 	if err := f.read(ctx, reads); err != nil {
@@ -113,7 +113,7 @@ func (n *node) readFinal(p place) bool {
 // countSkips holds the plan against the record. No worker can tell that a request was skipped, only
 // that it was not its own to send. Each machine answers for an even share of what fell due and takes
 // off what it sent, so one machine's count may be negative, but their sum is exact.
-func (f *Fleet) countSkips(ops []history.Op) {
+func (f *Fleet) countSkips(ops []history.Op, harvested []history.Fold) {
 	var sent []history.Time // A request is known by the nanosecond in which it was due.
 	for i := range ops {
 		if op := &ops[i]; op.Kind != history.Heartbeat && op.Kind != history.Probe {
@@ -139,6 +139,13 @@ func (f *Fleet) countSkips(ops []history.Op) {
 			}
 			if len(sent) > 0 && sent[0] == r.Due {
 				skips[skip]--
+			}
+		}
+	}
+	for _, fold := range harvested {
+		for _, count := range fold.Counts {
+			if slices.Contains(kinds, fold.Kind) {
+				skips[history.Skip{At: f.orders.End, Kind: fold.Kind}] -= int(count)
 			}
 		}
 	}

@@ -70,10 +70,11 @@ type Fleet struct {
 	cfg      Config
 	firewall *network.Firewall // Nil if there is none.
 
-	mu     sync.Mutex
-	blocks []*block
-	orders orders
-	loads  []plan.Load // Every one that has been in force.
+	mu      sync.Mutex
+	blocks  []*block
+	orders  orders
+	loads   []plan.Load // Every one that has been in force.
+	changes []history.NodeChange
 }
 
 // A block is a range of nodes that share their fate. It has a worker if it is on this machine.
@@ -243,7 +244,16 @@ func (f *Fleet) note(b *block, now history.Condition) {
 	for i := range nodes {
 		nodes[i] = int32(b.First + i)
 	}
-	f.rig.Note(history.NodeChange{At: f.rig.Now(), Nodes: nodes, Now: now})
+	change := history.NodeChange{At: f.rig.Now(), Nodes: nodes, Now: now}
+	f.changes = append(f.changes, change)
+	f.rig.Note(change)
+}
+
+// Changes returns what has befallen this machine's nodes so far.
+func (f *Fleet) Changes() []history.NodeChange {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.changes)
 }
 
 // Close ends every worker, and leaves their leases to run out.

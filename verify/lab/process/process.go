@@ -147,6 +147,17 @@ func (p *Process) Usage() (Usage, error) { return usage(p.cmd.Process.Pid) }
 // OwnUsage measures the calling process.
 func OwnUsage() (Usage, error) { return usage(os.Getpid()) }
 
+// DiskUsage adds up the files in and below a directory, passing over those that vanish meanwhile.
+func DiskUsage(dir string) (bytes int64) {
+	_ = filepath.Walk(dir, func(_ string, info os.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
 // Places in /proc/PID/stat, counted from the field after the command's name; see proc(5).
 const (
 	statState  = 0

@@ -36,6 +36,8 @@ type Settings struct {
 	Dir string
 	// Program is the server's program, if the user named one.
 	Program string
+	// NextProgram is a later build of it, for a workload that upgrades.
+	NextProgram string
 	// Style picks one of the system's ways of keeping leases, if it has several.
 	Style string
 	// Authority is the directory of a certificate authority, or empty for plain text.
@@ -63,6 +65,14 @@ type System interface {
 	Connect(Host) (Node, error)
 }
 
+// A Flooder is a System that can be flooded by a caller that is not of the fleet.
+type Flooder interface {
+	// Flood returns what floods the server in one of workload.Floods' ways, until it gets SIGTERM.
+	Flood(how string, s Server) (*exec.Cmd, error)
+	// ProbeHealth returns the longest that the server's health check went unanswered before the context ended.
+	ProbeHealth(context.Context, Server) time.Duration
+}
+
 // A Server is where one server lives.
 type Server struct {
 	Name string
@@ -73,6 +83,8 @@ type Server struct {
 	// port after Address. The two differ when the lab relays between them.
 	Peer, PeerListen netip.AddrPort
 	DataDir          string
+	// Next means that it is to run Settings.NextProgram.
+	Next bool
 }
 
 // Addresses returns the address for nodes of each server.
@@ -121,6 +133,37 @@ type Contact interface {
 type Drainer interface {
 	// Drain asks the leader for that, and returns how many shards have yet to move. It may be repeated.
 	Drain(ctx context.Context, node int32) (left int, err error)
+}
+
+// A Rebalancer is a Contact of a system that can even out the leases.
+type Rebalancer interface {
+	// Rebalance asks the leader for one run, at no more than the rate, and Rebalanced whether that is over.
+	Rebalance(ctx context.Context, movesPerS int) error
+	Rebalanced(context.Context) (bool, error)
+}
+
+// A Visited is a System in which nodes and shards can come and go.
+type Visited interface {
+	// Visit has a node with a new name join, lead some new shards and leave. It returns when nothing is left of either.
+	Visit(ctx context.Context, number int32) error
+}
+
+// A Gauged is a System whose servers can be looked into.
+type Gauged interface{ Gauge(Server) Gauge }
+
+// A Gauge looks into one server. With collect, it has the garbage collected first.
+type Gauge func(ctx context.Context, collect bool) (Inside, error)
+
+// Inside is what only a server itself can tell.
+type Inside struct {
+	Heap       int64
+	Goroutines int
+}
+
+// An Upgrader is a Contact of a system that turns a new version on by a command.
+type Upgrader interface {
+	// Upgrade asks the leader for the version after the one that the cluster was founded at. It may be repeated.
+	Upgrade(context.Context) error
 }
 
 // Refused is the system's considered answer that it will not do what an operator asked.

@@ -89,6 +89,7 @@ func parseWorkload(v value) *Workload {
 			KeySkew:       f.required("key_skew").number(0, maxSkew),
 		},
 		StalePerS:    f.required("stale_per_s").number(0, maxRate),
+		VisitorsPerS: f.optional("visitors_per_s").number(0, 1000),
 		DiscoveryLag: f.optional("discovery_lag_s").duration(0, forever),
 	}
 	f.end("a workload")
@@ -171,6 +172,10 @@ func parseLimits(v value) Limits {
 		}
 		return nil
 	}
+	var offShare *float64
+	if v := f.optional("off_share_max"); v.given() {
+		offShare = new(v.number(0, 1e6))
+	}
 	return Limits{
 		RenewP999:   f.required("renew_p999_ms").duration(0, forever),
 		WaitMax:     f.required("wait_max_ms").duration(0, forever),
@@ -180,6 +185,7 @@ func parseLimits(v value) Limits {
 		CatchupMax:  f.required("catchup_max_s").duration(0, forever),
 		MemoryMaxMB: f.required("memory_max_mb").number(0, 1e15),
 
+		OffShareMax:   offShare,
 		LeaderChanges: count("leader_changes"),
 		Grants:        count("grants"),
 	}
@@ -217,12 +223,16 @@ func parseEvent(index int, v value) *Event {
 
 func parseAction(e *Event, f *fields) {
 	switch e.Do {
-	case Kill, Start, CopyDisk, Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Drain:
+	case Kill, Start, CopyDisk, Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Drain, Flood:
 		e.Target = parseTarget(f.required("target"))
 	}
 	switch e.Do {
-	case Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, SetLoad:
+	case Pause, Cut, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, SetLoad, Flood:
 		e.For = f.optional("for_s").duration(time.Microsecond, forever)
+	}
+	switch e.Do {
+	case Reconfigure, Start:
+		e.Build = f.optional("build").oneOf(BuildSame, BuildFirst, BuildNext)
 	}
 	switch e.Do {
 	case Reconfigure:
@@ -230,6 +240,8 @@ func parseAction(e *Event, f *fields) {
 		e.Expect = f.optional("expect").oneOf(ExpectDone, ExpectRefused, ExpectCancelled)
 	case Kill:
 		e.How = f.optional("how").oneOf(Crash, Power, Term)
+	case Flood:
+		e.How = f.required("how").oneOf(Floods...)
 	case Start:
 		e.Disk = f.optional("disk").oneOf(DiskKept, DiskEmpty, DiskCopy)
 	case Cut:
@@ -247,9 +259,11 @@ func parseAction(e *Event, f *fields) {
 		e.Run = f.required("run_ms").duration(time.Millisecond, e.Period-time.Millisecond)
 	case SetLoad:
 		e.Override = parseOverride(f)
+	case Rebalance:
+		e.MovesPerS = f.required("moves_per_s").integer(1, 1e6)
 	case Undo:
 		e.Undoes = f.required("event").text()
-	case CopyDisk, Pause, StallDisk, Drain:
+	case CopyDisk, Pause, StallDisk, Drain, Upgrade:
 	default:
 		f.of.p.fail(e.Line, "there is no action %q", e.Do)
 	}

@@ -85,7 +85,7 @@ func (w *Workload) follows(e, cause *Event) bool {
 // keyword, a group, a server or an id, in that order.
 func (p *parser) checkWord(w *Workload, e *Event, word string) {
 	_, nodes := w.NodesNamed(word)
-	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, LosePackets, SlowNet, StallDisk, SlowSync, Throttle}, e.Do)
+	serversOnly := slices.Contains([]Action{Reconfigure, CopyDisk, LosePackets, SlowNet, StallDisk, SlowSync, Throttle, Flood}, e.Do)
 	other := w.Event(word)
 	switch {
 	case word == Rest:
@@ -112,7 +112,7 @@ func (p *parser) checkAction(w *Workload, e *Event) {
 	case e.Do != Undo:
 	case undone == nil:
 		p.fail(e.Line, "event: no event has the id %q", e.Undoes)
-	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain}, undone.Do):
+	case slices.Contains([]Action{Start, CopyDisk, Undo, Drain, Rebalance, Upgrade}, undone.Do):
 		p.fail(e.Line, "a %s cannot be undone", undone.Do)
 	}
 }

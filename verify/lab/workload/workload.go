@@ -36,6 +36,7 @@ type Workload struct {
 
 	Load         Load
 	StalePerS    float64
+	VisitorsPerS float64
 	DiscoveryLag time.Duration
 
 	Timeline []*Event
@@ -79,6 +80,7 @@ type Limits struct {
 	MemoryMaxMB float64
 	// These are nil if the workload sets no such limit.
 	LeaderChanges, Grants *int
+	OffShareMax           *float64
 }
 
 // An Action is what an event does.
@@ -99,6 +101,9 @@ const (
 	SetLoad     Action = "set_load"
 	Undo        Action = "undo"
 	Drain       Action = "drain"
+	Upgrade     Action = "upgrade"
+	Rebalance   Action = "rebalance"
+	Flood       Action = "flood"
 
 	// Elsewhere is in no file. NodeSide puts it in place of an action that is left to the user.
 	Elsewhere Action = "elsewhere"
@@ -114,7 +119,7 @@ const (
 	Done    Stage = "done"
 )
 
-// The values of `expect`, `how` and `disk`.
+// The values of `expect`, `how`, `disk` and `build`.
 const (
 	ExpectDone      = "done"
 	ExpectRefused   = "refused"
@@ -127,7 +132,14 @@ const (
 	DiskKept  = "kept"
 	DiskEmpty = "empty"
 	DiskCopy  = "copy"
+
+	BuildSame  = "same"
+	BuildFirst = "first"
+	BuildNext  = "next"
 )
+
+// Floods are the values of a flood's `how`.
+var Floods = []string{"renewals", "calls", "grpc", "json", "unfinished", "unread", "heartbeats", "writes", "reads", "stands", "watches", "idle", "handshakes"}
 
 // The words of a target that are not names.
 const (
@@ -159,9 +171,11 @@ type Event struct {
 	Expect       string
 	How          string
 	Disk         string
+	Build        string
 	OneWay       bool
 	Percent      float64 // Of the packets that are longer than OverBytes.
 	OverBytes    int
+	MovesPerS    int
 	MbitS        float64 // Zero is no cap.
 	NetDelay     time.Duration
 	SyncDelay    time.Duration

@@ -1,8 +1,11 @@
 package spec
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -46,8 +49,9 @@ func succeeded(a *pb.Answer) bool { return a.GetRefusal() == nil }
 func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	own := s.latest().revision + 1
 	s.table.Apply(0, cmd)
+	changes := s.table.TakeChanges()
 	var grants []*pb.Lease
-	for _, change := range s.table.TakeChanges().Holders {
+	for _, change := range changes.Holders {
 		if change.Token != 0 {
 			grants = append(grants, change.Lease())
 		}
@@ -61,16 +65,25 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	for _, token := range cmd.GetRevoke().GetTokens() {
 		s.revoke(token)
 	}
+	if lapse := cmd.GetLapse(); lapse != nil {
+		s.lapse(at, lapse)
+	}
+	for _, erased := range changes.Erased {
+		s.erase(cmd, erased)
+	}
+	if ended := cmd.GetRebalanced(); ended != nil && ended.AskedAt == next.rebalancing.askedAt {
+		s.latest().rebalancing.once = 0
+	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
 	}
 	if call := cmd.GetCall(); call != nil {
-		s.commitCall(call, len(grants) > 0)
+		s.commitCall(at, call, len(grants) > 0, cmd.OverQuota)
 	}
 }
 
-func (s *Spec) commitCall(call *pb.Call, granted bool) {
+func (s *Spec) commitCall(at time.Duration, call *pb.Call, granted, overQuota bool) {
 	var o outcome
 	switch p := actor(call); r := call.Request.(type) {
 	case *pb.Call_Register:
@@ -88,11 +101,23 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	case *pb.Call_Release:
 		o = s.release(p, r.Release)
 	case *pb.Call_Put:
-		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision})
+		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision}, overQuota)
 	case *pb.Call_Delete:
-		o = s.write(p, r.Delete, r.Delete.IfRevision, nil)
+		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
+	case *pb.Call_Purge:
+		o = s.purge(r.Purge)
+	case *pb.Call_Keyspace:
+		o.effect = s.commitKeyspace(at, r.Keyspace, overQuota) && !overQuota
 	case *pb.Call_Move:
 		o = s.move(r.Move)
+	case *pb.Call_Forget:
+		o = s.forget(r.Forget)
+	case *pb.Call_Retire:
+		o = s.retire(r.Retire)
+	case *pb.Call_Rebalance:
+		o = s.rebalance(r.Rebalance)
+	case *pb.Call_Ban:
+		o = s.ban(r.Ban)
 	case *pb.Call_Drain:
 		o = s.drain(r.Drain)
 	default:
@@ -101,6 +126,7 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	last := &s.steps[len(s.steps)-1]
 	last.request = identify(call)
 	last.allows = o.allows
+	last.overQuota = overQuota
 	if o.effect {
 		s.copiesOf(last.request).effects++
 		s.checkEffects(call, last.request)
@@ -121,19 +147,22 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	told := func(incarnation uint64) func(*pb.Answer) bool {
 		return func(a *pb.Answer) bool { return a.GetRegister().GetIncarnation() == incarnation }
 	}
-	remembered := s.registrations[r.Node]
+	st, remembered := s.latest(), s.registrations[r.Node]
+	n, known := st.nodes[r.Node]
 	for _, earlier := range remembered[max(0, len(remembered)-rememberedRegistrations):] {
-		if earlier.id == r.RequestId {
+		if earlier.id == r.RequestId && known && earlier.incarnation >= n.since {
 			return outcome{allows: told(earlier.incarnation)}
 		}
 	}
+	if known && r.IfUnknown {
+		return refusedAs(pb.Reason_STALE_INCARNATION)
+	}
 	// A copy that comes after its id has been forgotten counts as a new request.
 	forgotten := slices.ContainsFunc(remembered, func(earlier registration) bool { return earlier.id == r.RequestId })
-	st := s.latest()
 	if r.RequestId != 0 {
 		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
 	}
-	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained}
+	st.nodes[r.Node] = node{incarnation: st.revision, since: cmp.Or(n.since, st.revision), address: r.Address, zone: r.Zone, drained: n.drained}
 	st.withdrawAll(r.Node)
 	return outcome{!forgotten, told(st.revision)}
 }
@@ -303,7 +332,7 @@ type writeRequest interface {
 }
 
 // write puts a value, or deletes the key if there is none.
-func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) outcome {
+func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value, overQuota bool) outcome {
 	st, k, id := s.latest(), key{r.GetShard(), r.GetKey()}, r.GetRequestId()
 	first, repeated := s.receipts[numbered{p, id}]
 	forgotten := id != 0 && id < s.settledBelow[p]
@@ -325,6 +354,8 @@ func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) ou
 	switch {
 	case ifRevision != nil && *ifRevision != st.values[k].revision:
 		revision = 0
+	case overQuota:
+		revision = noRoom
 	case v != nil:
 		st.values[k] = *v
 	default:
@@ -334,12 +365,25 @@ func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) ou
 		s.receipts[numbered{p, id}] = revision
 		s.settledBelow[p] = max(s.settledBelow[p], min(r.GetSettledBelow(), id))
 	}
-	return outcome{revision != 0, written(revision)}
+	return outcome{revision != 0 && revision != noRoom, written(revision)}
+}
+
+// noRoom is the receipt of a put that was refused for the quota. Whether there was room is the leader's to say.
+const noRoom = math.MaxUint64
+
+func (s *Spec) purge(r *pb.PurgeRequest) outcome {
+	maps.DeleteFunc(s.latest().values, func(k key, _ value) bool {
+		return k.shard == r.Shard && (k.name == r.Key || r.Prefix && strings.HasPrefix(k.name, r.Key))
+	})
+	return outcome{true, written(s.latest().revision)}
 }
 
 func written(revision uint64) func(*pb.Answer) bool {
-	if revision == 0 {
+	switch revision {
+	case 0:
 		return refusedAs(pb.Reason_CONFLICT).allows
+	case noRoom:
+		return refusedAs(pb.Reason_QUOTA_EXCEEDED).allows
 	}
 	return func(a *pb.Answer) bool { return a.GetWrite().GetRevision() == revision }
 }
@@ -357,6 +401,20 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 		return refusedAs(pb.Reason_INVALID)
 	default:
 		st.successors[r.Shard] = r.Node
+	}
+	return outcome{true, succeeded}
+}
+
+func (s *Spec) rebalance(r *pb.RebalanceRequest) outcome {
+	st := s.latest()
+	st.rebalancing.askedAt = st.revision
+	switch rate := cmp.Or(r.Rate, pb.DefaultRebalanceRate); r.Mode {
+	case pb.RebalanceRequest_ONCE:
+		st.rebalancing.once = rate
+	case pb.RebalanceRequest_AUTOMATIC:
+		st.rebalancing.automatic = rate
+	default:
+		st.rebalancing = rebalancing{}
 	}
 	return outcome{true, succeeded}
 }

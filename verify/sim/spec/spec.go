@@ -6,12 +6,14 @@
 // gives it. That is linearizability, with the log for the order, so nothing has to be searched for. Package
 // judge asks the same of fewer calls without seeing the log, and so can judge real processes too.
 //
-// The model leaves one thing to the real lease table: whether a command that may be granted a shard is.
-// That depends on suspicion, which no caller can see. The model takes the table's word, and checks that the
-// grant was allowed.
+// The model leaves to the real lease table whether a command that may be granted a shard is, and whether a node is dead.
+// Those depend on suspicion, which no caller can see. The model takes the table's word, and checks that the
+// grant or the forgetting was allowed.
 //
 //	spec.go     calls and their windows; the promises about time and about refusals
 //	log.go      what each command does, and may be answered
+//	forget.go   the same, for forgetting and retiring
+//	keyspace.go the same, for etcd's keys and leases
 //	state.go    the state, and what may be answered from it
 package spec
 
@@ -48,17 +50,20 @@ type Spec struct {
 	changes []*pb.WatchResponse_Change
 	tenures map[uint64]*tenure // By token.
 	memory
+	keyMemory keyMemory
 
 	copies   map[string]*copies // By request.
 	saidLate map[process]bool   // At any time.
+	retired  bool               // The command in hand has retired a shard.
 	told     uint64             // The highest revision in any answer.
 }
 
 // A step is a command, and the state that it left.
 type step struct {
 	state
-	request string                // Of the command, if it was a call.
-	allows  func(*pb.Answer) bool // What that call may be answered because of it, if anything.
+	request   string                // Of the command, if it was a call.
+	allows    func(*pb.Answer) bool // What that call may be answered because of it, if anything.
+	overQuota bool                  // The command is a put that has lost its value.
 }
 
 // A tenure is the life of one token.
@@ -87,6 +92,7 @@ func New(violate func(promise, format string, args ...any)) *Spec {
 	return &Spec{
 		violate: violate, table: table, steps: []step{{state: emptyState(table.Revision())}},
 		tenures: map[uint64]*tenure{}, memory: newMemory(), copies: map[string]*copies{}, saidLate: map[process]bool{},
+		keyMemory: keyMemory{floors: map[uint64]uint64{}, outcomes: map[[2]uint64]*pb.KeyspaceResponse{}},
 	}
 }
 
@@ -106,11 +112,12 @@ type Window struct {
 	request string // Empty unless it may be logged.
 	from    int    // The last step before it.
 	arrived time.Duration
+	term    uint64 // The highest in any answer from the keyspace before it.
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
-	w := Window{call: call, from: len(s.steps) - 1, arrived: now}
+	w := Window{call: call, from: len(s.steps) - 1, arrived: now, term: s.keyMemory.term}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
@@ -126,6 +133,9 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 		// The leader does not wait to apply what has just committed, which is sound if nobody has heard of it.
 		w.from = s.stepAt(s.told)
 	}
+	if call.GetKeyspace().GetOp() == pb.KeyspaceRequest_KEEP_ALIVE { // Nor for its store, which is what the keyspace's callers hear of.
+		w.from = s.keyMemory.told
+	}
 	return w
 }
 
@@ -139,6 +149,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 	}
 	switch {
 	case reason.Transient():
+	case w.call.GetKeyspace() != nil && reason == 0:
+		s.answeredKeyspace(w, a.GetKeyspace())
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
 		s.violate(RightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
 	case !s.explains(w, a):
@@ -155,7 +167,10 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 		return true
 	}
 	for i, st := range s.steps[w.from:] {
-		logged := i > 0 && st.allows != nil && st.request == w.request
+		logged := i > 0 && st.allows != nil && (st.request == w.request || st.overQuota && st.request == withoutValue(w.call))
+		if !st.flags(w.call, a) {
+			continue
+		}
 		if logged && st.allows(a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
 			return true
 		}
@@ -269,6 +284,15 @@ func identify(call *pb.Call) string {
 		return fmt.Sprint("accept ", r.Node, " ", r.Incarnation, " ", r.RequestId)
 	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
+}
+
+// withoutValue identifies a put as it is in the log when there was no room for it.
+func withoutValue(call *pb.Call) string {
+	call = proto.CloneOf(call)
+	if put := call.GetPut(); put != nil {
+		put.Value = nil
+	}
+	return identify(call)
 }
 
 // Watched checks a message of a watch that had reached a revision. From zero it is the whole opening list.

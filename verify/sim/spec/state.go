@@ -15,12 +15,20 @@ import (
 
 // A state is all that callers can find out, as of one revision.
 type state struct {
-	revision   uint64
-	nodes      map[string]node
-	leases     map[string]held    // By shard.
-	successors map[string]string  // By shard.
-	unfit      map[candidacy]bool // It has every candidacy.
-	values     map[key]value
+	revision    uint64
+	nodes       map[string]node
+	leases      map[string]held    // By shard.
+	successors  map[string]string  // By shard.
+	unfit       map[candidacy]bool // It has every candidacy.
+	values      map[key]value
+	rebalancing rebalancing
+	bans        bans      // Replaced, and never changed.
+	keyspace    *keyspace // Likewise.
+}
+
+type rebalancing struct {
+	askedAt         uint64
+	automatic, once uint32
 }
 
 // A process is one incarnation of a node.
@@ -31,6 +39,7 @@ type process struct {
 
 type node struct {
 	incarnation   uint64
+	since         uint64 // Its first incarnation since it was last forgotten.
 	address, zone string
 	drained       bool
 	deregistered  bool
@@ -56,11 +65,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[candidacy]bool{}, map[key]value{}}
+	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[candidacy]bool{}, map[key]value{}, rebalancing{}, bans{}, emptyKeyspace()}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.unfit), maps.Clone(s.values)}
+	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.unfit), maps.Clone(s.values), s.rebalancing, s.bans, s.keyspace}
 }
 
 func actor(call *pb.Call) process {
@@ -71,6 +80,14 @@ func actor(call *pb.Call) process {
 func (s *state) current(p process) bool {
 	n, registered := s.nodes[p.name]
 	return registered && n.incarnation == p.incarnation && !n.deregistered
+}
+
+// flags reports whether a refusal says that the caller has been forgotten just if it has.
+func (s *state) flags(call *pb.Call, a *pb.Answer) bool {
+	p := actor(call)
+	n, registered := s.nodes[p.name]
+	stale := a.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION && call.GetRegister() == nil
+	return a.GetRefusal().GetForgotten() == (stale && (!registered || p.incarnation < n.since))
 }
 
 func (s *state) holds(p process, shard string, token uint64) bool {
@@ -103,6 +120,8 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return s.answersAcquire(p, r.Acquire, a)
 	case *pb.Call_Release:
 		return reason != 0 && reason == s.fence(p, r.Release.Shard, r.Release.Token)
+	case *pb.Call_PlanRebalance: // A plan is the leader's opinion.
+		return a.GetPlanRebalance() != nil
 	case *pb.Call_Bid:
 		return reason == 0
 	case *pb.Call_Move: // The leader may find the node silent.
@@ -119,7 +138,12 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		}
 		return reason == pb.Reason_STALE_TOKEN
 	case *pb.Call_GetLease:
+		if r.GetLease.Explain {
+			return s.isExplanation(r.GetLease.Shard, a.GetLease())
+		}
 		return proto.Equal(a.GetLease(), s.describe(r.GetLease.Shard))
+	case *pb.Call_Overview: // It may be old, and is for people.
+		return a.GetOverview() != nil
 	case *pb.Call_GetMeta:
 		if v, found := s.values[key{r.GetMeta.Shard, r.GetMeta.Key}]; found {
 			return string(a.GetGetMeta().GetValue()) == v.bytes && a.GetGetMeta().GetRevision() == v.revision
@@ -129,10 +153,17 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return proto.Equal(a.GetListLeases(), s.listLeases(r.ListLeases))
 	case *pb.Call_ListMeta:
 		return proto.Equal(a.GetListMeta(), s.listMeta(r.ListMeta))
+	case *pb.Call_Bans:
+		return s.bans.areListed(a.GetBans())
+	case *pb.Call_ListShards:
+		return proto.Equal(a.GetListShards(), s.listShards(r.ListShards))
 	case *pb.Call_ListNodes:
 		return proto.Equal(withoutLiveness(a.GetListNodes()), s.listNodes(r.ListNodes))
 	case *pb.Call_Status:
 		status := a.GetStatus()
+		if r := status.GetRebalancing(); r.GetAutomaticRate() != s.rebalancing.automatic || r.GetOnceRate() != s.rebalancing.once {
+			return false
+		}
 		return status.GetRevision() == s.revision && int(status.Nodes) == len(s.nodes) && int(status.Leases) == len(s.leases)
 	}
 	return call.Kind().Is(pb.AboutCluster) // The servers are not in this model.
@@ -225,6 +256,31 @@ func (s *state) describe(shard string) *pb.Lease {
 	return described
 }
 
+// isExplanation requires the lease, its candidates, and a reason if it is unled. Their states and its words are the leader's opinion.
+func (s *state) isExplanation(shard string, got *pb.Lease) bool {
+	var candidates, named []string
+	for c := range s.unfit {
+		if c.shard == shard {
+			candidates = append(candidates, c.node)
+		}
+	}
+	for _, c := range got.GetCandidates() {
+		named = append(named, c.Node)
+	}
+	slices.Sort(candidates)
+	slices.Sort(named)
+	want := s.describe(shard)
+	want.Candidates, want.Trouble, want.VacantFor = got.GetCandidates(), got.GetTrouble(), got.GetVacantFor()
+	if s.unled(shard) && want.Trouble == "" {
+		return false
+	}
+	return proto.Equal(got, want) && slices.Equal(named, candidates)
+}
+
+func (s *state) unled(shard string) bool {
+	return s.leases[shard].token == 0 || s.leases[shard].revoked
+}
+
 func (s *state) heldBy(name string) (leases uint32) {
 	for _, l := range s.leases {
 		if l.by.name == name {
@@ -255,10 +311,18 @@ func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
 	for c := range s.unfit {
 		shards = append(shards, c.shard)
 	}
-	shards, next := page(shards, r)
-	list := &pb.ListLeasesResponse{Next: next}
+	// A full page has a cursor if any shard follows, whether or not that would be listed.
+	shards, _ = page(shards, &pb.ListLeasesRequest{Prefix: r.Prefix, After: r.After})
+	list := &pb.ListLeasesResponse{}
 	for _, shard := range shards {
-		list.Leases = append(list.Leases, s.describe(shard))
+		switch n := len(list.Leases); {
+		case n > 0 && n == int(r.Limit):
+			list.Next = list.Leases[n-1].Shard
+		case r.Node != "" && s.leases[shard].by.name != r.Node:
+		case r.Unled && !s.unled(shard):
+		default:
+			list.Leases = append(list.Leases, s.describe(shard))
+		}
 	}
 	return list
 }

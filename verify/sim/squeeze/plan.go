@@ -11,25 +11,13 @@ import (
 // FleetNodes is the size of the fleet for which the simulated nodes stand.
 const FleetNodes = 4000
 
-// Terms are the same for every seed of a search.
-type Terms struct {
-	Nodes int // That stand for the fleet.
-	// No lease may lapse if a squeezed server has the CPU for this many heartbeats from each node in a ttl.
-	Heartbeats float64
-}
-
-var (
-	// Aim is what the servers should bear. Half of six heartbeats is for Raft and for the work that is turned away, and
-	// three keep the leases.
-	Aim = Terms{Nodes: 100, Heartbeats: 6}
-	// Reached is what they do bear, and must go on bearing. journal/squeezes.md says what stands between the two.
-	Reached = Terms{Nodes: 100, Heartbeats: 20}
-)
+// UsualNodes is how many stand for it, unless a search asks for more.
+const UsualNodes = 100
 
 // A Plan is all that a seed decides before its run.
 type Plan struct {
-	Terms
 	Seed          uint64
+	Nodes         int // That stand for the fleet.
 	Voters, Cores int
 
 	TTL     time.Duration
@@ -72,18 +60,18 @@ var elections = map[election]func(*world.Server){
 }
 
 // Draw returns a seed's plan. The first two seeds are workloads/squeeze.yaml, in each style.
-func Draw(seed uint64, terms Terms) Plan {
+func Draw(seed uint64, nodes int) Plan {
 	const ms = time.Millisecond
 	if seed == 1 || seed == 2 {
 		return Plan{
-			Seed: seed, Voters: 3, Cores: 2, Terms: terms, TTL: 10 * time.Second, ByName: seed == 1,
+			Seed: seed, Voters: 3, Cores: 2, Nodes: nodes, TTL: 10 * time.Second, ByName: seed == 1,
 			Victims: allServers, OneIn: 5, Period: 100 * ms, Lasts: 15 * time.Second,
 		}
 	}
 	rng := rand.New(rand.NewPCG(seed, seed))
 	p := Plan{
 		Seed: seed, Voters: pick(rng, 3, 3, 3, 5), Cores: pick(rng, 2, 4),
-		Terms: terms, TTL: pick(rng, 2, 4, 10, time.Duration(10)) * time.Second, ByName: seed%2 == 1, Patient: pick(rng, 0, 0, 0.05),
+		Nodes: nodes, TTL: pick(rng, 2, 4, 10, time.Duration(10)) * time.Second, ByName: seed%2 == 1, Patient: pick(rng, 0, 0, 0.05),
 		Victims: pick(rng, allServers, allServers, allServers, allButOne, theLeader, theFollowers, oneFollower),
 		OneIn:   pick(rng, 2, 3, 5, 5, 10, 10, 20, 50), Period: pick(rng, 0, 100*ms), Lasts: time.Duration(3+rng.IntN(23)) * time.Second,
 		Election: pick(rng, noElection, noElection, noElection, killed, poweredOff, stopped),

@@ -24,6 +24,9 @@ const (
 	maxWaitingEach = 32
 	// In any second nodes may send this many times their calm rate of messages and dials.
 	maxAmplification = 1.5
+	// No lease may lapse if a squeezed server has the CPU for this many heartbeats from each node in a ttl. Half is for Raft and
+	// for the work that is turned away, and three keep the leases.
+	enoughHeartbeats = 6
 	// Calm must have returned this long after the squeeze. Then every shard is led, and nothing is refused or
 	// waits for longer than calmWait.
 	calmWithin = 3 * time.Second
@@ -46,7 +49,7 @@ func (r *Result) judge() {
 		if times := float64(s.Messages+s.Dials) / calmRate; times > maxAmplification {
 			r.breaks(s, ruleNoMore, "nodes send %.2f times their calm rate", times)
 		}
-		if s.Lapsed > 0 && r.heartbeatsAfforded() >= r.Heartbeats {
+		if s.Lapsed > 0 && r.heartbeatsAfforded() >= enoughHeartbeats {
 			r.breaks(s, ruleLeases, "the %d leases lapse %d times in all", r.Nodes*r.leasesEach(), r.Lapsed())
 		}
 		if s.SheddableWait > world.Promptly {

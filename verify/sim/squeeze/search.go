@@ -10,14 +10,14 @@ import (
 
 // Search runs seeds from first on, on every core, and returns their results in order. Unless told to keep going it
 // begins none after a failure, so the first is the same on any machine.
-func Search(first uint64, runs int, terms Terms, keepGoing bool) []*Result {
+func Search(first uint64, runs int, nodes int, keepGoing bool) []*Result {
 	results := make([]*Result, runs)
 	var failed atomic.Bool
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for n := 0; n < runs && (keepGoing || !failed.Load()); n++ {
 		workers.Go(func() error {
-			results[n] = Run(Draw(first+uint64(n), terms), nil, "")
+			results[n] = Run(Draw(first+uint64(n), nodes), nil, "")
 			if len(results[n].Broken) > 0 {
 				failed.Store(true)
 			}

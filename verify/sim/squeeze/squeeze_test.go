@@ -7,7 +7,7 @@ import (
 )
 
 func brief(oneIn int) Plan {
-	p := Draw(1, Terms{Nodes: 50, Heartbeats: Aim.Heartbeats})
+	p := Draw(1, 50)
 	p.OneIn, p.Lasts = oneIn, 3*time.Second
 	return p
 }

@@ -132,6 +132,13 @@ func (s *store) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	return nil
 }
 
+func (s *store) sizes(visit func(key []byte, size int)) error {
+	for _, r := range s.records {
+		visit([]byte(r.key), len(r.value))
+	}
+	return nil
+}
+
 func (s *store) Set(key, value []byte) {
 	i, found := s.find(key)
 	if found {
@@ -148,4 +155,11 @@ func (s *store) Delete(key []byte) {
 		s.digest -= maphash.Comparable(digestSeed, s.records[i])
 		s.records = slices.Delete(s.records, i, i+1)
 	}
+}
+
+func (s *store) DeleteRange(from, to []byte) error {
+	for i, _ := s.find(from); i < len(s.records) && s.records[i].key < string(to); {
+		s.Delete([]byte(s.records[i].key))
+	}
+	return nil
 }

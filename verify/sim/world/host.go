@@ -61,6 +61,8 @@ type host struct {
 func (s *Server) boot(disk replica.Disk) {
 	opts := s.w.Replica
 	opts.Self, opts.Rand = &pb.Server{Name: s.Name, Address: s.Name, RaftAddress: s.Name}, s.w.newRand()
+	opts.Build = s.Build
+	s.w.booted(s)
 	h := &host{Server: s, storer: state.NewStorer(), dialAt: map[uint64]Time{}, reminders: newReminders(s.w), bootedAt: s.w.now, tickedAt: s.w.now, flushedAt: s.w.now}
 	h.policy = backpressure.Policy{Bounds: cmp.Or(opts.Bounds, backpressure.DefaultBounds), Rand: s.w.Rand}
 	if disk.State != nil && !disk.Identity.Retired {
@@ -144,6 +146,7 @@ func (h *host) tick() {
 	}
 	h.tickedAt = h.w.now
 	if !h.Timeless {
+		h.replica.Measured(h.Space)
 		h.replica.Tick(h.Clock())
 	}
 	if h.w.now >= h.choresAt {
@@ -180,17 +183,28 @@ func (h *host) carryOut(fx replica.Effects) {
 		h.identity = fx.Identity
 	}
 	h.write()
-	for _, q := range fx.Queries {
+	for _, q := range slices.Concat(fx.Queries, fx.Scans) {
 		h.read(State, func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
 	}
 	for _, from := range fx.Fetches {
 		h.read(Log, func() { h.fetch(from) })
+	}
+	if fx.Count {
+		h.read(State, func() { h.replica.Counted(h.Clock(), must(state.Count(h.store.sizes))) })
 	}
 	if fx.Snapshot != nil {
 		h.order(fx.Snapshot)
 	}
 	if fx.End != nil {
 		h.end(fx.End)
+	}
+	if fx.Halt != nil {
+		h.logf("halts: %v", fx.Halt)
+		h.w.halted(h, fx.Halt)
+		h.exit()
+		if h.w.OnHalt != nil {
+			h.w.OnHalt(h.Server)
+		}
 	}
 }
 
@@ -243,13 +257,13 @@ func (h *host) land(n int) {
 	h.appends = h.appends[n:]
 }
 
-func (h *host) storeNext() []*pb.Answer {
+func (h *host) storeNext() state.Stored {
 	u := h.updates[0]
-	answers := must(h.storer.Store(h.store, u))
+	done := must(h.storer.Store(h.store, u))
 	h.updates, h.store.applied = h.updates[1:], u.Head.Applied
 	h.feed.Add(u.Head.Revision, u.Holders)
 	h.w.stored(h.Server, h.store)
-	return answers
+	return done
 }
 
 func (h *host) saveIdentity() {

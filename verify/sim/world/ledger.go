@@ -25,6 +25,7 @@ const (
 	oneSequence    = "one sequence of configurations"
 	caughtUp       = "no vote before catching up"
 	honestDisk     = "an honest server keeps its place"
+	understood     = "no version that a member does not know"
 	answered       = "one answer within 2 s"
 )
 
@@ -65,11 +66,14 @@ type Ledger struct {
 	committed   []commitment      // By index.
 	digests     map[uint64]uint64 // Of the state, by index.
 	stores      map[uint64]uint64 // The highest index that each id has stored.
+	knew        map[uint64]uint32 // The newest version that each id has run a build of.
 	revision    uint64
 
 	configurations []*pb.Configuration // By number.
 	changes        []*pb.Change
 	phase          Phase
+	// The highest that any entry has asked for.
+	proposedVersion uint32
 }
 
 type position struct{ index, term uint64 }
@@ -88,7 +92,7 @@ type election struct {
 func newLedger(w *World) Ledger {
 	return Ledger{
 		world: w, disks: map[uint64][]*Disk{}, leaders: map[uint64]election{}, written: map[position]*raftpb.Entry{},
-		digests: map[uint64]uint64{}, stores: map[uint64]uint64{},
+		digests: map[uint64]uint64{}, stores: map[uint64]uint64{}, knew: map[uint64]uint32{},
 	}
 }
 
@@ -205,6 +209,8 @@ func (l *Ledger) proposed(h *host, e *raftpb.Entry) {
 	switch step.Kind {
 	case wire.Step_BEGIN, wire.Step_RETARGET:
 		l.enter(Beginning, h.Server)
+	case wire.Step_UPGRADE:
+		l.proposedVersion = max(l.proposedVersion, step.Version)
 	case wire.Step_CANCEL:
 		l.enter(Cancelling, h.Server)
 	case wire.Step_ENTER:
@@ -240,7 +246,11 @@ func (l *Ledger) applied(h *host, u *state.Update) {
 		l.advance(h, u)
 	}
 	if m := u.Membership; m != nil {
-		l.known(h, m.Configurations[len(m.Configurations)-1])
+		config := m.Configurations[len(m.Configurations)-1]
+		l.known(h, config)
+		if !h.Status().Description.Build.Runs(config.Version) {
+			l.world.Violate(understood, "%s goes on at version %d, which its build does not know", h, config.Version)
+		}
 	}
 }
 
@@ -316,8 +326,27 @@ func (l *Ledger) reconfigure(h *host, next *pb.Configuration) {
 	if next.Number != l.Config().Number+1 || !same || l.Config().Joint && next.Joint || len(new) < pb.MinVoters || len(new) > pb.MaxVoters {
 		l.world.Violate(oneSequence, "%s follows %v with %v", h, l.Config(), next)
 	}
+	l.checkVersion(h, next)
 	l.configurations = append(l.configurations, next)
 	l.world.Logf("", "configuration %d is committed at entry %d: voters %v and %v, of %v", next.Number, l.Committed(), Names(old), Names(new), Names(next.Servers))
+}
+
+func (l *Ledger) booted(s *Server) { l.knew[s.ID()] = max(l.knew[s.ID()], s.Build.Newest) }
+
+// checkVersion allows for a server that has gone back to an older build since the leader last heard from it.
+func (l *Ledger) checkVersion(h *host, next *pb.Configuration) {
+	for _, s := range next.Servers {
+		if l.knew[s.Id] < next.Version || next.Version < l.Config().Version {
+			l.world.Violate(understood, "%s commits version %d after %d, and %s has run at most %d", h, next.Version, l.Config().Version, s.Name, l.knew[s.Id])
+		}
+	}
+}
+
+// halted requires a reason: a version that the server's build does not know has at least been proposed.
+func (l *Ledger) halted(h *host, err error) {
+	if h.Status().Description.Build.Newest >= l.proposedVersion {
+		l.world.Violate(honestDisk, "%s halts: %v", h, err)
+	}
 }
 
 func hasID(servers []*pb.Server, id uint64) bool {

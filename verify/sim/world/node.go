@@ -26,10 +26,10 @@ type Node struct {
 	wakeAt   mono.Instant
 	known    *pb.Configuration
 
-	number      int32 // Among all processes.
-	incarnation uint64
-	open        []*holder.Op
-	acting      []Tenure
+	number       int32 // Among all processes.
+	incarnations []uint64
+	open         []*holder.Op
+	acting       []Tenure
 }
 
 // StartNode starts a process whose clock is off by drift parts per million. An earlier one of the same
@@ -46,7 +46,15 @@ func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
 func (n *Node) Up() bool { return n.holder != nil }
 
 // Incarnation is zero until the node has registered.
-func (n *Node) Incarnation() uint64 { return n.incarnation }
+func (n *Node) Incarnation() uint64 {
+	if len(n.incarnations) == 0 {
+		return 0
+	}
+	return n.incarnations[len(n.incarnations)-1]
+}
+
+// Rejoins counts how often the node has registered again, having been forgotten.
+func (n *Node) Rejoins() int { return max(0, len(n.incarnations)-1) }
 
 // Known is the configuration that the node would hand to its next process.
 func (n *Node) Known() *pb.Configuration { return n.known }
@@ -84,7 +92,9 @@ func (n *Node) Crash(outliving []Tenure) {
 }
 
 func (n *Node) flush() {
-	n.incarnation = uint64(n.holder.Incarnation())
+	if incarnation := uint64(n.holder.Incarnation()); incarnation != n.Incarnation() {
+		n.incarnations = append(n.incarnations, incarnation)
+	}
 	fx := n.holder.Flush(n.Clock())
 	if n.w.OnFlush != nil {
 		n.w.OnFlush(n, fx)

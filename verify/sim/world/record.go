@@ -71,7 +71,7 @@ func (n *Node) WriteOnce(s *Server, call *pb.Call, plain bool) {
 
 // wrote takes a write as it commits.
 func (w *World) wrote(write state.Write) {
-	if put := write.Call.GetPut(); put != nil && put.RequestId == 0 && write.Refusal == nil {
+	if put := write.Call.GetPut(); put != nil && put.RequestId == 0 && write.Refusal == nil && !write.OverQuota {
 		w.effects[history.Identify(put.Value)]++
 	}
 }
@@ -169,18 +169,21 @@ func (w *World) Judge(ttl time.Duration) int {
 
 // processOf returns the process of that name which was the newest to have registered at a revision.
 func (w *World) processOf(name string, revision uint64) int32 {
-	newest := &Node{number: -1}
+	number, newest := int32(-1), uint64(0)
+	consider := func(process int32, of string, incarnation uint64) {
+		if of == name && newest < incarnation && incarnation < revision {
+			number, newest = process, incarnation
+		}
+	}
 	for _, n := range w.Nodes {
-		if n.Name == name && n.incarnation > newest.incarnation && n.incarnation < revision {
-			newest = n
+		for _, incarnation := range n.incarnations {
+			consider(n.number, n.Name, incarnation)
 		}
 	}
 	for _, p := range w.processes {
-		if p.Name == name && p.Incarnation > newest.incarnation && p.Incarnation < revision {
-			newest = &Node{number: p.number, incarnation: p.Incarnation}
-		}
+		consider(p.number, p.Name, p.Incarnation)
 	}
-	return newest.number
+	return number
 }
 
 // checkConditions requires that a conditional write replaced the very version that it named.

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ type Server struct {
 	Machine
 	// Timeless stops the replica's ticks, so that it answers but starts nothing: no election, no heartbeat.
 	Timeless bool
+	// Space, if set, is its quota and how its disk stands.
+	Space *pb.Space
+	// Build is the program that it runs from its next start.
+	Build *pb.Build
 
 	cpu      cpu
 	disk     *Disk
@@ -29,6 +34,12 @@ type Server struct {
 	stalled  Part
 	blocked  []func() // Disk work that waits for the stall to end.
 }
+
+// The builds of an upgrade. They are the same code, and differ only in what they claim to know.
+var (
+	OldBuild = &pb.Build{Oldest: wire.Version - 1, Newest: wire.Version - 1}
+	NewBuild = &pb.Build{Oldest: wire.Version - 1, Newest: wire.Version}
+)
 
 // A Part is a part of a disk that can stall by itself.
 type Part uint8
@@ -44,7 +55,7 @@ func (w *World) Server(name string) *Server {
 	if s := w.serverAt(name); s != nil {
 		return s
 	}
-	s := &Server{Machine: w.newMachine(name), cpu: cpu{w: w}}
+	s := &Server{Machine: w.newMachine(name), cpu: cpu{w: w}, Build: cmp.Or(w.Replica.Build, wire.Build())}
 	w.Servers = append(w.Servers, s)
 	s.format()
 	s.Start()
@@ -62,7 +73,7 @@ func (w *World) serverAt(address string) *Server {
 
 // Found makes a cluster of spares, as `tenure cluster init` does.
 func (w *World) Found(names ...string) {
-	first := &pb.Configuration{ClusterId: "simulated", Number: 1}
+	first := &pb.Configuration{ClusterId: "simulated", Number: 1, Version: w.Server(names[0]).Build.Newest}
 	for _, name := range names {
 		founder := w.Server(name).Status().Description.Server
 		founder.Role = pb.Voter

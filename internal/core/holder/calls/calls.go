@@ -104,9 +104,15 @@ func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
 func (t *Table) Node() string             { return t.cfg.Node }
 func (t *Table) Incarnation() Incarnation { return t.incarnation }
 
-// Registered sets the incarnation, once: request ids mean nothing under another.
+// Own reports whether a call is made in the name of the present incarnation.
+func (t *Table) Own(call *pb.Call) bool {
+	node, incarnation := call.Actor()
+	return node == t.cfg.Node && Incarnation(incarnation) == t.incarnation && call.GetRegister() == nil
+}
+
+// Registered sets the incarnation. Call FailOwn first: renewals are merged, and must all be of one incarnation.
 func (t *Table) Registered(incarnation Incarnation) {
-	if t.incarnation != 0 {
+	if incarnation <= t.incarnation {
 		panic(fmt.Sprintf("incarnation %d has registered again, as %d", t.incarnation, incarnation))
 	}
 	t.incarnation = incarnation
@@ -233,7 +239,17 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	} else {
 		t.finish(now, op, nil)
 	}
+	if op.refusedForGood() {
+		op.Unaccounted = false
+	}
 	return Final
+}
+
+// refusedForGood reports whether an Op's refusal is kept under its request id, and so speaks for every copy.
+func (op *Op) refusedForGood() bool {
+	id := cmp.Or(op.Call.GetPut().GetRequestId(), op.Call.GetDelete().GetRequestId())
+	reason := op.Answer.GetRefusal().GetReason()
+	return id != 0 && (reason == pb.Reason_CONFLICT || reason == pb.Reason_QUOTA_EXCEEDED)
 }
 
 // served takes an answer that is no reason to ask again, as news of how much may be sent.
@@ -310,9 +326,16 @@ func (t *Table) Expire(now mono.Instant) *Op {
 
 // FailAll finishes every Op, and yields each as it does.
 func (t *Table) FailAll(now mono.Instant, err error) iter.Seq[*Op] {
+	return t.fail(now, err, func(*pb.Call) bool { return true })
+}
+
+// FailOwn is FailAll for the calls of the present incarnation.
+func (t *Table) FailOwn(now mono.Instant, err error) iter.Seq[*Op] { return t.fail(now, err, t.Own) }
+
+func (t *Table) fail(now mono.Instant, err error, which func(*pb.Call) bool) iter.Seq[*Op] {
 	return func(yield func(*Op) bool) {
 		for _, op := range slices.Concat(t.mortal.all(), t.callers.all(), t.sheddable.all(), t.immortal) {
-			if op.done {
+			if op.done || !which(op.Call) {
 				continue
 			}
 			t.finish(now, op, err)

@@ -192,7 +192,11 @@ func (t *Table) sendReady(now mono.Instant, c Class, streamFor func(Class) *Stre
 		}
 		q.pop()
 		op.queued = false
-		if op.on&s.bit == 0 {
+		switch {
+		case op.Call.OneWay:
+			t.pack(p, s, op.Call)
+			t.finish(now, op, nil)
+		case op.on&s.bit == 0:
 			t.pack(p, s, t.copyFor(now, s, op))
 		}
 	}

@@ -4,6 +4,7 @@ package candidacy
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,9 +23,8 @@ type Candidate struct {
 	alarm     *mono.Alarm
 	calls     *calls.Table
 
-	// fit has the shards that the node stands for, and whether it may lead each. It changes when
-	// the application says so, ahead of the cluster.
-	fit       map[string]bool
+	// stands has the node's candidacies, by shard. It changes when the application says so, ahead of the cluster.
+	stands    map[string]*pb.Candidacy
 	lastStand uint64
 
 	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
@@ -40,7 +40,7 @@ type Candidate struct {
 func New(positions bool, alarm *mono.Alarm, table *calls.Table) *Candidate {
 	return &Candidate{
 		positions: positions, alarm: alarm, calls: table,
-		fit: map[string]bool{}, canvassed: map[string]uint64{},
+		stands: map[string]*pb.Candidacy{}, canvassed: map[string]uint64{},
 		bids: map[string]*pb.BidRequest_Bid{}, invitations: map[string]bool{},
 	}
 }
@@ -57,17 +57,35 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
 	for _, candidacy := range op.Call.GetStand().Candidacies {
-		c.fit[candidacy.Shard] = !candidacy.Unfit
+		c.stands[candidacy.Shard] = candidacy
 	}
 	for _, shard := range op.Call.GetStand().Withdrawn {
-		delete(c.fit, shard)
+		delete(c.stands, shard)
 	}
 	c.calls.Start(now, op)
 }
 
+// StandAgain tells a new incarnation's cluster of all the candidacies.
+func (c *Candidate) StandAgain(now mono.Instant) {
+	all := slices.SortedFunc(maps.Values(c.stands), func(a, b *pb.Candidacy) int { return cmp.Compare(a.Shard, b.Shard) })
+	for some := range slices.Chunk(all, pb.MaxShards) {
+		c.Stand(now, c.Change(some, nil))
+	}
+}
+
+// Stood takes a Change that has finished. It returns a refusal for want of room, since nobody waits to hear of a StandAgain.
+func (c *Candidate) Stood(op *calls.Op) (troubles []error) {
+	if op.Answer.GetRefusal().GetReason() != pb.Reason_INVALID {
+		return nil
+	}
+	return []error{fmt.Errorf("a change of candidacies was refused: %w", op.Err)}
+}
+
+func (c *Candidate) fit(shard string) bool { return c.stands[shard] != nil && !c.stands[shard].Unfit }
+
 // WithdrawAll ends every candidacy.
 func (c *Candidate) WithdrawAll(now mono.Instant) {
-	for shards := range slices.Chunk(slices.Sorted(maps.Keys(c.fit)), pb.MaxShards) {
+	for shards := range slices.Chunk(slices.Sorted(maps.Keys(c.stands)), pb.MaxShards) {
 		c.Stand(now, c.Change(nil, shards))
 	}
 }
@@ -76,7 +94,7 @@ func (c *Candidate) WithdrawAll(now mono.Instant) {
 func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string) {
 	for _, shard := range shards {
 		switch _, finding := c.canvassed[shard]; {
-		case !c.fit[shard]:
+		case !c.fit(shard):
 			c.decline(shard)
 		case !c.positions:
 			c.Bid(shard, 0, true)
@@ -91,7 +109,7 @@ func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string
 // Invited notes invitations, or declines them.
 func (c *Candidate) Invited(shards []string) {
 	for _, shard := range shards {
-		if c.fit[shard] {
+		if c.fit(shard) {
 			c.invitations[shard] = true
 		} else {
 			c.decline(shard)
@@ -106,7 +124,7 @@ func (c *Candidate) HasInvitations() bool { return len(c.invitations) > 0 }
 func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 	for _, shard := range slices.Sorted(maps.Keys(c.invitations)) {
 		delete(c.invitations, shard)
-		if c.fit[shard] && !yield(shard) {
+		if c.fit(shard) && !yield(shard) {
 			return
 		}
 	}
@@ -114,7 +132,7 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 
 // Bid gives the node's position in a shard, or declines if !ok.
 func (c *Candidate) Bid(shard string, position uint64, ok bool) {
-	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard], CanvassedAt: c.canvassed[shard]}
+	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit(shard), CanvassedAt: c.canvassed[shard]}
 	delete(c.canvassed, shard)
 }
 
@@ -122,7 +140,8 @@ func (c *Candidate) decline(shard string) {
 	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Decline: true}
 }
 
-// SendBids starts one call with the bids that have gathered, unless one is under way.
+// SendBids starts one call with the bids that have gathered, unless one is under way. Its answer only paces the next, so
+// the last that a canvass calls for asks for none. In a storm those would be a third of the leader's messages.
 func (c *Candidate) SendBids(now mono.Instant) {
 	if c.bidding || len(c.bids) == 0 || c.calls.Incarnation() == 0 {
 		return
@@ -136,9 +155,9 @@ func (c *Candidate) SendBids(now mono.Instant) {
 		request.Bids = append(request.Bids, c.bids[shard])
 		delete(c.bids, shard)
 	}
-	c.bidding = true
+	c.bidding = len(c.canvassed)+len(c.bids) > 0
 	c.bidAt = 0
-	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{Request: &pb.Call_Bid{Bid: request}}))
+	c.calls.Start(now, calls.NewOp(calls.ToBid, &pb.Call{OneWay: !c.bidding, Request: &pb.Call_Bid{Bid: request}}))
 }
 
 // BidsFinished notes that the call of SendBids has finished.

@@ -364,12 +364,14 @@ func (b *Book) lapseIfDue(now mono.Instant, l *lease) {
 // Surrender stops the application from acting on a token, if it was, and spends the token. It returns the
 // release, which lacks only the node's name and incarnation.
 func (b *Book) Surrender(now mono.Instant, given Lease) *pb.ReleaseRequest {
+	release := &pb.ReleaseRequest{Shard: given.Shard, Token: uint64(given.Token)}
 	if l := b.byToken[given.Token]; l != nil {
+		release.Yielded = l.yielding
 		b.forget(now, l, Released)
 	}
 	b.spend(given)
 	b.releasing[given.Token]++
-	return &pb.ReleaseRequest{Shard: given.Shard, Token: uint64(given.Token)}
+	return release
 }
 
 // spend makes sure that a token is never acted on again. A copy of its release can arrive at any
@@ -402,9 +404,14 @@ func (b *Book) Yield(now mono.Instant, token Token) {
 }
 
 // DropAll stops the application from acting on any lease. Nothing is released.
-func (b *Book) DropAll(now mono.Instant) {
+func (b *Book) DropAll(now mono.Instant) { b.forgetAll(now, Dropped) }
+
+// LoseAll is for a node that the cluster has forgotten, which it does only when all of the node's leases have ended.
+func (b *Book) LoseAll(now mono.Instant) { b.forgetAll(now, Lost) }
+
+func (b *Book) forgetAll(now mono.Instant, why Change) {
 	for len(b.schedule) > 0 {
-		b.forget(now, b.schedule[0], Dropped)
+		b.forget(now, b.schedule[0], why)
 	}
 }
 

@@ -213,3 +213,17 @@ func TestAHeartbeatKeepsNothingUnlessTheServerSaysSo(t *testing.T) {
 		t.Error("a server that knows nothing of keep_all has kept the lease")
 	}
 }
+
+func TestAReleaseSaysWhetherItWasAskedFor(t *testing.T) {
+	for _, asked := range []bool{false, true} {
+		book, l := leases.New(leases.Terms{TTL: time.Second}, new([]leases.Event)), leases.Lease{Shard: "s", Token: 1}
+		book.Seek("s")
+		book.Take(0, leases.Grant{Lease: l})
+		if asked {
+			book.Yield(0, l.Token)
+		}
+		if release := book.Surrender(0, l); release.Yielded != asked {
+			t.Errorf("the release is %v, and asked is %v", release, asked)
+		}
+	}
+}

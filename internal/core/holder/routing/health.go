@@ -47,6 +47,7 @@ type trial struct {
 	began  mono.Instant
 	asked  mono.Instant // When its heartbeat was sent, which may be earlier.
 	lostAt mono.Instant // Never, until another session has answered.
+	early  bool         // It has ended with the answer to a renewal from before it began.
 }
 
 // roundTrips follows how long a session's answers take. Slowness that lasts is believed after two answers, so that it is
@@ -76,7 +77,12 @@ func (r *Router) patience(s *session) time.Duration { return r.basePatience + 2*
 // tryAt, suspectAt and deadAt are when each will befall a session, unless it answers first.
 
 func (r *Router) tryAt(s *session) mono.Instant {
-	if !s.healthy() || s.idle() || s.trial.open {
+	switch {
+	case !s.healthy(), s.trial.open:
+		return mono.Never
+	case r.mustAskAgain(s):
+		return 0
+	case s.idle():
 		return mono.Never
 	}
 	if sent, ok := s.stream.Unheard(); ok {
@@ -86,14 +92,30 @@ func (r *Router) tryAt(s *session) mono.Instant {
 }
 
 func (r *Router) suspectAt(s *session) mono.Instant {
-	allowance := electionAllowance + 2*r.slowest()
+	at, allowance := mono.Never, electionAllowance+2*r.slowest()
+	if most, limited := r.leasesAllow(); limited {
+		allowance = min(allowance, most)
+		if since, owes := s.stream.OwesRenewal(); owes && s.answering() {
+			at = since.Add(most) // It may be answering all else.
+		}
+	}
 	switch {
 	case s.healthy() && s.trial.open:
-		return min(s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(allowance))
+		return min(at, s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(allowance))
 	case s.slow && !s.idle():
-		return s.stream.QuietSince().Add(allowance)
+		return min(at, s.stream.QuietSince().Add(allowance))
 	}
-	return mono.Never
+	return at
+}
+
+// leasesAllow is the longest wait that leaves a lease the time to try other servers. There is no use in that while any is short of CPU.
+func (r *Router) leasesAllow() (most time.Duration, limited bool) {
+	return max(electionAllowance, r.cfg.TTL/3), !r.squeezed()
+}
+
+// squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU.
+func (r *Router) squeezed() bool {
+	return r.count(func(s *session) bool { return s.stream.Credit().Gap() > 0 }) > 0
 }
 
 func (s *session) deadAt() mono.Instant {
@@ -148,7 +170,7 @@ func (r *Router) beginTrial(now mono.Instant) {
 // judge learns from an answer whether the session reaches a leader, and how soon.
 func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.Refusal) {
 	if s.trial.open && c.Sent >= s.trial.asked {
-		s.trial = trial{}
+		s.trial = trial{early: c.Sent < s.trial.began}
 	}
 	if c.Op == s.sounding.probe {
 		s.sounding = sounding{at: now}
@@ -168,7 +190,6 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	s.slow = s.suspected
 	if s.suspected && r.acquits(took) {
 		s.acquit()
-		s.trial = trial{}
 	}
 	if refusal != nil { // A follower can refuse without asking the leader.
 		return
@@ -180,6 +201,19 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	}
 }
 
+// mustAskAgain reports whether a session's answer was to too early a call to be evidence against the others on trial. With no
+// later renewal on its way, they would keep their calls until the next heartbeat.
+func (r *Router) mustAskAgain(s *session) bool {
+	if _, owes := s.stream.OwesRenewal(); owes || !s.trial.early {
+		return false
+	}
+	return r.count((*session).undecided) > 0
+}
+
+func (s *session) undecided() bool {
+	return s.healthy() && s.trial.open && s.trial.lostAt == mono.Never
+}
+
 // acquits reports whether an answer that took so long ends a suspicion. If any did, a server that is always
 // late would always get its calls back.
 func (r *Router) acquits(took time.Duration) bool {
@@ -187,7 +221,10 @@ func (r *Router) acquits(took time.Duration) bool {
 	return rival == nil || !rival.healthy() || took <= r.patience(rival)
 }
 
-func (s *session) acquit() { s.suspected, s.slow = false, false }
+func (s *session) acquit() {
+	s.suspected, s.slow = false, false
+	s.trial = trial{}
+}
 
 func (r *Router) suspect(s *session) {
 	s.slow = false

@@ -19,6 +19,8 @@ type Env struct {
 	ID   uint64 // This server's.
 	Boot uint64 // Drawn anew for each replica, so that nothing meant for an earlier one is taken for its own.
 	Rand *rand.Rand
+	// Which versions this server can serve in.
+	Build *pb.Build
 
 	Now mono.Instant // Of the event in hand.
 	Out Effects      // Since the last flush.
@@ -42,6 +44,10 @@ type Effects struct {
 	Updates []*state.Update
 	// Answer each with state.Query, in any order, then call Queried. Stored updates are all that it needs.
 	Queries []Query
+	// Likewise, but no other query may have to wait for one of these.
+	Scans []Query
+	// Measure the store with state.Count, then call Counted.
+	Count bool
 	// Read some entries of the log from each of these indexes, then call Fetched.
 	Fetches []uint64
 	// Save it, replacing any that is still waiting to be saved.
@@ -54,6 +60,9 @@ type Effects struct {
 	Snapshot *SnapshotOrder
 	// The replica is dead, and the server must never use its id again. Start a spare in its place.
 	End *End
+	// The replica is dead, because its cluster has gone where this build cannot follow. Stop the server, with this error.
+	// Its id and its disk are sound, and a later build carries on from them.
+	Halt error
 
 	Notes []Note
 	// There is more to apply, and it waits only for the next Flush.
@@ -79,6 +88,8 @@ type Reply struct {
 	Session uint64
 	Answer  *pb.Answer
 	Notice  *pb.Notice
+	// The call was one way, so the host counts its answer and does not send it.
+	Unwanted bool
 	// Of an answer: its call's kind, and how long that was open.
 	Kind   pb.Kind
 	Waited time.Duration
@@ -92,7 +103,7 @@ func (r Reply) Size() int {
 	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
 		return a.SizeVT() + n.SizeVT()
 	}
-	return 256 + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))
+	return 256 + a.GetBans().SizeVT() + a.GetKeyspace().SizeVT() + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))
 }
 
 // An Append is written atomically: a commit index stored apart from its entries can be two

@@ -1,14 +1,23 @@
 package leader
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/balance"
+	"tenure/internal/core/keyspace"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/overview"
 	"tenure/internal/core/placement"
+	"tenure/internal/core/replica/quota"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 )
 
 // A desk is where a leader in office decides calls.
@@ -20,13 +29,18 @@ type desk struct {
 	transfer  *transferrer
 	followers *followers
 
-	office  *lease.Office
-	chooser *placement.Chooser
-	routes  map[lease.NodeID]route
+	office   *lease.Office
+	chooser  *placement.Chooser
+	observer *overview.Observer
+	balancer *balance.Balancer
+	keeper   *keyspace.Keeper
+	routes   map[lease.NodeID]route
 
-	enrolment enrolment
-	blocked   []*requests.Call // Confirmed, and waiting for a proposal.
-	unblock   bool
+	gate       gate
+	enrolment  enrolment
+	retirement retirement
+	blocked    []*requests.Call // Confirmed, and waiting for a proposal; or puts that wait for room.
+	unblock    bool
 }
 
 func newDesk(t *Term) *desk {
@@ -34,8 +48,13 @@ func newDesk(t *Term) *desk {
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
 		routes: map[lease.NodeID]route{},
 	}
+	d.gate = gate{state: t.State, build: t.Env.Build}
 	d.office = d.State.Leases.TakeOffice(d.now())
+	d.office.LastSeen = d.LastSeen.Latest
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
+	d.observer = overview.New(d.Wall(), d.office, d.chooser)
+	d.balancer = balance.New(d.office, d.chooser)
+	d.keeper = d.State.Keyspace.TakeOffice(d.now())
 	return d
 }
 
@@ -48,24 +67,36 @@ func (d *desk) tick(slowLog bool) {
 	}
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
+	d.office.ForgetDead(d.now(), d.ForgetAfter)
+	d.sweepKeyspace()
 	d.chooser.Tick(d.now())
+	d.balancer.Tick(d.now(), slowLog || d.Requests.Load().Credit.GetWindow() != 0)
 	d.unblock = true
 }
 
 func (d *desk) serve(c *requests.Call) {
+	if refusal := cmp.Or(d.gate.refuse(c), d.refuseKeyspace(c)); refusal != nil {
+		d.Requests.Refuse(c, refusal)
+		return
+	}
 	if c.Kind.Is(pb.DrawsNotices) {
 		d.noteRoute(c)
 	}
 	if c.GetBid() != nil {
 		d.bid(c)
 	}
-	if waits := d.enrolment.add(c); !waits {
+	if c.Kind.Is(pb.Laborious) {
+		d.retirement.waiting = append(d.retirement.waiting, c)
+	} else if waits := d.enrolment.add(c); !waits {
 		d.start(c)
 	}
 }
 
-// enrol starts the registrations and stands for which the log has room.
-func (d *desk) enrol() { d.enrolment.admit(d.office, d.Disks.UsualCommit(), d.start) }
+// enrol starts the registrations and stands for which the log has room, and the laborious calls for which the store has.
+func (d *desk) enrol() {
+	d.enrolment.admit(d.office, d.Disks.UsualCommit(), d.start)
+	d.retirement.admit(d.State.Applied.Index, d.State.StoredIndex(), d.start)
+}
 
 // start sends a call to the log, or to wait for a ReadIndex batch.
 func (d *desk) start(c *requests.Call) {
@@ -106,6 +137,7 @@ func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
 func (d *desk) bid(c *requests.Call) {
 	if n, refusal := d.office.Current(c.Actor()); refusal == nil {
 		d.chooser.Bid(d.now(), n, c.GetBid().Bids)
+		d.balancer.Bid(d.now(), n, c.GetBid().Bids)
 	}
 }
 
@@ -118,7 +150,35 @@ func (d *desk) propose(c *requests.Call) {
 	if accept := c.GetAccept(); accept != nil {
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
-	d.proposals.add(d.office, c, logged)
+	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}
+	switch d.judgeRoom(c) {
+	case quota.Wait:
+		d.block(c)
+		return
+	case quota.Refuse: // We cannot simply answer so: another copy may have taken effect, or be on its way.
+		dropValues(logged)
+		cmd.OverQuota = true
+	}
+	d.proposals.add(d.office, c, cmd)
+}
+
+func (d *desk) judgeRoom(c *requests.Call) quota.Verdict {
+	growth := state.Growth(c.Call)
+	if growth == 0 {
+		return quota.Accept
+	}
+	return d.Quota.Judge(c.Arrived, growth, d.proposals.growth)
+}
+
+// dropValues leaves a call that would have added to the state with only what tells its copies.
+func dropValues(logged *pb.Call) {
+	if r := logged.GetKeyspace(); r != nil {
+		logged.Request = &pb.Call_Keyspace{Keyspace: &pb.KeyspaceRequest{Op: r.Op, Session: r.Session, Sequence: r.Sequence, SettledBelow: r.SettledBelow}}
+		return
+	}
+	bare := proto.CloneOf(logged.GetPut())
+	bare.Value = nil
+	logged.Request = &pb.Call_Put{Put: bare}
 }
 
 // applied answers the calls behind an entry, and returns the writes among them.
@@ -134,9 +194,7 @@ func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*
 			c.InDoubt = false
 			d.readIndex.add(c)
 		case c.GetDrain() != nil && answers[i].GetRefusal() == nil:
-			n := d.office.NodeNamed(c.GetDrain().Node)
-			drain := &pb.DrainResponse{Leases: uint32(len(n.Held)), Stranded: uint32(d.chooser.Drain(d.now(), n))}
-			d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}})
+			d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Drain{Drain: d.drain(c.GetDrain().Node)}})
 		default:
 			d.Requests.Answer(c, answers[i])
 		}
@@ -144,9 +202,20 @@ func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*
 	return writes
 }
 
+func (d *desk) drain(node string) *pb.DrainResponse {
+	n := d.office.NodeNamed(node)
+	if n == nil { // A later command of the same entry has forgotten it.
+		return &pb.DrainResponse{}
+	}
+	return &pb.DrainResponse{Leases: uint32(len(n.Held)), Stranded: uint32(d.chooser.Drain(d.now(), n))}
+}
+
 // needNotCatchUp reports whether a confirmed call may be decided before the store has reached its batch's
 // index. A caller that has seen a later revision must wait, or it would be taken for evidence of lost data.
 func (d *desk) needNotCatchUp(c *requests.Call) bool {
+	if r := c.GetKeyspace(); r != nil && !d.keeper.Knows(r) { // Its grant may be on the way to the store.
+		return false
+	}
 	return c.Kind.Is(pb.Diskless) && !d.seenAhead(c)
 }
 
@@ -156,6 +225,8 @@ func (d *desk) decide(c *requests.Call) {
 	case c.Answered():
 	case d.seenAhead(c):
 		d.refuseAhead(c)
+	case c.GetKeyspace() != nil:
+		d.decideKeyspace(c, c.GetKeyspace())
 	case c.Kind.Is(pb.ReadOnly | pb.NeedsStore):
 		d.Requests.Query(c)
 	case c.Kind.Is(pb.AboutCluster):
@@ -182,9 +253,16 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Revoke:
 		d.revoke(c, req.Revoke)
 	case *pb.Call_GetLease:
-		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.office.Lease(req.GetLease.Shard)}})
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.lease(req.GetLease)}})
+	case *pb.Call_Overview:
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Overview{Overview: d.observer.Overview(d.now())}})
+	case *pb.Call_PlanRebalance:
+		plan := d.balancer.Plan(d.now(), req.PlanRebalance.GetMaxAge().AsDuration())
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_PlanRebalance{PlanRebalance: plan}})
 	case *pb.Call_Check:
 		d.check(c, req.Check)
+	case *pb.Call_Bans:
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Bans{Bans: &pb.BansResponse{Bans: d.State.Bans}}})
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(req.ListNodes))
 	default:

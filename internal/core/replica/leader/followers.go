@@ -104,7 +104,13 @@ func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
 }
 
 func (f *followers) health(id uint64) membership.Health {
-	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Build: f.Peers.Get(id).Gossip.GetBuild()}
+	if id == f.Env.ID {
+		h.Build = f.Env.Build
+	}
+	if spare := f.Peers.SpareInPlaceOf(id); spare.GetBuild().Runs(f.State.Members.Config().Version) {
+		h.Spare = spare.Server
+	}
 	if f.keepsUp(id) {
 		h.KeepingUpSince = f.keepingUp[id]
 	}
@@ -164,10 +170,11 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	commit := f.Raft.Hard().GetCommit()
 	lag, _ := f.lag(stored)
 	p := &pb.Progress{
-		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id), Download: g.GetDownload(),
+		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id), Download: g.GetDownload(), Build: health.Build, Space: f.Quota.Space(s.Id),
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
+	spare := f.Peers.SpareInPlaceOf(s.Id)
 	switch missing := f.missingLinks(s.Id); {
 	case p.Ready && f.walledIn(s, health):
 		p.Ready = false
@@ -178,6 +185,8 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"
+	case spare != nil:
+		p.Reason = "it has lost its data, and the spare at its address " + membership.Misfit(spare.Build, f.State.Members.Config().Version)
 	case !p.Live:
 		p.Reason = "it does not answer at " + s.RaftAddress
 	case p.Download.GetTrouble() != "":

@@ -12,6 +12,7 @@ import (
 	"tenure/internal/core/replica/applier"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
@@ -32,6 +33,7 @@ type interim struct {
 	env      *effects.Env
 	raft     *consensus.Node
 	state    *applier.Applier
+	lastSeen *lastseen.Record
 	requests *requests.Table
 
 	began    mono.Instant
@@ -52,8 +54,11 @@ type poll struct {
 	calls  []*requests.Call // All arrived before it began.
 }
 
-func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, open *requests.Table) *interim {
-	return &interim{env: env, raft: raft, state: state, requests: open, began: env.Now, advancedAt: env.Now, routes: map[string]requests.Origin{}}
+func newInterim(env *effects.Env, raft *consensus.Node, state *applier.Applier, seen *lastseen.Record, open *requests.Table) *interim {
+	return &interim{
+		env: env, raft: raft, state: state, lastSeen: seen, requests: open,
+		began: env.Now, advancedAt: env.Now, routes: map[string]requests.Origin{},
+	}
 }
 
 func (i *interim) serve(c *requests.Call) {
@@ -118,6 +123,9 @@ func (i *interim) foresee() (whole bool) {
 func (i *interim) poll() {
 	switch since := i.env.Since(i.polledAt); {
 	case len(i.next) > 0 && since >= crowdedBatchEvery:
+		for _, c := range i.next {
+			i.lastSeen.Name(c.Call)
+		}
 		i.polled = append(i.polled, poll{i.raft.Poll(), i.next})
 		i.next = nil
 	case len(i.polled) > 0 && since >= timing.RaftHeartbeat:

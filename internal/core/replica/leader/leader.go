@@ -22,8 +22,10 @@ import (
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/election"
+	"tenure/internal/core/replica/lastseen"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/replica/quota"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/wire"
 )
@@ -37,13 +39,19 @@ type Post struct {
 	Peers    *peers.Table
 	Raft     *consensus.Node
 	State    *applier.Applier
+	LastSeen *lastseen.Record
 	Disks    *latency.Gauge
 	Election *election.Elector
 	Requests *requests.Table
-	// The wall clock, which is used only to raise a restored cluster's revision.
+	Quota    *quota.Meter
+	// The wall clock, which only raises a restored cluster's revision, and dates things for people.
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
 	Linger time.Duration
+	// How long a dead node is kept.
+	ForgetAfter time.Duration
+	// Where this server serves etcd's API, if it does.
+	EtcdAddress string
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
@@ -76,7 +84,7 @@ func (p *Post) Begin(term uint64) *Term {
 	if p.transfers == nil {
 		p.transfers = map[uint64]uint64{}
 	}
-	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.Requests)}
+	t := &Term{Post: p, number: term, interim: newInterim(p.Env, p.Raft, p.State, p.LastSeen, p.Requests)}
 	t.readIndex = readIndex{Post: p}
 	t.proposals = proposals{Post: p, term: term, waiting: map[*wire.Command]*requests.Call{}}
 	t.followers = followers{Post: p, keepingUp: map[uint64]mono.Instant{}}
@@ -127,7 +135,7 @@ func (t *Term) End() []*requests.Call {
 		return t.Requests.TakeParked()
 	}
 	open := slices.Concat(t.readIndex.next, t.desk.blocked, t.Requests.TakeParked(), []*requests.Call{t.reshape.call},
-		t.readIndex.begun(), t.proposals.calls(t.desk.office), t.desk.enrolment.registrations, t.desk.enrolment.stands)
+		t.readIndex.begun(), t.proposals.calls(t.desk.office), t.desk.enrolment.registrations, t.desk.enrolment.stands, t.desk.retirement.waiting)
 	t.desk.office.Leave()
 	return open
 }
@@ -209,7 +217,13 @@ func (t *Term) Applied(e *raftpb.Entry, calls []*requests.Call, answers []*pb.An
 }
 
 // Changed takes what the entries of one update have done to the leases.
-func (t *Term) Changed(changes lease.Changes) { t.desk.chooser.Changed(t.State.LeaseTime(), changes) }
+func (t *Term) Changed(changes lease.Changes) {
+	for _, id := range changes.Forgotten {
+		delete(t.desk.routes, id)
+	}
+	t.desk.chooser.Changed(t.State.LeaseTime(), changes)
+	t.desk.observer.Changed(t.State.LeaseTime(), t.Wall(), changes)
+}
 
 // Tell adds to gossip what only a leader knows.
 func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {

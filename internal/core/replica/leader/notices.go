@@ -48,17 +48,20 @@ func (d *desk) reachable(n lease.NodeID) bool {
 }
 
 func (d *desk) sendNotices() {
-	d.chooser.TakeNotices(d.now(), func(n lease.NodeID, notice *pb.Notice) {
-		switch r, known := d.routes[n]; {
-		case r.mailbox != nil:
-			r.mailbox.Canvass = merge(r.mailbox.Canvass, notice.Canvass)
-			r.mailbox.Revision = max(r.mailbox.Revision, notice.Revision)
-			r.mailbox.Invite = merge(r.mailbox.Invite, notice.Invite)
-			r.mailbox.Yield = merge(r.mailbox.Yield, notice.Yield)
-		case known:
-			d.Requests.Notify(r.session, notice)
-		}
-	})
+	d.chooser.TakeNotices(d.now(), d.notify)
+	d.balancer.TakeNotices(d.notify)
+}
+
+func (d *desk) notify(n lease.NodeID, notice *pb.Notice) {
+	switch r, known := d.routes[n]; {
+	case r.mailbox != nil:
+		r.mailbox.Canvass = merge(r.mailbox.Canvass, notice.Canvass)
+		r.mailbox.Revision = max(r.mailbox.Revision, notice.Revision)
+		r.mailbox.Invite = merge(r.mailbox.Invite, notice.Invite)
+		r.mailbox.Yield = merge(r.mailbox.Yield, notice.Yield)
+	case known:
+		d.Requests.Notify(r.session, notice)
+	}
 }
 
 // merge leaves out repeats, and what would not fit in one bid or accept. That is lost, as any notice may be.
@@ -82,7 +85,12 @@ func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
 	}
 	n := d.office.NodeNamed(c.GetHeartbeat().Node)
 	mail := d.routes[n.ID].mailbox
-	if len(mail.GetCanvass())+len(mail.GetInvite())+len(mail.GetYield()) == 0 {
+	if mail == nil {
+		return a
+	}
+	// A node that is back from a silence would otherwise spend its first moments asking for what has gone to others.
+	mail.Invite = slices.DeleteFunc(mail.Invite, func(shard string) bool { return !d.chooser.Invites(d.office.ShardNamed(shard), n.ID) })
+	if len(mail.Canvass)+len(mail.Invite)+len(mail.Yield) == 0 {
 		return a
 	}
 	d.routes[n.ID] = route{mailbox: &pb.Notice{}}

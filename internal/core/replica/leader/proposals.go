@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 )
 
@@ -29,6 +30,7 @@ type proposals struct {
 	waiting      map[*wire.Command]*requests.Call // Until the command is in an entry.
 	entries      []entry                          // Until they are applied.
 	backlogBytes int                              // Of all those.
+	growth       int64                            // The most that all those commands can add to the state.
 	gatherUntil  mono.Instant
 }
 
@@ -37,6 +39,7 @@ type entry struct {
 	proposedAt mono.Instant
 	calls      []*requests.Call // One for each command; nil where nobody waits.
 	bytes      int
+	growth     int64
 }
 
 func (p *proposals) none() bool { return len(p.entries) == 0 }
@@ -59,10 +62,19 @@ func (p *proposals) uncommittedFor() time.Duration {
 }
 
 // add queues a call for the log, in the form given.
-func (p *proposals) add(office *lease.Office, c *requests.Call, logged *pb.Call) {
-	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}
+func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting[cmd] = c
+	p.growth += growthOf(cmd)
 	office.Propose(cmd)
+}
+
+func growthOf(commands ...*wire.Command) (bytes int64) {
+	for _, cmd := range commands {
+		if !cmd.OverQuota {
+			bytes += state.Growth(cmd.GetCall())
+		}
+	}
+	return bytes
 }
 
 func (p *proposals) withdrawRefused(office *lease.Office) {
@@ -70,6 +82,7 @@ func (p *proposals) withdrawRefused(office *lease.Office) {
 		refused := p.waiting[cmd] != nil && p.waiting[cmd].Answered()
 		if refused {
 			delete(p.waiting, cmd)
+			p.growth -= growthOf(cmd)
 		}
 		return refused
 	})
@@ -83,8 +96,9 @@ func (p *proposals) flush(office *lease.Office) {
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
 		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Proposer: p.Env.Boot})
+		checkVersion(batch, p.State.Members.Config().Version)
 		p.Raft.Propose(batch)
-		p.record(calls, len(batch))
+		p.record(calls, len(batch), growthOf(commands[:len(calls)]...))
 		commands = commands[len(calls):]
 		if fromCrowd(calls) {
 			p.gatherUntil = p.Env.Now.Add(gatherWrites)
@@ -143,12 +157,12 @@ func (p *proposals) step(step *wire.Step) {
 	} else {
 		p.Raft.ProposeStep(step)
 	}
-	p.record(nil, 0)
+	p.record(nil, 0, 0)
 }
 
-func (p *proposals) record(calls []*requests.Call, bytes int) {
+func (p *proposals) record(calls []*requests.Call, bytes int, growth int64) {
 	index := p.State.Applied.Index + uint64(len(p.entries)) + 1
-	p.entries = append(p.entries, entry{index, p.Env.Now, calls, bytes})
+	p.entries = append(p.entries, entry{index, p.Env.Now, calls, bytes, growth})
 	p.backlogBytes += bytes
 }
 
@@ -159,6 +173,7 @@ func (p *proposals) take(e *raftpb.Entry) []*requests.Call {
 	}
 	taken := queue.Shift(&p.entries)
 	p.backlogBytes -= taken.bytes
+	p.growth -= taken.growth
 	return taken.calls
 }
 

@@ -62,6 +62,9 @@ func (r *readIndex) begin() {
 	case since < crowdedBatchEvery && r.crowded && len(r.next) < fullBatch:
 		return
 	}
+	for _, c := range r.next {
+		r.LastSeen.Name(c.Call)
+	}
 	r.crowded = len(r.next) >= crowd
 	r.unconfirmed = append(r.unconfirmed, batch{begunAt: r.Env.Now, calls: r.next})
 	r.next = nil

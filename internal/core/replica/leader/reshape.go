@@ -3,6 +3,8 @@ package leader
 import (
 	"log/slog"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/requests"
@@ -46,6 +48,7 @@ func (r *reshaper) advance() {
 }
 
 func (r *reshaper) propose(step *wire.Step) {
+	step.Time = timestamppb.New(r.Wall())
 	r.proposals.step(step)
 	r.proposed = true
 	change := step.Change
@@ -70,6 +73,8 @@ func (r *reshaper) stepped() (again *requests.Call) {
 		r.Requests.Answer(r.call, reshaped(r.answer))
 	case r.step.Kind == wire.Step_CANCEL && change.GetPhase() == pb.Change_CANCELLED:
 		r.Requests.Answer(r.call, cancelled(change))
+	case r.step.Kind == wire.Step_UPGRADE && r.State.Members.Config().Version >= r.step.Version:
+		r.Requests.Answer(r.call, r.upgraded())
 	default:
 		r.call.InDoubt = false
 		return r.call
@@ -89,7 +94,7 @@ func (r *reshaper) forgetCall() {
 	r.answer = nil
 }
 
-// decide answers a reshape or a cancel. It returns nil if it has kept the call for a step, or if the call must
+// decide answers a reshape, a cancel or an upgrade. It returns nil if it has kept the call for a step, or if the call must
 // wait to be judged against a state that is not moving.
 func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	switch {
@@ -97,6 +102,8 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 		return nil
 	case c.GetCancel() != nil:
 		return r.cancel(c)
+	case c.GetUpgrade() != nil:
+		return r.upgrade(c)
 	}
 	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, r.Peers.Live)
 	switch {
@@ -128,6 +135,23 @@ func (r *reshaper) cancel(c *requests.Call) *pb.Answer {
 	r.step = members.Step(wire.Step_CANCEL)
 	r.call = c
 	return nil
+}
+
+func (r *reshaper) upgrade(c *requests.Call) *pb.Answer {
+	step, refusal := r.State.Members.PlanUpgrade(c.GetUpgrade().Version, r.followers.health)
+	switch {
+	case refusal != nil:
+		return refusal.Answer()
+	case step == nil, c.GetUpgrade().DryRun:
+		return r.upgraded()
+	}
+	r.step = step
+	r.call = c
+	return nil
+}
+
+func (r *reshaper) upgraded() *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_Upgrade{Upgrade: &pb.UpgradeResponse{Version: r.State.Members.Config().Version}}}
 }
 
 func reshaped(response *pb.ReshapeResponse) *pb.Answer {

@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/overview"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/state"
 )
@@ -13,7 +15,7 @@ import (
 // aboutCluster answers an operator's call, or returns nil if that must wait.
 func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 	switch c.Request.(type) {
-	case *pb.Call_Reshape, *pb.Call_Cancel:
+	case *pb.Call_Reshape, *pb.Call_Cancel, *pb.Call_Upgrade:
 		return d.reshape.decide(c)
 	case *pb.Call_Transfer:
 		return d.transfer.decide(c)
@@ -21,7 +23,9 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 		history := &pb.HistoryResponse{Changes: d.State.Members.Changes, Configurations: d.State.Members.Configurations}
 		return &pb.Answer{Response: &pb.Answer_History{History: history}}
 	}
-	return &pb.Answer{Response: &pb.Answer_Status{Status: d.status()}}
+	status := d.status()
+	status.Warnings = membership.Warnings(membership.Incoming(d.State.Members.Config()))
+	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
 
 // Status is the cluster as the leader in office sees it.
@@ -32,11 +36,12 @@ func (d *desk) status() *pb.StatusResponse {
 	progress := d.chooser.Progress(d.now())
 	status := &pb.StatusResponse{
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
-		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
-		Tolerates: uint32(d.followers.tolerated()),
-		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
+		Version: config.Version, Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
+		Tolerates: uint32(d.followers.tolerated()), Quota: d.Quota.Status(),
+		Nodes: uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
+	status.Rebalancing = d.balancer.Status(d.now())
 	if progress.Saturated > 0 {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)
 	}
@@ -44,6 +49,16 @@ func (d *desk) status() *pb.StatusResponse {
 		status.Progress = append(status.Progress, d.followers.progress(s))
 	}
 	return status
+}
+
+// Failovers are the totals of this term.
+func (t *Term) Failovers() overview.Totals { return t.desk.observer.Totals }
+
+func (d *desk) lease(req *pb.GetLeaseRequest) *pb.Lease {
+	if req.Explain {
+		return d.chooser.Explain(d.now(), req.Shard)
+	}
+	return d.office.Lease(req.Shard)
 }
 
 // listNodes costs a step for each node on the page, however many there are.
@@ -58,10 +73,7 @@ func (d *desk) listNodes(req *pb.ListNodesRequest) *pb.Answer {
 			page.Next = page.Nodes[size-1].Name
 			break
 		}
-		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{
-			Name: n.Name, Incarnation: n.Incarnation, Address: n.Address, Zone: n.Zone, Live: d.office.Live(d.now(), n),
-			Drained: n.Drained, Leases: uint32(len(n.Held)), Candidacies: uint32(len(n.Stands)),
-		})
+		page.Nodes = append(page.Nodes, d.office.Describe(d.now(), n))
 	}
 	return &pb.Answer{Response: &pb.Answer_ListNodes{ListNodes: page}}
 }

@@ -98,6 +98,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	default:
 		l.stage = pb.Description_SPARE
 	}
+	l.checkVersion()
 	return l
 }
 
@@ -145,6 +146,8 @@ func (l *Life) Reserve(first *pb.Configuration) *pb.Refusal {
 	switch refusal := membership.ValidFounding(first); {
 	case refusal != nil:
 		return refusal
+	case !l.env.Build.Runs(first.Version):
+		return pb.Refuse(pb.Reason_UNSUPPORTED, "server %s %s", l.self.Name, membership.Misfit(l.env.Build, first.Version))
 	case first.Server(l.env.ID) == nil:
 		return pb.Refuse(pb.Reason_INVALID, "the configuration does not list this server's id; its directory may have been emptied")
 	case l.stage == pb.Description_SPARE:
@@ -175,7 +178,7 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	l.saveNews()
 	known := l.peers.Known()
 	switch reason := l.forgotten(g); {
-	case l.stage == pb.Description_RETIRED:
+	case l.ended, l.stage == pb.Description_RETIRED:
 	// Stale news must not undo a later invitation.
 	case g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil:
 		l.leave()
@@ -239,6 +242,21 @@ func (l *Life) end(end *effects.End) {
 	}
 }
 
+// Halt ends the replica, because it has met what its build does not understand. To carry on would be to guess.
+func (l *Life) Halt(err error) {
+	if !l.ended {
+		l.ended = true
+		l.env.Out.Halt = err
+	}
+}
+
+// checkVersion halts at the news of an upgrade that this build cannot follow, which may come long before its entry.
+func (l *Life) checkVersion() {
+	if err := wire.Outgrown(l.env.Build, "the cluster", l.peers.Known().GetVersion()); err != nil {
+		l.Halt(err)
+	}
+}
+
 // Learn takes a configuration that has been applied, here or elsewhere.
 func (l *Life) Learn(config *pb.Configuration) {
 	l.peers.Learn(config)
@@ -249,6 +267,7 @@ func (l *Life) saveNews() {
 	if l.peers.Known() != l.savedConfig {
 		l.save()
 	}
+	l.checkVersion()
 }
 
 // Tick saves the identity when that is due, without the servers that have gone.

@@ -96,6 +96,7 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 	g := &wire.Gossip{
 		RaftAddress: t.Server(t.env.ID).GetRaftAddress(),
 		Removed:     t.Removed(p),
+		Build:       t.env.Build,
 		HeardBoot:   p.Boot,
 		CommitHint:  t.hint,
 	}

@@ -63,7 +63,7 @@ type Peer struct {
 	hungUp      bool   // It has closed its connection since it was last heard.
 	owed        bool   // It is owed gossip, whether or not it is a member.
 
-	stranger   *pb.Server
+	stranger   *pb.Description
 	strangerAt mono.Instant
 
 	envelopes [wire.Lanes]*wire.Envelope
@@ -127,8 +127,8 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 	}
 	p.spokeAt = t.ran
 	p.signAt = t.ran
-	p.hungUp = false
 	if e.Gossip != nil {
+		p.hungUp = false // Any other envelope may have waited in the inbox since before it died.
 		p.gossipClock = e.Clock
 		t.hearGossip(p, e.Gossip)
 	}
@@ -179,12 +179,12 @@ func (t *Table) Stranger(now mono.Instant, wanted uint64, found *pb.Description)
 		return
 	}
 	p := t.Get(wanted)
-	p.stranger = found.Server
+	p.stranger = found
 	p.strangerAt = now
 }
 
 // SpareInPlaceOf returns the spare that answers at a silent server's address, or nil.
-func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
+func (t *Table) SpareInPlaceOf(id uint64) *pb.Description {
 	p := t.Get(id)
 	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory {
 		return nil

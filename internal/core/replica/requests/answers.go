@@ -36,6 +36,7 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	if refusal != nil && c.resent {
 		a = t.outcomeUnknown().Answer()
 	}
+	used, oneWay := c.GetHeartbeat().GetUsedPercent(), c.OneWay && !c.Unary // Closing the call drops its request.
 	t.close(c)
 	if c.from.via != 0 {
 		t.relayBack(c, a)
@@ -43,8 +44,8 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	}
 	a.Id = c.id
 	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{
-		Session: c.from.session, Answer: a,
-		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: c.GetHeartbeat().GetUsedPercent(),
+		Session: c.from.session, Answer: a, Unwanted: oneWay,
+		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: used,
 	})
 }
 

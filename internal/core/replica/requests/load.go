@@ -38,7 +38,7 @@ func (t *Table) Confirmed(roundTrip time.Duration) { t.load.governor.Confirmed(t
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
 // how long its disks take and is one round trip nearer.
 func (t *Table) took(c *Call) {
-	if t.local != nil {
+	if t.local != nil && !c.Kind.Is(pb.LongPoll) {
 		t.load.governor.Took(c.Kind, t.env.Since(c.Arrived))
 	}
 }

@@ -142,6 +142,8 @@ func (t *Table) refuseEntry(c *Call) *pb.Refusal {
 		return refusal
 	case !c.Unary && c.Kind.Is(pb.AboutCluster):
 		return pb.Refuse(pb.Reason_INVALID, "calls about the cluster do not travel in sessions")
+	case c.NeedsVersion > t.env.Build.Newest: // We may have dropped some of it, so not even a leader that knows more must see it.
+		return pb.Refuse(pb.Reason_UNSUPPORTED, "the call needs version %d, and server %s knows %s", c.NeedsVersion, t.name, t.env.Build.Versions())
 	case t.tooOld(c):
 		t.load.Expired++
 		t.took(c)

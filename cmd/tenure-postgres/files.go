@@ -1,0 +1,275 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+)
+
+// The files of a node's directory, in which every command runs.
+const (
+	dataDir        = "data"
+	spareDir       = "spare"
+	walDir         = "data/pg_wal"
+	standbyFile    = "data/standby.signal"
+	controlFile    = "data/global/pg_control"
+	charterFile    = "charter"
+	promiseFile    = "promise"
+	roleFile       = "role.conf"
+	rewindingFile  = "rewinding"
+	drainedFile    = "drained"
+	lockFile       = "lock"
+	occupiedFile   = "occupied"
+	settingsFile   = "data/postgresql.conf"
+	serverFile     = "server.conf"
+	ledgerFile     = "ledger"
+	soleFile       = "sole"
+	doubtFile      = "doubt"
+	originFile     = "origin"
+	logFile        = "postgres.log"
+	holdStateFile  = "servers.json"
+	watchStateFile = "watch.json"
+)
+
+// A role is the settings that make PostgreSQL lead, follow or do neither. It changes by a reload.
+//
+// Each process takes up a reload in its own time. So every role has commits wait for some standby, if only
+// for one that does not exist, and a process that is late can only hold a commit back.
+type role string
+
+const (
+	// PostgreSQL runs restore_command before it looks for more WAL of its own, which is how drain knows that it has.
+	sealed role = `synchronous_standby_names = 'nobody'
+restore_command = 'case %f in *.history) ;; *) : >../` + drainedFile + `;; esac; exit 1'
+`
+	leadingForm = `synchronous_standby_names = 'ANY 1 (reign_%d)'
+`
+	followingForm = `synchronous_standby_names = 'nobody'
+wal_retrieve_retry_interval = 200ms
+primary_conninfo = 'host=%s port=%s application_name=reign_%d'
+`
+)
+
+func leading(token uint64) role { return role(fmt.Sprintf(leadingForm, token)) }
+
+func following(p primary) role {
+	host, port, _ := net.SplitHostPort(p.address) // It has been connected to.
+	return role(fmt.Sprintf(followingForm, host, port, p.token))
+}
+
+var quorumOfARole = regexp.MustCompile(`^(nobody|ANY 1 \(reign_\d+\))$`)
+
+// checkQuorum refuses a synchronous_standby_names that no role has. A primary with it could commit alone.
+func checkQuorum(setting string) error {
+	if !quorumOfARole.MatchString(setting) {
+		return fmt.Errorf("synchronous_standby_names is %q: nothing may override %s, not even alter system", setting, roleFile)
+	}
+	return nil
+}
+
+// save need not outlast the machine, since a server is given its role at every start.
+func (r role) save() error { return swapIn(roleFile, []byte(r)) }
+
+func (r role) isSaved() bool {
+	text, err := os.ReadFile(roleFile)
+	return err == nil && role(text) == r
+}
+
+func (n *node) initialize(ctx context.Context) error {
+	if _, err := n.tool(ctx, "initdb", "--pgdata", dataDir, "--username", superuser(), "--auth", "trust", "--data-checksums"); err != nil {
+		return err
+	}
+	return replace("data/pg_hba.conf", []byte("host all,replication all 127.0.0.0/8 trust\n"))
+}
+
+// promised is the token of this node's latest promise, or zero.
+func promised() (uint64, error) {
+	var p promise
+	if err := load(promiseFile, &p); !errors.Is(err, fs.ErrNotExist) {
+		return p.Token, err
+	}
+	return 0, nil
+}
+
+// timelineFile is what PostgreSQL writes, or fetches, before it has any WAL of a timeline.
+func timelineFile(timeline int) string { return fmt.Sprintf("%s/%08X.history", walDir, timeline) }
+
+// errUnknownData means that no position describes the data. Such a node promises nothing until it has been cloned.
+var errUnknownData = errors.New("the data must be cloned")
+
+// latestTimeline is the text of the newest such file. The first timeline has none until a node is promoted from it.
+func latestTimeline() (string, error) {
+	files, _ := filepath.Glob(walDir + "/*.history") // The pattern is well formed.
+	if len(files) == 0 {
+		return "", nil
+	}
+	text, err := os.ReadFile(slices.Max(files))
+	return string(text), err
+}
+
+func loadHistory() (history, error) {
+	text, err := latestTimeline()
+	if err != nil {
+		return nil, err
+	}
+	return parseHistory(text)
+}
+
+// knownHistory is the history, provided that the data is what it says.
+func knownHistory() (history, error) {
+	h, err := loadHistory()
+	switch {
+	case exists(rewindingFile):
+		return nil, fmt.Errorf("%w: a rewind did not finish", errUnknownData)
+	case !exists(dataDir):
+		return nil, fmt.Errorf("%w: there is none", errUnknownData)
+	case errors.Is(err, errNoToken):
+		return nil, fmt.Errorf("%w: %w", errUnknownData, err)
+	case err == nil && hasWrittenAlone(h):
+		return nil, fmt.Errorf("%w: it was left as a standby, and something has written to it", errUnknownData)
+	}
+	return h, err
+}
+
+// hasWrittenAlone reports whether a standby's data has since been run as a primary with no promotion, as by
+// `postgres --single` or pg_resetwal. That writes other WAL on the same timeline, under what looks like the same token.
+func hasWrittenAlone(h history) bool {
+	var last promise
+	if load(promiseFile, &last) != nil || last.Token == 0 {
+		return false // It has not been a standby under this charter.
+	}
+	if last.Own && last.Token == h.last().Token {
+		return false // Whatever it adds to its own reign, no other node has anything else there.
+	}
+	if exists("data/backup_label") {
+		return false // A new clone has the primary's control file.
+	}
+	const shutDown, shuttingDown, inProduction = 1, 3, 6 // A standby is in none of these states.
+	control, err := readControl()
+	return err == nil && slices.Contains([]int32{shutDown, shuttingDown, inProduction}, control.State)
+}
+
+// A control is how pg_control has begun in every version of PostgreSQL.
+type control struct {
+	SystemIdentifier uint64
+	_, _             uint32
+	State            int32
+}
+
+func readControl() (c control, err error) {
+	f, err := os.Open(controlFile)
+	if err != nil {
+		return c, err
+	}
+	defer f.Close()
+	err = binary.Read(f, binary.NativeEndian, &c)
+	return c, err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func load(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
+}
+
+func save(path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return replace(path, append(text, '\n'))
+}
+
+// replace leaves a file with its old contents or the new, whenever the machine fails.
+func replace(path string, text []byte) error {
+	next := path + ".new"
+	if err := os.WriteFile(next, text, 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(next); err != nil {
+		return err
+	}
+	if err := os.Rename(next, path); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+// swapIn shows a reader a file's old contents or the new. If the machine fails, it may be left with anything.
+func swapIn(path string, text []byte) error {
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// remove returns once the files, which are of one directory, are gone whenever the machine fails.
+func remove(paths ...string) error {
+	for _, path := range paths {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return syncPath(filepath.Dir(paths[0]))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// exclusively runs f while no other process changes the node's files or starts its server. Nothing that stops
+// the server waits for this.
+func exclusively(ctx context.Context, f func() error) error {
+	unlock, err := lock(ctx, lockFile)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return f()
+}
+
+// occupy keeps a second run, or an adopt, out of the directory.
+func occupy(ctx context.Context) (leave func(), err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerTime, errors.New("tenure-postgres is running in this directory: stop it first"))
+	defer cancel()
+	return lock(ctx, occupiedFile)
+}
+
+func lock(ctx context.Context, path string) (unlock func(), err error) {
+	f, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = until(ctx, func() (bool, error) {
+		return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil, nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return func() { _ = f.Close() }, nil // Nothing was written.
+}

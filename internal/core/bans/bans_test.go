@@ -1,0 +1,67 @@
+package bans
+
+import (
+	"fmt"
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+)
+
+func certificate(role, name string, notBefore int64) *pb.Certificate {
+	return &pb.Certificate{Role: role, Name: name, NotBeforeUnix: notBefore}
+}
+
+func TestABanCoversItsRoleAndNameAndSparesWhatIsNewer(t *testing.T) {
+	l, _ := List{}.Apply(&pb.BanRequest{Role: "node", Name: "b", BeforeUnix: 100})
+	l, _ = l.Apply(&pb.BanRequest{Role: "node", Name: "a"})
+	lifted, _ := l.Apply(&pb.BanRequest{Role: "node", Name: "a", Undo: true})
+	for _, c := range []struct {
+		certificate *pb.Certificate
+		covered     bool
+	}{
+		{certificate("node", "a", 500), true}, {certificate("reader", "a", 500), false}, {certificate("node", "ab", 0), false},
+		{certificate("node", "b", 99), true}, {certificate("node", "b", 100), false}, {nil, false},
+	} {
+		if l.Covers(c.certificate) != c.covered {
+			t.Errorf("{%v} is covered: %v", c.certificate, !c.covered)
+		}
+	}
+	if len(lifted) != 1 || lifted.Covers(certificate("node", "a", 500)) {
+		t.Errorf("lifting a ban left %v", lifted)
+	}
+}
+
+func TestSomeOperatorIsAlwaysLeft(t *testing.T) {
+	ann, bob := certificate("operator", "ann", 100), certificate("operator", "bob", 100)
+	var l List
+	for _, step := range []struct {
+		why     string
+		request *pb.BanRequest
+		want    pb.Reason
+	}{
+		{"her own", &pb.BanRequest{By: ann, Role: "operator", Name: "ann"}, pb.Reason_INVALID},
+		{"her older ones", &pb.BanRequest{By: ann, Role: "operator", Name: "ann", BeforeUnix: 100}, 0},
+		{"another's", &pb.BanRequest{By: ann, Role: "operator", Name: "bob"}, 0},
+		{"his answer, sent at the same time", &pb.BanRequest{By: bob, Role: "operator", Name: "ann"}, pb.Reason_UNAUTHENTICATED},
+		{"his own pardon", &pb.BanRequest{By: bob, Role: "operator", Name: "bob", Undo: true}, pb.Reason_UNAUTHENTICATED},
+	} {
+		var refusal *pb.Refusal
+		if l, refusal = l.Apply(step.request); refusal.GetReason() != step.want || l.Covers(ann) {
+			t.Errorf("%s: refused with %v, and left %v", step.why, refusal, l)
+		}
+	}
+}
+
+func TestAFullListCanStillBeChangedAndShortened(t *testing.T) {
+	var l List
+	for i := range maxBans {
+		l = append(l, &pb.Ban{Role: "node", Name: fmt.Sprintf("%04d", i)})
+	}
+	for request, want := range map[*pb.BanRequest]pb.Reason{
+		{Role: "node", Name: "more"}: pb.Reason_INVALID, {Role: "node", Name: "0007", BeforeUnix: 1}: 0, {Role: "node", Name: "0007", Undo: true}: 0,
+	} {
+		if _, refusal := l.Apply(request); refusal.GetReason() != want {
+			t.Errorf("{%v} is refused with %v", request, refusal)
+		}
+	}
+}

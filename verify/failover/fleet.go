@@ -1,0 +1,288 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A fleet is one database under Patroni, with an application writing, and a Tenure for it to use in place of etcd.
+// Patroni has a certificate for its own prefix, and knows Tenure by one DNS name.
+type fleet struct {
+	*site
+	patroni *patroni
+	tenure  *tenure
+	app     *application
+	// primary is the node that was when the application began, and is to stay so.
+	primary *node
+}
+
+// fleetFlags are shared by the commands that use a fleet.
+type fleetFlags struct {
+	PatroniSource string `placeholder:"DIR" help:"Run the Patroni in this directory, and not the one that is installed."`
+	Keep          bool   `help:"Keep the directory, with its logs."`
+}
+
+// fleetTimes are Patroni's defaults, but that it asks ten times as often, and so meets every outage.
+var fleetTimes = patroniTimes{TTL: 30, LoopWait: 1, RetryTimeout: 10, StartTimeout: 300}
+
+const (
+	// outlastLeases is long enough for any lease that is not being renewed to end, and for Patroni to act on that.
+	outlastLeases = 40 * time.Second
+	fleetPrefix   = "/service/postgres/"
+	tenureName    = "tenure.test"
+	etcdPort      = "2379"
+)
+
+// run plays a story, during which the primary must stay as it is, be the only one, and lose no row.
+func (o *fleetFlags) run(ctx context.Context, onEtcd bool, story func(context.Context, *fleet) error) (err error) {
+	s, err := newSite()
+	if err != nil {
+		return err
+	}
+	defer func() { s.close(o.Keep || err != nil) }()
+	f := &fleet{site: s, patroni: &patroni{site: s, times: fleetTimes}, tenure: &tenure{site: s}}
+	d, err := s.newDatabase("pg")
+	if err != nil {
+		return err
+	}
+	if err := f.foundTenure(ctx); err != nil {
+		return err
+	}
+	s.env = append(s.env, "PYTHONPATH="+o.PatroniSource)
+	if !onEtcd {
+		f.useTenure()
+	} else if err := f.patroni.found(ctx, d); err != nil {
+		return err
+	}
+	if f.app, err = d.serve(ctx, f.patroni, 0); err != nil {
+		return err
+	}
+	defer f.app.stop()
+	f.primary = f.app.primary()
+
+	began := time.Now()
+	watched, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for _, standby := range f.primary.others() {
+		go func() { fail(standby.staysAStandby(watched)) }()
+	}
+	err = story(watched, f)
+	if err := cmp.Or(context.Cause(watched), err); err != nil {
+		return err
+	}
+	return f.judge(ctx, began)
+}
+
+// staysAStandby returns when it does not, or the context ends.
+func (n *node) staysAStandby(ctx context.Context) error {
+	for pause(ctx, 100*time.Millisecond) == nil {
+		if recovering, _ := n.column(ctx, "select pg_is_in_recovery()::int"); slices.Contains(recovering, 0) {
+			return fmt.Errorf("%s was promoted", n.name)
+		}
+	}
+	return nil
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (f *fleet) judge(ctx context.Context, began time.Time) error {
+	commits, gap := f.app.since(began), f.app.longestGap(began)
+	if slices.ContainsFunc(commits, func(c commit) bool { return c.node != f.primary || c.serverStarted.After(began) }) {
+		return errors.New("the primary was replaced or restarted")
+	}
+	if _, err := f.app.firstCommit(ctx, time.Now(), func(commit) bool { return true }); err != nil {
+		return err
+	}
+	if err := errors.Join(f.awaitMembers(ctx, f.primary.database.nodes), f.app.noRowIsLost(ctx)); err != nil {
+		return err
+	}
+	fmt.Printf("%s stayed the only primary for %v. None of its %d rows was lost, and the longest wait for one was %v.\n",
+		f.primary.name, time.Since(began).Round(time.Second), len(commits), gap.Round(time.Millisecond))
+	return nil
+}
+
+func (f *fleet) foundTenure(ctx context.Context) error {
+	hosts := []string{tenureName}
+	for i := range 3 * (maxSwaps + 1) {
+		hosts = append(hosts, serverHost(i+1))
+	}
+	f.tenure.serveFlags = func(i int) []string {
+		return []string{"--certs", f.dir + "/certs/server", "--etcd-listen", net.JoinHostPort(serverHost(i), etcdPort)}
+	}
+	return inOrder(
+		func() error { return f.tenure.install(ctx) },
+		func() error { return f.run(ctx, f.dir+"/tenure", "certs", "init", "--hosts", strings.Join(hosts, ",")) },
+		func() error {
+			return f.run(ctx, f.dir+"/tenure", "certs", "issue", "etcd", "postgres", "--prefix", fleetPrefix)
+		},
+		func() error {
+			f.env = append(f.env, "TENURE_CERTS="+f.dir+"/certs/operator")
+			return f.tenure.reshape(ctx, "init", nil, 3)
+		},
+		f.publish,
+		// The mount is this process's own, as its network is.
+		func() error {
+			return syscall.Mount(filepath.Join(f.dir, "hosts"), "/etc/hosts", "", syscall.MS_BIND, "")
+		},
+	)
+}
+
+func serverHost(i int) string {
+	host, _, _ := strings.Cut(serverAddresses([]int{i})[0], ":")
+	return host
+}
+
+// publish points the DNS name at the voters.
+func (f *fleet) publish() error {
+	text := "127.0.0.1 localhost\n"
+	for _, i := range f.tenure.currentVoters() {
+		text += serverHost(i) + " " + tenureName + "\n"
+	}
+	return os.WriteFile(filepath.Join(f.dir, "hosts"), []byte(text), 0o644)
+}
+
+// useTenure takes effect on each node at its next start.
+func (f *fleet) useTenure() {
+	f.patroni.store = fmt.Sprintf(`{protocol: https, host: "%s:%s", use_proxies: true, cacert: %[3]s/ca.crt, cert: %[3]s/tls.crt, key: %[3]s/tls.key}`,
+		tenureName, etcdPort, f.patronisCerts())
+}
+
+func (f *fleet) patronisCerts() string { return f.dir + "/certs/etcd-postgres" }
+
+// patronictl uses the store that the primary does.
+func (f *fleet) patronictl(ctx context.Context, args ...string) *exec.Cmd {
+	return f.command(ctx, f.dir, append([]string{"patronictl", "-c", filepath.Join(f.primary.dir, "patroni.yml")}, args...))
+}
+
+// awaitMembers waits until the primary's store lists just these nodes, with the primary as their leader.
+func (f *fleet) awaitMembers(ctx context.Context, nodes []*node) error {
+	type member struct{ Member, Role string }
+	return eventually(ctx, "Patroni to list the nodes", func() bool {
+		var members []member
+		text, err := f.patronictl(ctx, "list", "--format", "json").Output()
+		if err != nil || json.Unmarshal(text, &members) != nil {
+			return false
+		}
+		return len(members) == len(nodes) && slices.Contains(members, member{f.primary.name, "Leader"})
+	})
+}
+
+// maxSwaps bounds the addresses that the servers' certificate names.
+const maxSwaps = 10
+
+// patroniSwap has Patroni on Tenure while Tenure's leader loses power, and then all three servers are replaced, the dead
+// one too. The old ones are destroyed at once, before the DNS name is changed, and Patroni is told nothing.
+type patroniSwap struct {
+	Fleet fleetFlags `embed:""`
+	Swaps int        `default:"2" help:"How many times, up to ten."`
+}
+
+func (o *patroniSwap) Run(ctx context.Context) error {
+	return o.Fleet.run(ctx, false, func(ctx context.Context, f *fleet) (err error) {
+		for i := 0; i < min(o.Swaps, maxSwaps) && err == nil; i++ {
+			err = inOrder(
+				func() error { return f.cutLeadersPower(ctx) },
+				func() error { return pause(ctx, outlastLeases) },
+				func() error { return f.tenure.reshape(ctx, "reshape", nil, 3) },
+				f.publish,
+				func() error { return pause(ctx, outlastLeases) },
+			)
+			f.env = append(f.env, "TENURE_SERVERS="+strings.Join(serverAddresses(f.tenure.currentVoters()), ","))
+		}
+		return err
+	})
+}
+
+// cutLeadersPower drops its packets first, so that it closes no connection, and nothing refuses a new one.
+func (f *fleet) cutLeadersPower(ctx context.Context) error {
+	var status struct{ Leader string }
+	text, err := f.command(ctx, f.dir, []string{f.dir + "/tenure", "cluster", "status", "--json"}).Output()
+	if err := errors.Join(err, json.Unmarshal(text, &status)); err != nil {
+		return fmt.Errorf("ask who leads: %w", err)
+	}
+	var i int
+	if _, err := fmt.Sscanf(status.Leader, "s%d", &i); err != nil {
+		return fmt.Errorf("the leader is %q: %w", status.Leader, err)
+	}
+	fmt.Fprintln(os.Stderr, status.Leader, "loses power")
+	defer killAllIn(f.tenure.serverDir(i))
+	return complete(exec.Command("nft", fmt.Sprintf(
+		"table ip power { chain in { type filter hook input priority 0; ip saddr %[1]s drop; ip daddr %[1]s drop; }; }", serverHost(i))))
+}
+
+// patroniMove follows docs/operate/patroni.md, badly: one standby is forgotten on etcd until long after the rest have
+// moved and resumed, and the import is repeated when it should not be.
+type patroniMove struct {
+	Fleet   fleetFlags `embed:""`
+	NoPause bool       `help:"Leave out the pause, to see that the run then fails."`
+}
+
+func (o *patroniMove) Run(ctx context.Context) error {
+	return o.Fleet.run(ctx, true, func(ctx context.Context, f *fleet) error {
+		standby, forgotten := f.primary.others()[0], f.primary.others()[1]
+		return inOrder(
+			func() error { return o.patronictl(ctx, f, "pause") },
+			func() error { return f.importKeys(ctx) },
+			func() error { f.useTenure(); return f.restartPatroni(ctx, f.primary) },
+			func() error { return f.restartPatroni(ctx, standby) },
+			func() error { return pause(ctx, outlastLeases) },
+			func() error { return f.awaitMembers(ctx, []*node{f.primary, standby}) },
+			func() error { return o.patronictl(ctx, f, "resume") },
+			func() error { return f.importIsRefused(ctx) },
+			func() error { return pause(ctx, outlastLeases) },
+			func() error { return f.restartPatroni(ctx, forgotten) },
+		)
+	})
+}
+
+func (o *patroniMove) patronictl(ctx context.Context, f *fleet, verb string) error {
+	if o.NoPause {
+		return nil
+	}
+	return complete(f.patronictl(ctx, verb, "--wait"))
+}
+
+func (f *fleet) importKeys(ctx context.Context, flags ...string) error {
+	return f.run(ctx, append([]string{f.dir + "/tenure", "etcd", "import", fleetPrefix, "--certs", f.patronisCerts(),
+		"--from", "http://" + etcds(12379)[0], "--to", net.JoinHostPort(tenureName, etcdPort)}, flags...)...)
+}
+
+func (f *fleet) importIsRefused(ctx context.Context) error {
+	if err := f.importKeys(ctx, "--overwrite"); !strings.Contains(fmt.Sprint(err), "a client of Tenure holds") {
+		return fmt.Errorf("an import over the live cluster was not refused: %v", err)
+	}
+	return nil
+}
+
+// restartPatroni leaves PostgreSQL running, if the cluster is paused.
+func (f *fleet) restartPatroni(ctx context.Context, n *node) error {
+	signalAll(n.named("patroni.yml"), syscall.SIGTERM)
+	return inOrder(
+		func() error {
+			return eventually(ctx, "Patroni to end", func() bool { return len(n.named("patroni.yml")) == 0 })
+		},
+		func() error { return f.patroni.start(n) },
+		func() error {
+			return eventually(ctx, "Patroni to start", func() bool { _, err := callPatroni(ctx, n, "GET", "/cluster", ""); return err == nil })
+		},
+	)
+}

@@ -1,0 +1,33 @@
+package lint
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
+	project := os.DirFS("../..")
+	readme, err := fs.ReadFile(project, "README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	mark := regexp.MustCompile(`known\.(?:Bug|Sometimes)\(\w+, "([^"]+)"\)`)
+	err = fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(project, path)
+		for _, match := range mark.FindAllSubmatch(source, -1) {
+			if name := string(match[1]); !strings.Contains(string(readme), "\n- **["+name+"](journal/bug-"+name+".md)") {
+				t.Errorf("%s expects %s, which is not among the known issues of README.md", path, name)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

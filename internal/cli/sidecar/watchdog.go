@@ -1,11 +1,13 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"tenure/client"
@@ -182,9 +184,10 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
 		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will}
 	}
-	err = dog.tell(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
 	go func() {
-		for err := err; err == nil; err = dog.tell(next()) {
+		// The hooks may be longer than the pipe, so this alone waits for room.
+		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
+		for ; err == nil; err = dog.tell(next()) {
 			time.Sleep(feedEvery)
 		}
 		// One that does not read is frozen, and would stop the database at some later time of its own.
@@ -213,15 +216,32 @@ func (a *announcements) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// tell writes a line at once, so that lines from several goroutines do not mix. It never waits for long.
+// tell writes a line at once, so that lines from several goroutines do not mix. It fails if the pipe is full.
+// A deadline would not do: that also passes when it is we who have stood still.
 func (w *watchdog) tell(message any) error {
-	_ = w.input.SetWriteDeadline(time.Now().Add(feedEvery))
-	return json.NewEncoder(w.input).Encode(message)
+	line, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	line = append(line, '\n')
+	pipe, err := w.input.SyscallConn()
+	if err != nil {
+		return err
+	}
+	written := 0
+	closed := pipe.Write(func(fd uintptr) (done bool) {
+		written, err = syscall.Write(int(fd), line)
+		return true
+	})
+	if written < len(line) {
+		return cmp.Or(closed, err, io.ErrShortWrite)
+	}
+	return nil
 }
 
 // dismiss returns once the watchdog has gone, and any hook that it has left running is known as a stray.
 func (w *watchdog) dismiss() {
-	_ = w.tell(order{Dismissed: true}) // If this fails, it has ended or is killed below.
+	go w.tell(order{Dismissed: true}) // If this fails, or waits behind the charge, it has ended or is killed below.
 	if !w.exited.await(w.db.StopTime) {
 		_ = w.process.Kill()
 		<-w.exited

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -51,6 +52,32 @@ func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {
 				t.Errorf("it released after %v, and the promotion may take %v", waited, doubt)
 			}
 		})
+	}
+}
+
+// A lateOrder stands for a pause of the keeper between its decision to write and the write.
+type lateOrder struct{}
+
+func (lateOrder) MarshalJSON() ([]byte, error) {
+	time.Sleep(2 * feedEvery)
+	return json.Marshal(order{})
+}
+
+func TestOnlyAFullPipeMakesAWatchdogSeemFrozen(t *testing.T) {
+	unread, input, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unread.Close()
+	defer input.Close()
+	dog := &watchdog{input: input}
+	if err := dog.tell(lateOrder{}); err != nil {
+		t.Fatalf("the pipe is empty, and yet: %v", err)
+	}
+	for told := 0; dog.tell(order{}) == nil; told++ {
+		if told > 1<<20 {
+			t.Fatal("orders that nobody reads never fail")
+		}
 	}
 }
 

@@ -2,6 +2,9 @@
 export CGO_ENABLED := 0
 INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
 
+# Only a hang should use up the time that a package's tests are given, however crowded the machine.
+TIMEOUT := -timeout 40m
+
 .PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios
 
 build:
@@ -32,11 +35,11 @@ failover:
 # about five minutes from a cold cache. `go list` compiles on every core, which -p 1 would not.
 test:
 	go list -export -deps -test ./... >/dev/null
-	go test -p 1 -short -vet=off ./...
+	go test $(TIMEOUT) -p 1 -short -vet=off ./...
 
 test-all:
 	command -v python3 || $(INSTALL) python3
-	go test -p 1 ./...
+	go test $(TIMEOUT) -p 1 ./...
 	go test -tags portable ./internal/server/sessions
 
 # More seeds than `test` has time for: about eight minutes on two cores.
@@ -79,7 +82,7 @@ scenarios: build
 	done; test -z "$$failed" || { echo "did not pass:$$failed"; exit 1; }
 
 race:
-	CGO_ENABLED=1 go test -race -p 4 ./...
+	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 ./...
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
 PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
@@ -87,7 +90,7 @@ PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 pro
 
 acceptance: tools
 	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(PACKAGES)
-	go test -tags acceptance -count 1 -timeout 5m -run Acceptance -v ./verify/e2e
+	go test $(TIMEOUT) -tags acceptance -count 1 -run Acceptance -v ./verify/e2e
 
 lint: tools
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }

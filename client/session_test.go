@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,12 +15,12 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/core/timing"
 )
 
 // Together the answers are several times what a server keeps for one session.
 func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 	c := newCluster(t)
-	ctx := patient(t)
 	var broken atomic.Int64
 	way := c.way()
 	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
@@ -27,18 +29,11 @@ func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 	}
 	node := c.join(t, client.Config{Name: "n", Cluster: way})
 	lease := acquire(t, node, "s")
-	_, err := lease.Put(ctx, "k", make([]byte, pb.MaxValueBytes))
+	value := make([]byte, pb.MaxValueBytes)
+	_, err := lease.Put(patient(t), "k", value)
 	check(t, err)
 
-	var readers sync.WaitGroup
-	for range 64 {
-		readers.Go(func() {
-			if item, err := node.Get(ctx, "s", "k"); len(item.Value) != pb.MaxValueBytes {
-				t.Errorf("read %d bytes, and %v", len(item.Value), err)
-			}
-		})
-	}
-	readers.Wait()
+	readTogether(t, node, slices.Repeat([]string{"k"}, 64), func(string) []byte { return value })
 	if broken.Load() > 0 || !lease.Held() {
 		t.Errorf("servers hung up %d times, and the lease says %v", broken.Load(), lease.Err())
 	}
@@ -47,26 +42,57 @@ func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 // The answers are too large to leave the store in one piece.
 func TestEachOfManyLargeReadsGetsItsOwnValue(t *testing.T) {
 	c := newCluster(t)
-	ctx := patient(t)
 	node := c.join(t, client.Config{Name: "n"})
 	lease := acquire(t, node, "s")
-	const keys = 64
-	value := func(key int) []byte { return bytes.Repeat([]byte{byte(key)}, 64<<10) }
-	for key := range keys {
-		_, err := lease.Put(ctx, fmt.Sprint(key), value(key))
+	values := map[string][]byte{}
+	for i := range 64 {
+		key := fmt.Sprint(i)
+		values[key] = bytes.Repeat([]byte{byte(i)}, 64<<10)
+		_, err := lease.Put(patient(t), key, values[key])
 		check(t, err)
 	}
-	for round := 0; round < 20 && !t.Failed(); round++ {
+	for range 20 {
+		readTogether(t, node, slices.Collect(maps.Keys(values)), func(key string) []byte { return values[key] })
+	}
+}
+
+// readTogether reads all the keys of the shard s at once, and requires each one's value.
+//
+// How many reads fit into a second depends on the machine, and a node gives up those that overload has kept waiting
+// for longer. They are made again, for as long as any are being answered. None may fail sooner, or in another way.
+func readTogether(t *testing.T, node *client.Node, keys []string, want func(key string) []byte) {
+	t.Helper()
+	for lastAnswer := time.Now(); len(keys) > 0; {
+		ctx := patient(t)
+		givenUp := make(chan string, len(keys))
 		var readers sync.WaitGroup
-		for key := range keys {
+		for _, key := range keys {
 			readers.Go(func() {
-				item, err := node.Get(ctx, "s", fmt.Sprint(key))
-				if !errors.Is(err, client.ErrOverloaded) && !bytes.Equal(item.Value, value(key)) {
-					t.Errorf("key %d is read as %.4x, with %v", key, item.Value, err)
+				began := client.Now()
+				item, err := node.Get(ctx, "s", key)
+				waited := client.Now().Sub(began)
+				switch {
+				case (errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrNoAnswer)) && waited >= timing.HeldBack:
+					givenUp <- key
+				case err != nil || !bytes.Equal(item.Value, want(key)):
+					t.Errorf("key %s is read after %v as %d bytes, %.4x, with %v", key, waited, len(item.Value), item.Value, err)
 				}
 			})
 		}
 		readers.Wait()
+		close(givenUp)
+		switch {
+		case t.Failed():
+			t.FailNow()
+		case len(givenUp) < len(keys):
+			lastAnswer = time.Now()
+		case time.Since(lastAnswer) > patience:
+			t.Fatalf("%d reads are never answered", len(keys))
+		}
+		keys = nil
+		for key := range givenUp {
+			keys = append(keys, key)
+		}
 	}
 }
 

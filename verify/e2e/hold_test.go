@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/prometheus/procfs"
 
 	"tenure/internal/certs"
 )
@@ -67,26 +68,33 @@ func (c *cluster) hooks() (hooks []string) {
 }
 
 // descendants returns the ids of the processes that one has started, and theirs, with their command lines.
-func descendants(parent int) map[int]string {
-	all := map[int]string{}
-	for _, dir := range must(filepath.Glob("/proc/[0-9]*")) {
-		if status, _ := os.ReadFile(dir + "/status"); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", parent)) {
-			pid := must(strconv.Atoi(filepath.Base(dir)))
-			command, _ := os.ReadFile(dir + "/cmdline")
-			all[pid] = strings.ReplaceAll(string(command), "\x00", " ")
-			maps.Copy(all, descendants(pid))
+func descendants(ancestor int) map[int]string {
+	children := map[int][]procfs.Proc{}
+	for _, p := range must(procfs.AllProcs()) {
+		if stat, err := p.Stat(); err == nil {
+			children[stat.PPID] = append(children[stat.PPID], p)
 		}
+	}
+	all := map[int]string{}
+	for found := children[ancestor]; len(found) > 0; found = found[1:] {
+		p := found[0]
+		command, _ := p.CmdLine() // It may have ended.
+		all[p.PID] = strings.Join(command, " ")
+		found = append(found, children[p.PID]...)
+		delete(children, p.PID)
 	}
 	return all
 }
 
-// signalBelow signals those of a process's descendants whose command lines begin so.
-func (p *process) signalBelow(s syscall.Signal, prefix string) {
+// signalBelow signals those of a process's descendants whose command lines begin so, and reports whether there are any.
+func (p *process) signalBelow(s syscall.Signal, prefix string) (found bool) {
 	for pid, command := range descendants(p.cmd.Process.Pid) {
 		if strings.HasPrefix(command, prefix) {
 			syscall.Kill(pid, s)
+			found = true
 		}
 	}
+	return found
 }
 
 func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {

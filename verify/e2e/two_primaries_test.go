@@ -90,7 +90,17 @@ func killed(_ pair, a *process)     { a.signal(syscall.SIGKILL) }
 func frozen(_ pair, a *process)     { a.freeze() }
 
 func killedBelow(prefix string) fault {
-	return func(_ pair, a *process) { a.signalBelow(syscall.SIGKILL, prefix) }
+	return func(p pair, a *process) {
+		if !a.signalBelow(syscall.SIGKILL, prefix) {
+			p.t.Fatalf("there is no %q to kill", prefix)
+		}
+	}
+}
+
+// delayPromotions keeps a slow promotion from getting on, so that no fault comes too late for it.
+func (p pair) delayPromotions() (proceed func()) {
+	p.touch("waiting")
+	return func() { check(p.t, os.Remove(p.path("waiting"))) }
 }
 
 func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
@@ -99,7 +109,7 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 	}
 	t.Parallel()
 	const (
-		// These take three seconds.
+		// These take three seconds from the last fault.
 		newGroup   = "timeout 60 ./db slowly 30"
 		handedOver = "exec ./db ask"
 		background = "(setsid ./db slowly 30 &)"
@@ -131,12 +141,14 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			p.daemon("30")
+			proceed := p.delayPromotions()
 			a := p.node("a", append(strings.Fields(test.flags), "--promote", test.promote)...)
 			p.comes("promotions")
 			p.successor()
 			for _, fault := range test.faults {
 				fault(p, a)
 			}
+			proceed()
 			p.comes("b.leads")
 			p.processesEnd("promotions")
 			p.neverBothLed()
@@ -162,6 +174,7 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			p.daemon("30")
+			proceed := p.delayPromotions()
 			a := p.node("a", append(test.flags, "--ttl=60s")...)
 			p.comes(test.begun)
 			p.successor()
@@ -171,6 +184,7 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 			for _, fault := range test.faults {
 				fault(p, a)
 			}
+			proceed()
 			p.comes("b.leads")
 			if p.has("asked") {
 				p.comes("promoted")

@@ -1,0 +1,22 @@
+# flaky-tests: five tests failed by chance under the race detector
+
+**Fixed.**
+
+One of the five was the system's fault. Three were the tests', and have been replaced. The last was a limit that nobody had chosen.
+
+| test | how it showed | the cause | the fix |
+|---|---|---|---|
+| `TestManyLargeReadsAtOnceBreakNoSession` | `ErrOverloaded` or `ErrNoAnswer`, in up to 8 runs of 15 | One slow call narrows the node's credit. Reads that then wait for a second are refused, as documented. The test required 64 MiB to be read faster than that | A read that has been given up is made again |
+| `TestEachOfManyLargeReadsGetsItsOwnValue` | "context deadline exceeded", 1 in 15 | One context of 30 s covered 80 MiB of reads | The same, with a context for each round |
+| `TestHoldEndsOneReignBeforeTheNextBegins` | a node that nobody had touched stepped down, 1 in 19 | [The system](bug-hold-paused-briefly.md) | The test is unchanged |
+| `TestHoldLetsNoPromotionOutliveItsLease` | the successor never led | The promotion took a fixed 3 s, and could be over before the fault. To find its victim the test read all of `/proc` once for each process | The promotion waits until the faults have struck, and `/proc` is read once |
+| all of `verify/e2e` | "test timed out after 10m0s" | Go's default, of which a good run used two thirds | The Makefile sets a limit that only a hang reaches |
+
+**They are as strict.** Each of the large reads must still come back with its value, no server may hang up, and the lease must be held. A read may be given up only after
+`timing.HeldBack`, and only with one of those two errors. The second test used to pass if every read was refused, and no longer does. With `Policy.AtOutbox` made to refuse
+nothing, the first test fails 5 times of 5, before and after; `reads-share-their-answers` is still found by the second. The test of promotions passed without testing anything when a
+fault came late. Now none can, and a fault that finds no process to kill is a failure.
+
+**The evidence.** With four copies on one CPU under the race detector, the first test failed 5 times of 20 before, and 0 of 20 after.
+
+**The cost.** The first test no longer shows that 64 MiB can be read within a given time. That depends on the machine.

@@ -1,7 +1,11 @@
 package certs
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"io/fs"
 	"net"
@@ -115,6 +119,62 @@ func TestWhatACallerSendsAddsNothingToWhatIsTrusted(t *testing.T) {
 		}
 		if _, called, err := handshake(store.ClientConfig(), stranger); err == nil {
 			t.Errorf("with %s, a stranger answered as %v", name, called)
+		}
+	}
+}
+
+// below makes a certificate and its key. With no signer it signs for itself.
+func below(signer *tls.Certificate, name string, authority bool) *tls.Certificate {
+	template := Request{Role: Node, Name: name}.template(time.Now())
+	if authority {
+		template.Subject, template.KeyUsage = pkix.Name{CommonName: name}, x509.KeyUsageCertSign
+		template.IsCA, template.BasicConstraintsValid = true, true
+	}
+	cert, key, err := sign(template, signer)
+	return new(must(tls.X509KeyPair(must(cert, err), key)))
+}
+
+// A watchedCurve counts how often a key is looked at.
+type watchedCurve struct {
+	elliptic.Curve
+	looks *int
+}
+
+func (c watchedCurve) Params() *elliptic.CurveParams {
+	*c.looks++
+	return c.Curve.Params()
+}
+
+func TestNoSignatureIsCheckedWithAStrangersKey(t *testing.T) {
+	ours, looks := storeOf(t, must(NewAuthority(t.TempDir())), Server, "s1").credentials(), 0
+	chain := []*x509.Certificate{below(below(nil, "x", true), "stranger", false).Leaf}
+	for range 3 {
+		namesake := below(nil, "x", true).Leaf
+		namesake.PublicKey.(*ecdsa.PublicKey).Curve = watchedCurve{elliptic.P256(), &looks}
+		chain = append(chain, namesake)
+	}
+	if _, err := ours.verify(chain, x509.ExtKeyUsageClientAuth); err == nil || looks > 0 {
+		t.Errorf("its keys were looked at %d times, and the verdict is %v", looks, err)
+	}
+}
+
+func TestAChainMayHaveAFewIntermediatesInAnyOrder(t *testing.T) {
+	root := below(nil, "root", true)
+	upper := below(root, "upper", true)
+	lower := below(upper, "lower", true)
+	leaf, ours := below(lower, "n", false).Leaf, &credentials{authorities: x509.NewCertPool()}
+	ours.authorities.AddCert(root.Leaf)
+	for i, c := range []struct {
+		above []*x509.Certificate
+		valid bool
+	}{
+		{[]*x509.Certificate{lower.Leaf, upper.Leaf}, true},
+		{[]*x509.Certificate{root.Leaf, upper.Leaf, lower.Leaf}, true},
+		{[]*x509.Certificate{lower.Leaf}, false},
+		{slices.Repeat([]*x509.Certificate{lower.Leaf, upper.Leaf}, 50), false},
+	} {
+		if _, err := ours.verify(append([]*x509.Certificate{leaf}, c.above...), x509.ExtKeyUsageClientAuth); (err == nil) != c.valid {
+			t.Errorf("chain %d: %v", i, err)
 		}
 	}
 }

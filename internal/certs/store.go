@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,13 +177,29 @@ func parseAuthorities(text []byte) (*x509.CertPool, error) {
 	}
 }
 
+// maxChain has room for an owner, its authority, and four between them.
+const maxChain = 6
+
+// verify checks no signature with a key that our authorities have not vouched for. Left to itself, package x509 works
+// upwards, and tries every key that a stranger offers for its issuer's, however many and however costly they are.
 func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Caller, error) {
-	if len(chain) == 0 {
+	switch {
+	case len(chain) == 0:
 		return Caller{}, errors.New("no certificate was presented")
+	case len(chain) > maxChain:
+		return Caller{}, fmt.Errorf("the chain has %d certificates; the limit is %d", len(chain), maxChain)
 	}
 	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, cert := range chain[1:] {
-		options.Intermediates.AddCert(cert)
+	vouched := func(cert *x509.Certificate) bool {
+		_, err := cert.Verify(options)
+		if err == nil {
+			options.Intermediates.AddCert(cert)
+		}
+		return err == nil
+	}
+	for doubted, before := slices.Clone(chain[1:]), len(chain); len(doubted) < before; { // They may come in any order.
+		before = len(doubted)
+		doubted = slices.DeleteFunc(doubted, vouched)
 	}
 	if _, err := chain[0].Verify(options); err != nil {
 		return Caller{}, err

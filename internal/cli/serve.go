@@ -36,6 +36,9 @@ type serve struct {
 }
 
 func (c *serve) Validate() error {
+	if c.Listen == "" { // As from a shell variable that is not set. It would mean every interface.
+		return errors.New("--listen is empty; give HOST:PORT")
+	}
 	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
 		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
 	}
@@ -93,7 +96,7 @@ func (c *serve) security(p *program, log *slog.Logger) (*certs.Store, error) {
 	return store, nil
 }
 
-// onlyLoopback refuses any address that another machine could reach. Empty ones follow --listen.
+// onlyLoopback refuses any address that another machine could reach. Empty ones follow --listen, which is never empty.
 func onlyLoopback(addresses ...string) error {
 	for _, address := range addresses {
 		if address == "" {

@@ -105,7 +105,7 @@ func Run(ctx context.Context, opts Options) error {
 
 // open checks the options, and claims the data directory.
 func open(opts Options) (s *server, err error) {
-	if refusal := pb.ValidName("server", opts.Name); refusal != nil {
+	if refusal := cmp.Or(pb.ValidName("server", opts.Name), pb.ValidLine("zone", opts.Zone)); refusal != nil {
 		return nil, errors.New(refusal.Message)
 	}
 	if timeout := opts.ElectionTimeout; timeout != 0 && (timeout < 50*time.Millisecond || timeout > 10*time.Second) {

@@ -100,6 +100,8 @@ func TestServeSaysWhyItCannotStart(t *testing.T) {
 	serve("--data-dir", filepath.Join(cluttered, "file")).fails("not a directory")
 	serve("--name", "two words").fails("has a space")
 	serve("--listen", "nowhere").fails("HOST:PORT")
+	serve("--listen", "").fails("--listen is empty", "HOST:PORT")
+	serve("--zone", "\x1b[2J").fails("unprintable")
 	serve("--listen", ":17400").fails("not a loopback address", "--certs", "--insecure")
 	serve("--raft-listen", "0.0.0.0:17401").fails("not a loopback address")
 	serve("--http-listen", "0.0.0.0:17402").fails("not a loopback address")

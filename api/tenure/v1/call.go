@@ -122,7 +122,7 @@ func (c *Call) Validate() *Refusal {
 		}
 		return validText("list of voters", strings.Join(r.Reshape.Voters, ","), MaxMessageBytes)
 	case *Call_Transfer:
-		return validText("server's name", r.Transfer.GetName(), MaxNameBytes)
+		return ValidLine("server's name", r.Transfer.GetName())
 	case nil:
 		return Refuse(Reason_INVALID, "the call has no request that this server knows")
 	}
@@ -150,8 +150,8 @@ func ValidName(of, name string) *Refusal {
 
 func (r *RegisterRequest) validate() *Refusal {
 	return cmp.Or(ValidName("node", r.GetNode()),
-		validText("address", r.GetAddress(), MaxNameBytes),
-		validText("zone", r.GetZone(), MaxNameBytes),
+		ValidLine("address", r.GetAddress()),
+		ValidLine("zone", r.GetZone()),
 		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
 }
 
@@ -192,6 +192,17 @@ func validPage(r interface {
 	GetAfter() string
 }) *Refusal {
 	return cmp.Or(validText("prefix", r.GetPrefix(), MaxKeyBytes), validText("cursor", r.GetAfter(), MaxKeyBytes))
+}
+
+// ValidLine refuses what could not be shown on one line of a terminal. Unlike a name it may be empty, or have spaces.
+func ValidLine(what, text string) *Refusal {
+	if refusal := validText(what, text, MaxNameBytes); refusal != nil {
+		return refusal
+	}
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return Refuse(Reason_INVALID, "the %s %q has an unprintable character", what, text)
+	}
+	return nil
 }
 
 // validText refuses what a protobuf string cannot hold.

@@ -61,3 +61,13 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 	}
 	return texts
 }
+
+func TestANodeCannotRegisterWhatWouldSteerATerminal(t *testing.T) {
+	for text, valid := range map[string]bool{"": true, "rack 7, Zürich": true, "\x1b[2J": false, "a\nb": false, "a\tb": false, "\u009b2J": false, "\u202e": false} {
+		for _, r := range []*RegisterRequest{{Node: "n", Address: text}, {Node: "n", Zone: text}} {
+			if refusal := CallOf(r).Validate(); (refusal == nil) != valid {
+				t.Errorf("{%v} is answered with %v", r, refusal)
+			}
+		}
+	}
+}

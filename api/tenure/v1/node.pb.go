@@ -25,7 +25,7 @@ const (
 type RegisterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Where routers reach the node.
+	// Where routers reach the node. Neither this nor the zone may have an unprintable character.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Optional; random, and the same in every copy of a request. The node's last 16 are remembered.

@@ -19,6 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/mailbox"
 )
 
 const (
@@ -39,6 +40,7 @@ type Conn struct {
 	cluster Cluster
 	file    *stateFile
 	stop    context.CancelFunc
+	overdue mailbox.Bell // Rung while a call has waited for longer than leaderGrace.
 
 	mu       sync.Mutex
 	channels map[string]*grpc.ClientConn // Nil once closed.
@@ -46,23 +48,26 @@ type Conn struct {
 	config   *pb.Configuration // The newest heard of.
 	term     uint64            // The highest heard of.
 	leader   string            // Where calls go. Empty if that has to be found out.
+	used     bool              // A call has found the cluster.
+	settled  bool              // The last search found a member, and no leader.
 }
 
 var _ grpc.ClientConnInterface = (*Conn)(nil)
 
-// Dial returns a Conn, which connects when it is first used.
+// Dial returns a Conn, which connects when it is first used, and from then on follows the cluster even while it is idle.
 func Dial(cluster Cluster) (*Conn, error) {
 	file, known, err := cluster.open()
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, id: cluster.ID, config: known}
+	c.overdue = mailbox.NewBell()
 	if known != nil {
 		c.id = known.ClusterId
 	}
 	var life context.Context
 	life, c.stop = context.WithCancel(context.Background())
-	go c.followReshapes(life)
+	go c.follow(life)
 	return c, nil
 }
 
@@ -76,7 +81,7 @@ func (c *Conn) Close() error {
 	for _, channel := range channels {
 		channel.Close()
 	}
-	c.file.wait()
+	c.file.close()
 	return nil
 }
 
@@ -110,13 +115,16 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 	err := c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
+		if kind.Is(pb.ReadOnly) || kind.Repeat >= pb.Idempotent {
+			defer time.AfterFunc(leaderGrace, func() { c.cancelIfDeposed(ctx, cancel, server) }).Stop()
+		}
 		var reached peer.Peer
 		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
 		refusal := pb.RefusalOf(err)
 		if status.Code(err) == codes.DeadlineExceeded && refusal == nil && reached.Addr != nil {
 			timeout *= 2 // A server whose disks are slow keeps a call open for as long as its writes take.
 		}
-		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || refusal == nil && passing(err) && reached.Addr != nil {
+		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || unanswered(err) && reached.Addr != nil {
 			unaccounted = unaccounted || !kind.Is(pb.ReadOnly)
 		}
 		return passing(err) && (!unaccounted || kind.Repeat >= pb.Idempotent), err
@@ -125,6 +133,32 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 		return uncertain(err)
 	}
 	return err
+}
+
+// cancelIfDeposed ends an attempt once another server is known to lead. A leader whose machine is lost refuses nothing, and
+// its successor is serving long before the attempt's time is up.
+func (c *Conn) cancelIfDeposed(attempt context.Context, cancel context.CancelFunc, server grpc.ClientConnInterface) {
+	for ticks := time.Tick(leaderGrace / 3); ; {
+		c.mu.Lock()
+		deposed := c.leader != "" && !c.settled && c.channels[c.leader] != server
+		c.mu.Unlock()
+		if deposed {
+			cancel()
+			return
+		}
+		c.overdue.Ring()
+		select {
+		case <-ticks:
+		case <-attempt.Done():
+			return
+		}
+	}
+}
+
+// unanswered reports whether err leaves open what became of a request that was sent. A server that does not know the
+// method has done nothing, and for all else that it declines it gives a refusal.
+func unanswered(err error) bool {
+	return err != nil && pb.RefusalOf(err) == nil && status.Code(err) != codes.Unimplemented
 }
 
 // NewStream opens a stream for a generated client, to the server that is thought to lead. It is
@@ -143,11 +177,15 @@ func (c *Conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 // passing reports whether err is about the server or the way to it, and not about the request.
 func passing(err error) bool {
 	if refusal := pb.RefusalOf(err); refusal != nil {
-		return refusal.Reason.Transient() || refusal.Reason == pb.Reason_WRONG_CLUSTER
+		return refusal.Reason.Transient() || refusal.Reason == pb.Reason_WRONG_CLUSTER || spoilt(err)
 	}
 	code := status.Code(err)
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled
 }
+
+// spoilt reports whether err is about the connection's certificate. That is the one that it was made with, and expires
+// although the one on disk has been renewed.
+func spoilt(err error) bool { return pb.RefusalOf(err).GetReason() == pb.Reason_UNAUTHENTICATED }
 
 // kindOf looks a request up in the table of calls. One that is not there is never repeated.
 func kindOf(request any) pb.Kind {
@@ -217,7 +255,7 @@ func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.Clien
 	refusal := pb.RefusalOf(err)
 	if passing(err) && refusal.GetReason() != pb.Reason_OVERLOADED && ctx.Err() == nil {
 		c.leave(address, refusal.GetLeader())
-		if refusal == nil {
+		if refusal == nil || spoilt(err) {
 			c.hangUp(address, server)
 		}
 	}
@@ -235,7 +273,7 @@ func (c *Conn) leave(address, next string) {
 	}
 }
 
-// hangUp drops a connection that may be silently dead, since gRPC would go on using it.
+// hangUp drops a connection that is spoilt or may be silently dead, since gRPC would go on using it.
 func (c *Conn) hangUp(address string, server grpc.ClientConnInterface) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -21,36 +21,41 @@ func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
 	address = c.leader
 	c.mu.Unlock()
 	if address == "" {
-		address, err = c.search(ctx)
+		address, err = c.search(ctx, c.addresses())
 		if err != nil {
 			return "", "", err
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.leader = address
+	c.used = true
 	return address, c.id, nil
 }
 
 // refreshEvery is less than the seconds for which any reshape shows its newcomers as learners.
 const refreshEvery = time.Second
 
-// followReshapes keeps the configuration current. Answers do not carry it, so a Conn could otherwise
-// talk to one leader while every other server that it knows is replaced.
-func (c *Conn) followReshapes(ctx context.Context) {
+// follow keeps the configuration and the leader current. Answers do not carry the first, so a Conn could otherwise
+// talk to one leader, or be idle, while every other server that it knows is replaced.
+func (c *Conn) follow(ctx context.Context) {
 	for ticks := time.Tick(refreshEvery); ; {
+		var hurried bool
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		case <-c.overdue:
+			hurried = true
 		}
 		c.mu.Lock()
-		leader := c.leader
+		leader, used := c.leader, c.used
 		c.mu.Unlock()
-		if leader != "" {
-			ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
-			c.visit(ctx, leader)
-			cancel()
+		switch {
+		case !used:
+		case leader == "" || hurried:
+			_, _ = c.search(ctx, c.addresses()) // The next call will meet the same trouble, and tell of it.
+		default:
+			_, _ = c.search(ctx, []string{leader})
 		}
 	}
 }
@@ -61,6 +66,8 @@ type sighting struct {
 	member  bool     // A member of the cluster is there.
 	leads   bool     // It believes that it leads, in the highest term heard of.
 	hearsay []string // What the source named.
+	outside bool     // It is the source's, or of an address that only the source has named.
+	spoilt  bool     // The connection's certificate was refused.
 	err     error
 }
 
@@ -75,26 +82,33 @@ type search struct {
 	sightings chan sighting
 	asked     map[string]bool // True while the answer is awaited.
 	open      int
+	outside   int              // Of open, those that ask the source or its hearsay.
 	errs      map[string]error // The latest of each address.
 }
 
 // search returns the leader's address. Failing that it returns any member's, whose refusal will say
-// what is wrong.
-func (c *Conn) search(ctx context.Context) (string, error) {
+// what is wrong. Either becomes where calls go. It asks the other servers unless the leader is among the first, and is quick.
+//
+// A member that has no leader may be left over from a cluster that has moved on. So a search that follows one
+// which settled for a member does not settle before it has heard the source out.
+func (c *Conn) search(ctx context.Context, first []string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.ClientAttempt)
 	defer cancel()
 	s := &search{conn: c, ctx: ctx, sightings: make(chan sighting), asked: map[string]bool{}, errs: map[string]error{}}
-	s.ask(c.addresses(), c.visit)
+	s.ask(first, s.visit)
+	c.mu.Lock()
+	thorough := c.settled
+	c.mu.Unlock()
 
 	var member string
 	var late, discovered bool
 	for graces := time.Tick(leaderGrace); ; {
 		switch stuck := late || s.open == 0; {
-		case stuck && member != "":
-			return member, nil
+		case stuck && member != "" && (!thorough || discovered && s.outside == 0):
+			return c.choose(member, false), nil
 		case stuck && !discovered:
 			discovered = true
-			s.look(s.discover)
+			s.lookOutside(s.discover)
 		case s.open == 0:
 			return "", fmt.Errorf("no server of the cluster answers: %w", s.failure())
 		}
@@ -103,10 +117,13 @@ func (c *Conn) search(ctx context.Context) (string, error) {
 			late = true
 			s.askKnownAgain()
 		case <-ctx.Done():
+			if member != "" {
+				return c.choose(member, false), nil
+			}
 			return "", errors.Join(s.failure(), fmt.Errorf("%d of %d addresses are silent", s.open, len(s.asked)))
 		case seen := <-s.sightings:
 			if seen.leads {
-				return seen.address, nil
+				return c.choose(seen.address, true), nil
 			}
 			if seen.member {
 				member = cmp.Or(member, seen.address)
@@ -114,6 +131,26 @@ func (c *Conn) search(ctx context.Context) (string, error) {
 			s.note(seen)
 		}
 	}
+}
+
+// choose ends a search. A member is no better than a server that another search or a refusal has named meanwhile.
+func (c *Conn) choose(address string, leads bool) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settled = !leads
+	if leads || c.leader == "" {
+		c.leader = address
+	}
+	return address
+}
+
+func (s *search) lookOutside(f func() sighting) {
+	s.outside++
+	s.look(func() sighting {
+		seen := f()
+		seen.outside = true
+		return seen
+	})
 }
 
 func (s *search) look(f func() sighting) {
@@ -131,12 +168,20 @@ func (s *search) discover() sighting {
 	return sighting{hearsay: addresses, err: err}
 }
 
+func (s *search) visit(address string) {
+	s.look(func() sighting { return s.conn.visit(s.ctx, address) })
+}
+
+func (s *search) visitHearsay(address string) {
+	s.lookOutside(func() sighting { return s.conn.visitOnce(s.ctx, address) })
+}
+
 // ask visits the addresses that have not been asked yet.
-func (s *search) ask(addresses []string, visit func(context.Context, string) sighting) {
+func (s *search) ask(addresses []string, visit func(address string)) {
 	for _, address := range addresses {
 		if _, asked := s.asked[address]; !asked {
 			s.asked[address] = true
-			s.look(func() sighting { return visit(s.ctx, address) })
+			visit(address)
 		}
 	}
 }
@@ -148,19 +193,22 @@ func (s *search) askKnownAgain() {
 			delete(s.asked, address)
 		}
 	}
-	s.ask(known, s.conn.visit)
+	s.ask(known, s.visit)
 }
 
 func (s *search) note(seen sighting) {
 	s.open--
+	if seen.outside {
+		s.outside--
+	}
 	if seen.address != "" {
 		s.asked[seen.address] = false
 	}
 	if seen.err != nil {
 		s.errs[seen.address] = seen.err
 	}
-	s.ask(s.conn.addresses(), s.conn.visit) // The answer may have had a newer configuration.
-	s.ask(seen.hearsay, s.conn.visitOnce)
+	s.ask(s.conn.addresses(), s.visit) // The answer may have had a newer configuration.
+	s.ask(seen.hearsay, s.visitHearsay)
 }
 
 // failure joins what went wrong at the source, at the known servers and, if there is room, elsewhere.
@@ -194,7 +242,7 @@ func (c *Conn) visit(ctx context.Context, address string) sighting {
 		return sighting{address: address, err: err}
 	}
 	seen := c.describe(ctx, address, server)
-	if seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	if seen.spoilt || seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		c.hangUp(address, server)
 	}
 	return seen
@@ -213,7 +261,7 @@ func (c *Conn) visitOnce(ctx context.Context, address string) sighting {
 func (c *Conn) describe(ctx context.Context, address string, server grpc.ClientConnInterface) sighting {
 	d, err := pb.NewClusterServiceClient(server).Describe(ctx, &pb.DescribeRequest{})
 	if err != nil {
-		return sighting{address: address, err: fmt.Errorf("%s: %v", address, err)}
+		return sighting{address: address, spoilt: spoilt(err), err: fmt.Errorf("%s: %v", address, err)}
 	}
 	seen := c.weigh(address, d)
 	seen.address = address

@@ -184,7 +184,7 @@ func (n *Node) releaseSingly(ctx context.Context) {
 func (n *Node) Drop() {
 	n.step(n.core.Drop)
 	n.coroner.Wait() // Or it would release them, if the process now exited.
-	n.file.wait()
+	n.file.close()
 }
 
 func await(ctx context.Context, done <-chan struct{}) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
@@ -68,8 +69,25 @@ func (n *Node) runSession(ctx context.Context, dial holder.Dial, s *session) err
 		if err != nil {
 			return err
 		}
+		expired := takeUnauthenticated(delivery)
 		n.step(func(now Instant) { n.core.Delivered(now, dial.Session, delivery) })
+		if expired != nil {
+			return expired
+		}
 	}
+}
+
+// takeUnauthenticated removes the refusals that are about the session's certificate, and returns one. The certificate on
+// disk may have been renewed, so their calls are for a new session.
+func takeUnauthenticated(d *pb.Delivery) (refusal *pb.Refusal) {
+	d.Answers = slices.DeleteFunc(d.Answers, func(a *pb.Answer) bool {
+		if a.GetRefusal().GetReason() != pb.Reason_UNAUTHENTICATED {
+			return false
+		}
+		refusal = a.GetRefusal()
+		return true
+	})
+	return refusal
 }
 
 // greet makes a connection into a session.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,17 +21,24 @@ import (
 // each saves it at a random time within this. A newcomer is listed for longer than that before it votes.
 const saveWithin = 600 * time.Millisecond
 
+// retrySaveAfter is the wait after a write that has failed. The disk may have been full for a moment, and the next reshape
+// may be months away.
+const retrySaveAfter = 500 * time.Millisecond
+
 // A stateFile keeps the newest configuration on disk, as JSON. It is written in the background, so
 // that a slow disk delays no renewal. Without a path it does nothing.
 type stateFile struct {
 	path string
 	log  *slog.Logger
 
+	writing sync.Mutex // Held for the whole of a write, and taken before mu.
+	failing bool       // The last write failed, and that has been logged.
+
 	mu      sync.Mutex
 	exists  bool              // If not, the cluster's id is not on disk, and that cannot wait.
-	pending *pb.Configuration // Not yet being written...
-	timer   *time.Timer       // ...until this fires.
-	written chan struct{}     // Closed when the latest write has ended.
+	pending *pb.Configuration // Not yet written.
+	timer   *time.Timer       // Nil unless a write is to come.
+	closed  bool
 }
 
 // open checks c and loads its certificates. It returns its state file and the configuration in it, if that
@@ -85,55 +93,62 @@ func (f *stateFile) load() (*pb.Configuration, error) {
 }
 
 func (f *stateFile) save(config *pb.Configuration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	queued := f.pending != nil
-	f.pending = config
-	if queued || f.path == "" {
+	if f.path == "" {
 		return
 	}
-	previous := f.written
-	written := make(chan struct{})
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	var delay time.Duration
 	if f.exists {
 		delay = rand.N(saveWithin)
 	}
 	f.exists = true
-	f.written = written
-	f.timer = time.AfterFunc(delay, func() {
-		defer close(written)
-		if previous != nil {
-			<-previous
-		}
-		if err := f.writePending(); err != nil {
-			f.log.Warn("could not save the list of servers", "file", f.path, "error", err)
-		}
-	})
+	f.pending = config
+	f.writeAfter(delay)
 }
 
-func (f *stateFile) writePending() error {
+func (f *stateFile) writeAfter(delay time.Duration) {
+	if f.timer == nil && !f.closed {
+		f.timer = time.AfterFunc(delay, f.writePending)
+	}
+}
+
+func (f *stateFile) writePending() {
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	f.mu.Lock()
 	config := f.pending
 	f.pending = nil
+	f.timer = nil
 	f.mu.Unlock()
-	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(config)
-	if err != nil {
-		return err
+	if config == nil {
+		return
 	}
-	return replaceFile(f.path, text)
+	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(config)
+	if err == nil {
+		err = replaceFile(f.path, text)
+	}
+	if err != nil && !f.failing {
+		f.log.Warn("could not save the list of servers, and will go on trying", "file", f.path, "error", err)
+	}
+	f.failing = err != nil
+	if f.failing {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.pending = cmp.Or(f.pending, config)
+		f.writeAfter(retrySaveAfter)
+	}
 }
 
-// wait writes without more delay everything saved so far, and returns when that is done.
-func (f *stateFile) wait() {
+// close writes without more delay everything saved so far, for the last time, and returns when that is done.
+func (f *stateFile) close() {
 	f.mu.Lock()
-	written := f.written
-	if f.timer != nil && f.timer.Stop() {
-		f.timer.Reset(0)
+	f.closed = true
+	if f.timer != nil {
+		f.timer.Stop()
 	}
 	f.mu.Unlock()
-	if written != nil {
-		<-written
-	}
+	f.writePending()
 }
 
 // replaceFile leaves path with its old contents or the new, whenever the machine fails.

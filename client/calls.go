@@ -34,11 +34,21 @@ func (n *Node) wakeWaiter(op *Op) {
 // run starts an Op and waits for it. It returns an error that says whether the Op may have had an
 // effect, and the waiter unless the outcome is unknown.
 func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error) {
-	w := &waiter{finished: make(chan struct{})}
-	n.step(func(now Instant) {
-		w.op = start(now)
-		n.waiting[w.op] = w
-	})
+	var w *waiter
+	n.step(func(now Instant) { w = n.waiterFor(start(now)) })
+	return n.finish(ctx, w)
+}
+
+// waiterFor is called in the step that returns the Op. Callers that release one token share an Op, and so a waiter.
+func (n *Node) waiterFor(op *Op) *waiter {
+	if n.waiting[op] == nil {
+		n.waiting[op] = &waiter{op: op, finished: make(chan struct{})}
+	}
+	return n.waiting[op]
+}
+
+// finish is the second half of run.
+func (n *Node) finish(ctx context.Context, w *waiter) (*waiter, error) {
 	if why := await(ctx, w.finished); why != nil {
 		goesOn := false
 		n.step(func(now Instant) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,6 +22,8 @@ type Candidacy struct {
 // Stand adds candidacies, or replaces those for the same shards. Whenever one of the shards is
 // vacant, the cluster asks its candidates for their [Config.Position], and the lease of the best
 // arrives at its [Config.OnLease]. If ctx ends, the change goes on regardless.
+//
+// More than 4,096 go in parts. If the cluster has room for only some of those, the error also matches [ErrOutcomeUnknown].
 func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	if n.cfg.OnLease == nil {
 		return errors.New("a candidate needs Config.OnLease, where its leases arrive")
@@ -29,22 +32,46 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	for i, c := range candidacies {
 		all[i] = &pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
 	}
-	for some := range slices.Chunk(all, pb.MaxShards) {
-		if _, err := n.run(ctx, func(now Instant) *Op { return n.core.Stand(now, some, nil) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return n.changeCandidacies(ctx, all, nil)
 }
 
-// Withdraw ends candidacies. It does not release a lease that the node has.
+// Withdraw ends candidacies. It does not release a lease that the node has. If ctx ends, the change goes on regardless.
 func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
-	for some := range slices.Chunk(slices.Clone(shards), pb.MaxShards) {
-		if _, err := n.run(ctx, func(now Instant) *Op { return n.core.Stand(now, nil, some) }); err != nil {
-			return err
+	return n.changeCandidacies(ctx, nil, slices.Clone(shards))
+}
+
+// changeCandidacies makes a change in as many parts as it takes. They are checked together and started together, so that
+// neither a bad name nor the end of ctx leaves it half done.
+func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidacy, withdrawn []string) error {
+	var parts []*pb.StandRequest
+	for some := range slices.Chunk(candidacies, pb.MaxShards) {
+		parts = append(parts, &pb.StandRequest{Node: n.Name(), Candidacies: some})
+	}
+	for some := range slices.Chunk(withdrawn, pb.MaxShards) {
+		parts = append(parts, &pb.StandRequest{Node: n.Name(), Withdrawn: some})
+	}
+	for _, part := range parts {
+		if refusal := pb.CallOf(part).Validate(); refusal != nil {
+			return refusal
 		}
 	}
-	return nil
+	var waiters []*waiter
+	n.step(func(now Instant) {
+		for _, part := range parts {
+			waiters = append(waiters, n.waiterFor(n.core.Stand(now, part.Candidacies, part.Withdrawn)))
+		}
+	})
+	var failure error
+	effect := false
+	for _, w := range waiters {
+		_, err := n.finish(ctx, w)
+		failure = cmp.Or(failure, err)
+		effect = effect || err == nil || errors.Is(err, ErrOutcomeUnknown)
+	}
+	if failure != nil && effect {
+		return uncertain(failure)
+	}
+	return failure
 }
 
 // positionTimeout bounds how long a replica that hangs can keep its shard's other candidates waiting.

@@ -157,7 +157,8 @@ func (l *Lease) Yield() <-chan struct{} {
 // Release says that the caller has stopped acting on this Lease, and gives the token up for good, even
 // if it has lapsed. The next holder may start at once. If the token has also been given out as another
 // Lease, before or after a lapse, that one ends too, and has its margin before the token goes. If ctx
-// ends, or the cluster refuses the release, the node goes on trying.
+// ends, or the cluster refuses the release, the node goes on trying, and the error matches [ErrOutcomeUnknown].
+// However often it is called, it returns nil only once the token is dead.
 func (l *Lease) Release(ctx context.Context) error {
 	n := l.node
 	var stopping []*Lease
@@ -187,8 +188,11 @@ func (l *Lease) Release(ctx context.Context) error {
 
 func (n *Node) release(ctx context.Context, token holder.Token) error {
 	_, err := n.run(ctx, func(now Instant) *Op { return n.core.Release(now, token) })
-	if errors.Is(err, ErrStaleToken) {
-		return nil // An earlier copy released it, or it had expired. It is gone either way.
+	switch {
+	case err == nil, errors.Is(err, ErrStaleToken): // An earlier copy released it, or it had expired. It is gone either way.
+		return nil
+	case n.Err() == nil:
+		return uncertain(err)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type Node struct {
 
 // Join finds the cluster and registers the node, which supersedes any earlier process with its
 // name. It keeps trying until ctx ends; ctx has no bearing on the Node that it returns.
+//
+// If it fails with [ErrOutcomeUnknown] it may have superseded an earlier process, or may yet. It never supersedes a later one.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
@@ -95,11 +98,19 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	case <-n.joined:
 		return n, nil
 	case <-n.Done():
-		return nil, n.Err()
 	case <-ctx.Done():
-		n.Drop()
-		return nil, fmt.Errorf("join as %s: %w", cfg.Name, withTrouble(context.Cause(ctx), n.trouble))
 	}
+	err = n.Err()
+	n.Drop()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err == nil {
+		err = fmt.Errorf("join as %s: %w", cfg.Name, withTrouble(context.Cause(ctx), n.trouble))
+	}
+	if n.core.MayHaveRegistered() {
+		err = uncertain(err)
+	}
+	return nil, err
 }
 
 func withTrouble(err, trouble error) error {
@@ -126,10 +137,11 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // candidacies and ends its leases. Their holders then have [Config.Margin] to stop, and can cut that
 // short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
 // finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
+// It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown].
 //
-// An OnLease that does not return keeps Close waiting, and its own shard held. So do not wait for Close in one.
+// An OnLease that does not return keeps its own shard held. It may be waiting for this very call, so after the margin and a ttl
+// Close fails, and the closing goes on without it until ctx ends. To leave from within OnLease at no such cost, use `go n.Close(ctx)`.
 func (n *Node) Close(ctx context.Context) error {
-	defer n.Drop()
 	var stopping []*Lease
 	var handlers []chan struct{}
 	n.step(func(now Instant) {
@@ -140,6 +152,31 @@ func (n *Node) Close(ctx context.Context) error {
 		}
 		handlers = slices.Collect(maps.Values(n.handlers))
 	})
+	closed := make(chan error, 1)
+	go func() { closed <- n.finishClosing(ctx, stopping, handlers) }()
+	for patience := time.After(n.cfg.margin() + cmp.Or(n.cfg.TTL, holder.DefaultTTL)); ; {
+		select {
+		case err := <-closed:
+			if err != nil {
+				return uncertain(err)
+			}
+			return nil
+		case <-patience:
+			if n.handling() {
+				return uncertain(errors.New("OnLease has not returned, and its shard is released only when it has"))
+			}
+		}
+	}
+}
+
+func (n *Node) handling() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.handlers) > 0
+}
+
+func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}) error {
+	defer n.Drop()
 	defer time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx) }).Stop()
 	for _, returned := range handlers {
 		if err := await(ctx, returned); err != nil {
@@ -155,6 +192,11 @@ func (n *Node) Close(ctx context.Context) error {
 	}
 	if err := n.Err(); !errors.Is(err, ErrClosed) {
 		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if left := n.core.Unreleased(); left > 0 {
+		return fmt.Errorf("%w, and %d of its leases are left to run out", ErrClosed, left)
 	}
 	return nil
 }

@@ -85,8 +85,10 @@ func recent[T any](r *run, items []T) T {
 
 func (c *caller) register() {
 	call := pb.CallOf(&pb.RegisterRequest{Node: c.name, Address: fmt.Sprint(c.name, ":", c.Rand.IntN(3)), Zone: pick(c.run, "", "east"), RequestId: c.id()})
+	call.GetRegister().IfNoneSince = pick(c.run, nil, new(c.revision))
 	for range pick(c.run, 1, 1, 2) {
 		c.server().Relay(call, func(a *pb.Answer) {
+			c.revision = max(c.revision, a.GetRevision())
 			if told := a.GetRegister().GetIncarnation(); told != 0 && (c.Process == nil || told > c.Incarnation) {
 				c.Process = c.Registered(c.name, told)
 				c.earlier = append(c.earlier, c.Process)

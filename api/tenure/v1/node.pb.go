@@ -28,13 +28,18 @@ type RegisterRequest struct {
 	// Where routers reach the node. Neither this nor the zone may have an unprintable character.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	// Optional; random, and the same in every copy of a request. The node's last 16 are remembered.
+	// Optional; random, and the same in every copy of a request. A copy that comes after 16 other registrations is TOO_OLD.
+	// Without if_none_since, that holds only until 1,024 more have followed it.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. A node counts as silent after two of these, or after one and 250 ms if that is longer. The
 	// default is 500 ms.
 	HeartbeatInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional, and the same in every copy: a revision that the caller has been told, or zero. If the node has registered since,
+	// other than by a copy of this request, it is TOO_OLD: ask again with a later revision, from the status or a session's answer.
+	// Without this, nothing tells a request that was delayed from that of a new process, and it supersedes the live one.
+	IfNoneSince   *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -100,6 +105,13 @@ func (x *RegisterRequest) GetHeartbeatInterval() *durationpb.Duration {
 		return x.HeartbeatInterval
 	}
 	return nil
+}
+
+func (x *RegisterRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
+	}
+	return 0
 }
 
 type RegisterResponse struct {
@@ -1343,14 +1355,16 @@ var File_tenure_v1_node_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbc\x01\n" +
+	"\x14tenure/v1/node.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xf7\x01\n" +
 	"\x0fRegisterRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x06R\trequestId\x12H\n" +
-	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\"4\n" +
+	"\x12heartbeat_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x11heartbeatInterval\x12'\n" +
+	"\rif_none_since\x18\x06 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"4\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x9e\x01\n" +
 	"\x11DeregisterRequest\x12\x12\n" +
@@ -1516,6 +1530,7 @@ func file_tenure_v1_node_proto_init() {
 	if File_tenure_v1_node_proto != nil {
 		return
 	}
+	file_tenure_v1_node_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[2].OneofWrappers = []any{
 		(*DeregisterRequest_ReleaseAll)(nil),
 		(*DeregisterRequest_ReleaseToken)(nil),

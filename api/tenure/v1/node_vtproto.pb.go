@@ -51,6 +51,11 @@ func (m *RegisterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HeartbeatInterval != nil {
 		size, err := (*durationpb.Duration)(m.HeartbeatInterval).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1234,6 +1239,9 @@ func (m *RegisterRequest) SizeVT() (n int) {
 		l = (*durationpb.Duration)(m.HeartbeatInterval).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1840,6 +1848,26 @@ func (m *RegisterRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,7 +45,7 @@ const (
 	// the node is drained or late, or the cluster was restored less than the longest ttl ago. To a
 	// registration: the cluster was restored, and its leader's wall clock is earlier than the backup.
 	Reason_RESERVED Reason = 11
-	// The request id has been used, or is too old to tell.
+	// The request id has been used, or is too old to tell. Or the call has been overtaken: see if_none_since.
 	Reason_TOO_OLD Reason = 12
 	// The changes since that revision are no longer kept. List again.
 	Reason_REVISION_GONE Reason = 13

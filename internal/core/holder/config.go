@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	defaultTTL = 10 * time.Second
+	// DefaultTTL is that of a Config which has none.
+	DefaultTTL = 10 * time.Second
 	// The leader suspects a node after two heartbeats, and a change of leader before that starts its ttl again. So
 	// heartbeats come several times in a ttl, and at least this often.
 	defaultHeartbeat = 500 * time.Millisecond
@@ -40,8 +41,8 @@ type Config struct {
 }
 
 func (c *Config) complete() error {
-	c.TTL = cmp.Or(c.TTL, defaultTTL)
-	c.CallTimeout = cmp.Or(c.CallTimeout, max(c.TTL, defaultTTL))
+	c.TTL = cmp.Or(c.TTL, DefaultTTL)
+	c.CallTimeout = cmp.Or(c.CallTimeout, max(c.TTL, DefaultTTL))
 	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
 	if c.RenewPhase == nil {

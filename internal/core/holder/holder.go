@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -47,9 +48,11 @@ type Node struct {
 	grants     *grants.Broker
 	candidacy  *candidacy.Candidate
 
-	rng   *rand.Rand
-	state state
-	err   error // Why it has ended.
+	rng          *rand.Rand
+	registration *Op // The latest.
+	state        state
+	err          error // Why it has ended...
+	dropped      int   // ...and how many leases it had then.
 
 	alarm        mono.Alarm
 	out, flushed Effects
@@ -71,12 +74,12 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 		return nil, err
 	}
 	lot := rng.Uint64()
-	register := &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{
+	register := &pb.RegisterRequest{
 		Node: cfg.Name, Address: cfg.Address, Zone: cfg.Zone,
 		RequestId:         lot | 1,
 		HeartbeatInterval: durationpb.New(cfg.HeartbeatInterval),
-	}}}
-	if refusal := register.Validate(); refusal != nil {
+	}
+	if refusal := pb.CallOf(register).Validate(); refusal != nil {
 		return nil, refusal
 	}
 	n := &Node{rng: rng}
@@ -86,9 +89,24 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	n.grants = grants.New(cfg.terms(), n.calls, n.leases)
 	n.candidacy = candidacy.New(cfg.Positions, &n.alarm, n.calls)
 	n.routing = routing.New(now, cfg.routing(lot), rng, &n.alarm, n.calls, n.heartbeats, &n.out.Orders)
-	n.calls.Start(now, calls.NewOp(calls.ToRegister, register))
+	n.register(now, register, 0)
 	return n, nil
 }
+
+// register asks for an incarnation, unless the node has had a new one since the revision. So if this process gives up or dies,
+// what it has sent cannot supersede the next. A name that has been used is refused at first, and the refusal has a revision.
+func (n *Node) register(now mono.Instant, r *pb.RegisterRequest, revision uint64) {
+	r = proto.CloneOf(r)
+	r.IfNoneSince = &revision
+	n.registration = calls.NewOp(calls.ToRegister, &pb.Call{Request: &pb.Call_Register{Register: r}})
+	n.calls.Start(now, n.registration)
+}
+
+// MayHaveRegistered reports whether a Node that has ended superseded the process before it, or may yet.
+func (n *Node) MayHaveRegistered() bool { return n.Incarnation() != 0 || n.registration.Uncertain() }
+
+// Unreleased counts the leases that the Node has not given back, and that are left to run out if it has ended.
+func (n *Node) Unreleased() int { return n.dropped + n.grants.Unconfirmed() }
 
 // Incarnation is zero until the node has registered. Shards cannot be asked for before that.
 func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
@@ -134,11 +152,16 @@ func (n *Node) Acquire(now mono.Instant, shard string) *Op {
 }
 
 // Release stops acting on a token and then gives it back, however long that takes. The Op finishes
-// when the token is dead, which a refusal as STALE_TOKEN also shows. For a token that the Node no
-// longer renews, it finishes at once.
+// when the token is dead, which a refusal as STALE_TOKEN also shows: at once, if that is known. While
+// a release of the token is under way, the Op is that very one.
 func (n *Node) Release(now mono.Instant, token Token) *Op {
 	if l, ok := n.leases.Find(token); ok {
 		return n.grants.Release(now, l)
+	}
+	if n.state != ended {
+		if op := n.grants.ReleaseAgain(now, token); op != nil {
+			return op
+		}
 	}
 	op := &Op{Due: now}
 	n.calls.Report(now, op, n.err)
@@ -279,12 +302,18 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.grants.Acquired(now, op)
 	case calls.ToRelease:
 		n.grants.Released(op)
+	case calls.ToStand:
+		n.candidacy.Stood(op)
 	case calls.ToBid:
 		n.candidacy.BidsFinished()
 	}
 }
 
 func (n *Node) registered(now mono.Instant, op *Op) {
+	if op.Answer.GetRefusal().GetReason() == pb.Reason_TOO_OLD { // And so is every other copy.
+		n.register(now, op.Call.GetRegister(), op.Answer.Revision)
+		return
+	}
 	if op.Err != nil {
 		n.end(now, fmt.Errorf("register %s: %w", n.calls.Node(), op.Err))
 		return
@@ -342,7 +371,7 @@ func (n *Node) end(now mono.Instant, err error) {
 	}
 	n.state = ended
 	n.err = err
-	n.leases.DropAll(now)
+	n.dropped = n.leases.DropAll(now)
 	n.routing.HangUpAll()
 	for op := range n.calls.FailAll(now, err) {
 		n.finished(now, op)

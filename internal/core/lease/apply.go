@@ -52,7 +52,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Delete:
 		return refused(t.Fence(r.Delete))
 	case *pb.Call_Register:
-		if refusal := cmp.Or(t.restored.refuseRegister(), t.roomForNode(r.Register.Node)); refusal != nil {
+		if refusal := cmp.Or(t.restored.refuseRegister(), t.RefuseRegister(r.Register), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
 		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register))}}}

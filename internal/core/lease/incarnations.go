@@ -9,9 +9,51 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A copy of a Register that is older than this many others supersedes the live process. That stops
-// a node, but cannot make two holders.
-const rememberedRegistrations = 16
+const (
+	// A copy of one of a node's last so many registrations is told the incarnation that it began.
+	rememberedRegistrations = 16
+	// An older one is refused. If it is dated, that takes no memory. Of the rest, this many ids are kept, which is 8 KiB.
+	retiredRegistrations = 1024
+)
+
+// RefuseRegister is the rule that a registration which comes late supersedes nobody. Its sender may have given up or died, and
+// been followed by the process that is live. A sender that still lives is told so, and can ask again.
+func (t *Table) RefuseRegister(r *pb.RegisterRequest) *pb.Refusal {
+	switch n := t.NodeNamed(r.Node); {
+	case n == nil, n.begunBy(r) != 0:
+		return nil
+	case r.IfNoneSince != nil && n.Incarnation > *r.IfNoneSince:
+		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered since revision %d; ask again with a later one", r.Node, *r.IfNoneSince)
+	case slices.Contains(n.RetiredRequestIds, r.RequestId):
+		return pb.Refuse(pb.Reason_TOO_OLD, "request %d began an incarnation of node %s that has long ended; ask with a new id", r.RequestId, r.Node)
+	}
+	return nil
+}
+
+// begunBy returns the incarnation that a copy of the request is remembered to have begun, or zero.
+func (n *Node) begunBy(r *pb.RegisterRequest) Incarnation {
+	for _, earlier := range n.Registrations {
+		if earlier.RequestId == r.RequestId {
+			return Incarnation(earlier.Incarnation)
+		}
+	}
+	return 0
+}
+
+// remembering returns what the node's record keeps of its registrations, once the request has begun an incarnation.
+func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64) (recent []*wire.Node_Registration, retired []uint64) {
+	recent, retired = n.Registrations, n.RetiredRequestIds
+	if r.RequestId != 0 {
+		recent = append(recent, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: incarnation, Dated: r.IfNoneSince != nil})
+	}
+	if len(recent) <= rememberedRegistrations {
+		return recent, retired
+	}
+	if !recent[0].Dated {
+		retired = append(retired, recent[0].RequestId)
+	}
+	return recent[1:], retired[max(0, len(retired)-retiredRegistrations):]
+}
 
 // register begins an incarnation. The leases of the one before run out.
 func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
@@ -19,22 +61,18 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	if n == nil {
 		n = t.LoadNode(&wire.Node{Name: r.Node})
 	}
-	for _, earlier := range n.Registrations {
-		if earlier.RequestId == r.RequestId {
-			return Incarnation(earlier.Incarnation)
-		}
+	if begun := n.begunBy(r); begun != 0 {
+		return begun
 	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
 
-	registrations := n.Registrations
-	if r.RequestId != 0 {
-		registrations = append(registrations, &wire.Node_Registration{RequestId: r.RequestId, Incarnation: t.Revision()})
-	}
+	recent, retired := n.remembering(r, t.Revision())
 	t.editNode(n).Node = &wire.Node{
 		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
-		Registrations:       registrations[max(0, len(registrations)-rememberedRegistrations):],
+		Registrations:       recent,
+		RetiredRequestIds:   retired,
 	}
 	n.tokenSum = 0
 	n.heard = now

@@ -119,6 +119,9 @@ func (s *story) command() *wire.Command {
 	case "register":
 		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
 		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
+		if s.option("since") != "" {
+			c.GetRegister().IfNoneSince = new(s.number("since"))
+		}
 	case "deregister": // NODE [all | token=N]
 		r := &pb.DeregisterRequest{Node: node, Incarnation: s.incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: s.number("token")}}
 		if slices.Contains(s.words, "all") {

@@ -107,6 +107,8 @@ func (s *script) play(c command) {
 		}
 	case "tolerates":
 		s.say("%d more may fail", s.Leader().Status().Cluster.Tolerates)
+	case "alarms": // How many calls the leader has taken for evidence of lost data.
+		s.say("%d", s.Leader().Status().Counts.Ahead)
 	case "downloads":
 		for line := range strings.Lines(s.trace.String()) {
 			if words := strings.Fields(line); strings.Contains(line, "fetches a snapshot") {

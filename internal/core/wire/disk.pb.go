@@ -1046,6 +1046,8 @@ type Node struct {
 	// Non-zero while the incarnation is suspected: the remaining_ns of that command.
 	SuspectRemainingNs int64                `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
 	Registrations      []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	// The request ids of registrations before those, oldest first, unless they were dated.
+	RetiredRequestIds []uint64 `protobuf:"fixed64,20,rep,packed,name=retired_request_ids,json=retiredRequestIds,proto3" json:"retired_request_ids,omitempty"`
 	// The highest request id behind a lease that has ended, and the last one of a Stand.
 	SpentAcquire uint64 `protobuf:"varint,9,opt,name=spent_acquire,json=spentAcquire,proto3" json:"spent_acquire,omitempty"`
 	LastStand    uint64 `protobuf:"varint,10,opt,name=last_stand,json=lastStand,proto3" json:"last_stand,omitempty"`
@@ -1139,6 +1141,13 @@ func (x *Node) GetSuspectRemainingNs() int64 {
 func (x *Node) GetRegistrations() []*Node_Registration {
 	if x != nil {
 		return x.Registrations
+	}
+	return nil
+}
+
+func (x *Node) GetRetiredRequestIds() []uint64 {
+	if x != nil {
+		return x.RetiredRequestIds
 	}
 	return nil
 }
@@ -1485,9 +1494,11 @@ func (x *HighWater) GetIndex() uint64 {
 }
 
 type Node_Registration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// It had an if_none_since.
+	Dated         bool `protobuf:"varint,3,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1545,13 @@ func (x *Node_Registration) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Node_Registration) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 var File_wire_disk_proto protoreflect.FileDescriptor
@@ -1607,7 +1625,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\x81\x04\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xc7\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1616,17 +1634,19 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x15heartbeat_interval_ns\x18\x05 \x01(\x03R\x13heartbeatIntervalNs\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x120\n" +
 	"\x14suspect_remaining_ns\x18\a \x01(\x03R\x12suspectRemainingNs\x12D\n" +
-	"\rregistrations\x18\b \x03(\v2\x1e.tenure.wire.Node.RegistrationR\rregistrations\x12#\n" +
+	"\rregistrations\x18\b \x03(\v2\x1e.tenure.wire.Node.RegistrationR\rregistrations\x12.\n" +
+	"\x13retired_request_ids\x18\x14 \x03(\x06R\x11retiredRequestIds\x12#\n" +
 	"\rspent_acquire\x18\t \x01(\x04R\fspentAcquire\x12\x1d\n" +
 	"\n" +
 	"last_stand\x18\n" +
 	" \x01(\x04R\tlastStand\x12\"\n" +
 	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
-	"\x06warned\x18\x0f \x01(\bR\x06warned\x1aO\n" +
+	"\x06warned\x18\x0f \x01(\bR\x06warned\x1ae\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xf3\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\"\xf3\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +

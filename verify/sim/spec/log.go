@@ -9,7 +9,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// The contract remembers this many of a node's registrations.
+// A copy of one of a node's last so many registrations is told its incarnation, and an older one is refused. No run has the
+// thousand more after which one that is not dated would be forgotten.
 const rememberedRegistrations = 16
 
 // memory is what the model knows of earlier requests, in order to recognize their copies.
@@ -127,15 +128,25 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 			return outcome{allows: told(earlier.incarnation)}
 		}
 	}
-	// A copy that comes after its id has been forgotten counts as a new request.
-	forgotten := slices.ContainsFunc(remembered, func(earlier registration) bool { return earlier.id == r.RequestId })
 	st := s.latest()
+	if s.late(st, r) {
+		return refusedAs(pb.Reason_TOO_OLD)
+	}
 	if r.RequestId != 0 {
 		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
 	}
 	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained}
 	st.withdrawAll(r.Node)
-	return outcome{!forgotten, told(st.revision)}
+	return outcome{true, told(st.revision)}
+}
+
+// late reports whether a registration must supersede nobody in a state.
+func (s *Spec) late(st *state, r *pb.RegisterRequest) bool {
+	earlier := slices.DeleteFunc(slices.Clone(s.registrations[r.Node]), func(e registration) bool { return e.incarnation > st.revision })
+	if i := slices.IndexFunc(earlier, func(e registration) bool { return e.id == r.RequestId }); i >= 0 {
+		return i < len(earlier)-rememberedRegistrations
+	}
+	return r.IfNoneSince != nil && st.nodes[r.Node].incarnation > *r.IfNoneSince
 }
 
 func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {

@@ -164,8 +164,11 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 }
 
 // recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that tells of
-// just those leases that its copies have won.
+// just those leases that its copies have won, or refuses a registration that is late.
 func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
+	if r := call.GetRegister(); r != nil {
+		return a.GetRefusal().GetReason() == pb.Reason_TOO_OLD && s.late(st, r)
+	}
 	if id := call.GetStand().GetRequestId(); id != 0 {
 		return st.current(actor(call)) && id == st.nodes[call.GetStand().Node].lastStand && a.GetRefusal() == nil
 	}

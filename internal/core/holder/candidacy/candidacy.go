@@ -11,6 +11,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder/calls"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
 )
 
 // A bid waits this long for positions that the application is still finding, so that they share a call.
@@ -25,7 +26,9 @@ type Candidate struct {
 	// fit has the shards that the node stands for, and whether it may lead each. It changes when
 	// the application says so, ahead of the cluster.
 	fit       map[string]bool
+	changes   []change // Those that the cluster has yet to answer, in order.
 	lastStand uint64
+	retired   bool // It has withdrawn for good.
 
 	canvassed map[string]uint64 // The application is finding its position, for the canvass of this revision.
 	// Bids gather here while a call with earlier ones is under way. A shard's latest bid counts.
@@ -34,6 +37,12 @@ type Candidate struct {
 	bidAt   mono.Instant // Zero unless bids are waiting for other positions.
 	// Invitations gather in the same way.
 	invitations map[string]bool
+}
+
+// A change is a Stand, and the entries of fit that it has replaced or removed.
+type change struct {
+	request  *pb.StandRequest
+	replaced map[string]bool
 }
 
 // New returns a Candidate for no shard.
@@ -56,17 +65,52 @@ func (c *Candidate) Change(candidacies []*pb.Candidacy, withdraw []string) *call
 
 // Stand makes a Change here at once, and starts telling the cluster.
 func (c *Candidate) Stand(now mono.Instant, op *calls.Op) {
-	for _, candidacy := range op.Call.GetStand().Candidacies {
+	c.changes = append(c.changes, c.apply(op.Call.GetStand()))
+	c.calls.Start(now, op)
+}
+
+func (c *Candidate) apply(r *pb.StandRequest) change {
+	replaced := map[string]bool{}
+	note := func(shard string) {
+		if fit, stands := c.fit[shard]; stands {
+			replaced[shard] = fit
+		}
+	}
+	for _, candidacy := range r.Candidacies {
+		note(candidacy.Shard)
+	}
+	for _, shard := range r.Withdrawn {
+		note(shard)
+	}
+	for _, candidacy := range r.Candidacies {
 		c.fit[candidacy.Shard] = !candidacy.Unfit
 	}
-	for _, shard := range op.Call.GetStand().Withdrawn {
+	for _, shard := range r.Withdrawn {
 		delete(c.fit, shard)
 	}
-	c.calls.Start(now, op)
+	return change{r, replaced}
+}
+
+// Stood takes the oldest Stand, which has finished. One that the cluster has refused is undone here too, or the node
+// would go on declining shards for a call that had no effect.
+func (c *Candidate) Stood(op *calls.Op) {
+	if op.Answer.GetRefusal() != nil && !op.Unaccounted && !c.retired {
+		for _, made := range slices.Backward(c.changes) {
+			for _, candidacy := range made.request.Candidacies {
+				delete(c.fit, candidacy.Shard)
+			}
+			maps.Copy(c.fit, made.replaced)
+		}
+		for i := 1; i < len(c.changes); i++ {
+			c.changes[i] = c.apply(c.changes[i].request)
+		}
+	}
+	queue.Shift(&c.changes)
 }
 
 // WithdrawAll ends every candidacy.
 func (c *Candidate) WithdrawAll(now mono.Instant) {
+	c.retired = true
 	for shards := range slices.Chunk(slices.Sorted(maps.Keys(c.fit)), pb.MaxShards) {
 		c.Stand(now, c.Change(nil, shards))
 	}

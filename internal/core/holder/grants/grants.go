@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type Broker struct {
 
 	acquiring   map[string]*acquisition
 	waiting     map[*calls.Op]*acquisition
+	releases    map[leases.Token]*calls.Op // The latest of each token that has been surrendered, and is not known to be dead.
 	accepting   bool
 	lastRequest uint64
 }
@@ -48,11 +50,18 @@ type acquisition struct {
 
 func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
 
+// doubt notes that if the waiters fail, it may not be without effect.
+func (a *acquisition) doubt() {
+	for _, w := range a.waiters {
+		w.Unaccounted = true
+	}
+}
+
 // New returns a Broker that asks for leases on the given terms.
 func New(terms leases.Terms, table *calls.Table, book *leases.Book) *Broker {
 	return &Broker{
 		ttl: terms.TTL, calls: table, book: book,
-		acquiring: map[string]*acquisition{}, waiting: map[*calls.Op]*acquisition{},
+		acquiring: map[string]*acquisition{}, waiting: map[*calls.Op]*acquisition{}, releases: map[leases.Token]*calls.Op{},
 	}
 }
 
@@ -188,6 +197,9 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 			// shard by itself would turn one call into a thousand, just when the leader is behind.
 			a.invited = false
 		}
+		if token != 0 {
+			a.doubt() // Whoever still waits was not given the grant, which has taken effect all the same.
+		}
 		if a.wanted() {
 			b.ask(now, a)
 		} else {
@@ -198,8 +210,8 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 }
 
 func (b *Broker) fail(now mono.Instant, a *acquisition, call *calls.Op) {
-	for _, w := range a.waiters {
-		w.Unaccounted = call.Unaccounted
+	if call.Unaccounted {
+		a.doubt()
 	}
 	b.finishWaiters(now, a, call.Err)
 }
@@ -269,12 +281,29 @@ func (b *Broker) Release(now mono.Instant, l leases.Lease) *calls.Op {
 	release.Node = b.calls.Node()
 	release.Incarnation = uint64(b.calls.Incarnation())
 	op := calls.NewOp(calls.ToRelease, &pb.Call{Request: &pb.Call_Release{Release: release}})
+	b.releases[l.Token] = op
 	b.calls.Start(now, op)
 	return op
 }
 
-// ReleaseAll releases every lease in the Book.
+// ReleaseAgain returns the release of a token that is under way, or begins another if the last was refused. It returns nil
+// if the token is known to be dead.
+func (b *Broker) ReleaseAgain(now mono.Instant, token leases.Token) *calls.Op {
+	last := b.releases[token]
+	if last == nil || !last.Done() {
+		return last
+	}
+	return b.Release(now, leases.Lease{Shard: last.Call.GetRelease().Shard, Token: token})
+}
+
+// Unconfirmed counts the tokens that have been surrendered, and are not known to be dead.
+func (b *Broker) Unconfirmed() int { return len(b.releases) }
+
+// ReleaseAll releases every lease in the Book, and those whose release was refused.
 func (b *Broker) ReleaseAll(now mono.Instant) {
+	for _, token := range slices.Sorted(maps.Keys(b.releases)) {
+		b.ReleaseAgain(now, token)
+	}
 	for l, _, ok := b.book.Next(); ok; l, _, ok = b.book.Next() {
 		b.Release(now, l)
 	}
@@ -284,5 +313,8 @@ func (b *Broker) ReleaseAll(now mono.Instant) {
 func (b *Broker) Released(op *calls.Op) {
 	r := op.Call.GetRelease()
 	dead := op.Err == nil || errors.Is(op.Err, errStaleToken)
+	if dead {
+		delete(b.releases, leases.Token(r.Token))
+	}
 	b.book.ReleaseEnded(leases.Lease{Shard: r.Shard, Token: leases.Token(r.Token)}, dead)
 }

@@ -401,11 +401,12 @@ func (b *Book) Yield(now mono.Instant, token Token) {
 	}
 }
 
-// DropAll stops the application from acting on any lease. Nothing is released.
-func (b *Book) DropAll(now mono.Instant) {
-	for len(b.schedule) > 0 {
+// DropAll stops the application from acting on any lease, and returns how many there were. Nothing is released.
+func (b *Book) DropAll(now mono.Instant) (dropped int) {
+	for ; len(b.schedule) > 0; dropped++ {
 		b.forget(now, b.schedule[0], Dropped)
 	}
+	return dropped
 }
 
 func (b *Book) forget(now mono.Instant, l *lease, why Change) {

@@ -88,6 +88,8 @@ func (d *desk) mayPropose(c *requests.Call) bool {
 		return !d.office.Repeats(c.Call)
 	case *pb.Call_Release: // Once proposed it holds up the lease's renewals, so it must come from the holder.
 		return d.office.Fence(req.Release) == nil
+	case *pb.Call_Register: // Likewise.
+		return d.office.RefuseRegister(req.Register) == nil
 	case *pb.Call_Move, *pb.Call_Revoke:
 		return false
 	}
@@ -177,6 +179,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, &pb.Answer{})
 	case *pb.Call_Release:
 		d.proposeUnless(c, d.office.Fence(req.Release))
+	case *pb.Call_Register:
+		d.proposeUnless(c, d.office.RefuseRegister(req.Register))
 	case *pb.Call_Move:
 		d.proposeUnless(c, d.refuseMove(req.Move))
 	case *pb.Call_Revoke:
@@ -251,15 +255,22 @@ func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 // refuseAhead takes the nodes' evidence. A caller has seen a revision that a confirmed, caught-up leader has
 // not reached, so either a majority has lost data or the caller is wrong. Its word quarantines no disk.
 func (d *desk) refuseAhead(c *requests.Call) {
-	d.ahead++
-	if d.ahead&(d.ahead-1) == 0 {
-		node, _ := c.Actor()
-		d.Env.Note(slog.LevelError, "a caller has seen a revision that the cluster has not reached",
-			"node", node, "seen", c.SeenRevision, "revision", d.office.Revision(), "times", d.ahead)
+	if node, _ := c.Actor(); node != "" {
+		d.soundAlarm(node, c.SeenRevision)
 	}
 	refusal := pb.Refuse(pb.Reason_NO_QUORUM, "the cluster is at revision %d, behind the %d that you have seen; it may have lost data",
 		d.office.Revision(), c.SeenRevision)
 	d.Requests.Refuse(c, refusal.After(time.Second+d.Requests.Policy.RetryHint()))
+}
+
+// soundAlarm is only for a call that names its node, which its certificate vouches for. Any reader could otherwise have the
+// operator recover a sound cluster, and not be found. A node that reads sends heartbeats too, so no evidence is lost.
+func (d *desk) soundAlarm(node string, seen uint64) {
+	d.ahead++
+	if d.ahead&(d.ahead-1) == 0 {
+		d.Env.Note(slog.LevelError, "a caller has seen a revision that the cluster has not reached",
+			"node", node, "seen", seen, "revision", d.office.Revision(), "times", d.ahead)
+	}
 }
 
 // answerOrBlock takes nil for an answer that must wait.

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// registrations is an Observer that passes on each registration as it starts.
+type registrations chan *pb.RegisterRequest
+
+func (r registrations) Started(op *client.Op) {
+	if request := op.Call.GetRegister(); request != nil {
+		r <- request
+	}
+}
+func (registrations) Finished(*client.Op)     {}
+func (registrations) Lease(client.LeaseEvent) {}
+
+// A swallowing connection opens its session, and then delivers nothing.
+type swallowing struct {
+	net.Conn
+	swallowed func()
+}
+
+func (s swallowing) Write(p []byte) (int, error) {
+	if string(p) == pb.SessionPreface {
+		return s.Conn.Write(p)
+	}
+	s.swallowed()
+	return len(p), nil
+}
+
+func TestAJoinThatGivesUpSaysSoAndSupersedesNoLaterOne(t *testing.T) {
+	c := newCluster(t)
+	ctx, giveUp := context.WithCancel(patient(t))
+	defer giveUp()
+	way, sent := c.way(), make(registrations, 10)
+	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return swallowing{conn, giveUp}, err
+	}
+	_, err := client.Join(ctx, client.Config{Name: "db", Cluster: way, Margin: client.NoMargin, Tuning: client.Tuning{Observer: sent}})
+	wantError(t, err, client.ErrOutcomeUnknown)
+
+	c.join(t, client.Config{Name: "db"}).Drop()
+	node := c.join(t, client.Config{Name: "db"})
+	_, err = c.Nodes.Register(patient(t), receive(t, sent))
+	wantError(t, err, pb.Refuse(pb.Reason_TOO_OLD, ""))
+	acquire(t, node, "s")
+}
+
+func ended() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+func TestNeitherReleaseNorCloseSucceedsByBeingRepeated(t *testing.T) {
+	c := newCluster(t)
+	node := c.join(t, client.Config{Name: "n", TTL: time.Minute})
+	lease := acquire(t, node, "s")
+	c.silence(c.founders...)
+	var releasing sync.WaitGroup
+	for range 3 {
+		releasing.Go(func() {
+			if err := lease.Release(ended()); !errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("with no server in reach, a release ends with %v", err)
+			}
+		})
+	}
+	releasing.Wait()
+	wantError(t, node.Close(ended()), client.ErrOutcomeUnknown)
+	wantError(t, node.Close(patient(t)), client.ErrOutcomeUnknown)
+}
+
+func TestAStandInPartsIsWholeOrNothing(t *testing.T) {
+	c := newCluster(t)
+	node := c.join(t, client.Config{Name: "n", OnLease: func(*client.Lease) {}})
+	var many []client.Candidacy
+	for i := range pb.MaxShards + 1 {
+		many = append(many, client.Candidacy{Shard: fmt.Sprint("s", i), Unfit: true})
+	}
+	wantCandidacies := func(want int) {
+		t.Helper()
+		check(t, node.Withdraw(patient(t), "none")) // Changes are made in order.
+		list, err := c.Nodes.List(patient(t), &pb.ListNodesRequest{})
+		check(t, err)
+		if got := list.Nodes[0].Candidacies; int(got) != want {
+			t.Errorf("the node has %d candidacies, want %d", got, want)
+		}
+	}
+	wantError(t, node.Stand(patient(t), append(many, client.Candidacy{Shard: "a bad name"})...), client.ErrInvalid)
+	wantCandidacies(0)
+	_ = node.Stand(ended(), many...)
+	wantCandidacies(len(many))
+}
+
+func TestCloseInsideOnLeaseReturnsAndTheShardIsFreed(t *testing.T) {
+	c := newCluster(t)
+	self, closed := make(chan *client.Node, 1), make(chan error, 1)
+	var once sync.Once
+	node := c.join(t, client.Config{Name: "a", TTL: 2 * time.Second, OnLease: func(*client.Lease) {
+		once.Do(func() { closed <- (<-self).Close(context.Background()) })
+	}})
+	self <- node
+	_ = node.Stand(patient(t), client.Candidacy{Shard: "s"})
+	wantError(t, receive(t, closed), client.ErrOutcomeUnknown)
+	receive(t, node.Done())
+	acquire(t, c.join(t, client.Config{Name: "b"}), "s")
+}

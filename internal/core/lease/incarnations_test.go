@@ -1,0 +1,35 @@
+package lease
+
+import (
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+func TestACopyOfARegistrationOutlastsACrashLoopAndSupersedesNobody(t *testing.T) {
+	for name, c := range map[string]struct {
+		dated    bool
+		restarts uint64
+	}{"by its date": {true, 5000}, "by its id": {false, rememberedRegistrations + retiredRegistrations - 1}} {
+		table := NewTable(&wire.Head{})
+		register := func(id, since uint64) *pb.Answer {
+			r := &pb.RegisterRequest{Node: "n", RequestId: id}
+			if c.dated {
+				r.IfNoneSince = &since
+			}
+			return table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}})
+		}
+		register(1, 0)
+		for i := range c.restarts {
+			live := register(2+i, table.Revision()).GetRegister().GetIncarnation()
+			copied := register(1, 0)
+			if _, refusal := table.Current("n", live); refusal != nil {
+				t.Fatalf("%s: after %d restarts the copy is told %v, and the live process %v", name, i+1, copied, refusal)
+			}
+		}
+		if kept := len(table.NodeNamed("n").RetiredRequestIds); c.dated && kept > 0 {
+			t.Errorf("%s: %d ids are kept for nothing", name, kept)
+		}
+	}
+}

@@ -35,7 +35,12 @@ const (
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
-// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
+// 16,777,216 candidacies, 64 to a shard. One node may have 131,072 leases, and as many candidacies.
+// A Register, Stand or Acquire that would pass a limit is INVALID.
+//
+// Some small calls go through all of a node's leases: Register, Deregister, Drain, and a Heartbeat with a complete
+// range. A node with thousands that sends these without a pause is told OVERLOADED, as it is for Stands that change
+// a few of very many candidacies. Its other heartbeats are not affected.
 type NodeServiceClient interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.
@@ -143,7 +148,12 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 // NodeService knows the database nodes: which process speaks for each, and what it stands for.
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
-// 16,777,216 candidacies, 64 to a shard. A Register, Stand or Acquire that would pass one is INVALID.
+// 16,777,216 candidacies, 64 to a shard. One node may have 131,072 leases, and as many candidacies.
+// A Register, Stand or Acquire that would pass a limit is INVALID.
+//
+// Some small calls go through all of a node's leases: Register, Deregister, Drain, and a Heartbeat with a complete
+// range. A node with thousands that sends these without a pause is told OVERLOADED, as it is for Stands that change
+// a few of very many candidacies. Its other heartbeats are not affected.
 type NodeServiceServer interface {
 	// Register starts a new incarnation of a node, with no candidacies. The one before can no longer
 	// renew, write or release, and its leases run out.

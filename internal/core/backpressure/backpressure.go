@@ -142,6 +142,11 @@ func (p *Policy) Overdue() *pb.Refusal {
 	return p.refuse("the cluster is serving, but was too far behind to get to this call")
 }
 
+// Costly is the refusal of a call that would take its node beyond its allowance of the leader's time. See lease.Office.Afford.
+func (p *Policy) Costly() *pb.Refusal {
+	return p.refuse("the node has sent too many calls that go through all of its leases or candidacies")
+}
+
 // RetryHint draws how long a refused caller should wait.
 func (p *Policy) RetryHint() time.Duration {
 	return timing.MinRetryHint + time.Duration(p.Rand.Int64N(int64(timing.RetrySpread)+1))

@@ -32,10 +32,8 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
 	case n.Drained && !t.LastResort(n, s):
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
-	case s.unused():
-		return t.roomForShards(1)
 	}
-	return nil
+	return t.roomForLease(n, s)
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
@@ -176,6 +174,7 @@ func (t *Table) drop(id ShardID) {
 func (t *Table) enrol(n *Node, s *Shard) {
 	if s.heldBy(n) {
 		n.tokenSum += uint64(s.Token)
+		n.usable++
 	}
 	t.include(n, s)
 }
@@ -184,5 +183,6 @@ func (t *Table) enrol(n *Node, s *Shard) {
 func (n *Node) disown(s *Shard) {
 	if s.heldBy(n) {
 		n.tokenSum -= uint64(s.Token)
+		n.usable--
 	}
 }

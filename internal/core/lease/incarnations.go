@@ -75,6 +75,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 		RetiredRequestIds:   retired,
 	}
 	n.tokenSum = 0
+	n.usable = 0
 	n.heard = now
 	t.survey(n)
 	return n.newest()
@@ -90,10 +91,11 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 	if n == nil || r.Incarnation > n.Incarnation {
 		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has had no incarnation %d", r.Node, r.Incarnation)
 	}
-	if r.Incarnation == n.Incarnation {
+	if r.Incarnation == n.Incarnation && !n.Deregistered {
 		t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 		t.withdrawAll(n)
 		t.editNode(n).Deregistered = true
+		n.usable = 0
 		t.survey(n)
 	}
 	released := slices.DeleteFunc(slices.Clone(n.Held), func(id ShardID) bool { return !t.Shard(id).releasedBy(r) })

@@ -9,17 +9,35 @@ const (
 	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
 	maxCandidacies = 4 * maxShards // At 20 bytes each, 340 MB.
 	maxCandidates  = 64            // For one shard, which bounds its canvass. No database keeps so many replicas.
+	// One node's leases, and likewise its candidacies: more than all of Harrowgate's shards. It bounds the command that
+	// ends an incarnation, and what one certificate can take of the table.
+	maxShare = maxShards / 32
 )
 
-type limits struct{ nodes, shards, candidacies int }
+type limits struct{ nodes, shards, candidacies, share int }
 
 func full(of string, limit int) *pb.Refusal {
 	return pb.Refuse(pb.Reason_INVALID, "the cluster would have more than its limit of %d %s", limit, of)
 }
 
+func overShare(n *Node, of string, limit int) *pb.Refusal {
+	return pb.Refuse(pb.Reason_INVALID, "node %s would have more than one node's limit of %d %s", n.Name, limit, of)
+}
+
 func (t *Table) roomForNode(name string) *pb.Refusal {
 	if t.NodeNamed(name) == nil && len(t.Nodes()) >= t.limits.nodes {
 		return full("nodes", t.limits.nodes)
+	}
+	return nil
+}
+
+// roomForLease counts those of the node's earlier incarnations too, or it could have a share for each.
+func (t *Table) roomForLease(n *Node, s *Shard) *pb.Refusal {
+	switch {
+	case len(n.Held) >= t.limits.share:
+		return overShare(n, "leases", t.limits.share)
+	case s.unused():
+		return t.roomForShards(1)
 	}
 	return nil
 }
@@ -41,11 +59,7 @@ func (t *Table) roomForShards(added int) *pb.Refusal {
 // roomForCandidacies always has room for those that the node has already.
 func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Refusal {
 	var added, shards int
-	names := make([]string, len(candidacies))
-	for i, c := range candidacies {
-		names[i] = c.Shard
-	}
-	for _, id := range t.ShardsNamed(names) {
+	for _, id := range t.ShardsNamed(shardsOf(candidacies)) {
 		switch s := t.Shard(id); {
 		case s.Candidate(n.ID) != nil:
 			continue
@@ -56,8 +70,21 @@ func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Ref
 		}
 		added++
 	}
-	if added > 0 && t.candidacies+added > t.limits.candidacies {
+	switch {
+	case added == 0:
+		return nil
+	case len(n.Stands)+added > t.limits.share:
+		return overShare(n, "candidacies", t.limits.share)
+	case t.candidacies+added > t.limits.candidacies:
 		return full("candidacies", t.limits.candidacies)
 	}
 	return t.roomForShards(shards)
+}
+
+func shardsOf(candidacies []*pb.Candidacy) []string {
+	names := make([]string, len(candidacies))
+	for i, c := range candidacies {
+		names[i] = c.Shard
+	}
+	return names
 }

@@ -1,13 +1,16 @@
 package lease
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
 )
 
@@ -49,7 +52,7 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 		{stand("n2", "a d e"), ""},
 	}
 
-	small := limits{nodes: 2, shards: 3, candidacies: 4}
+	small := limits{nodes: 2, shards: 3, candidacies: 4, share: 4}
 	d := newDisk()
 	restart := func(old *Table) *Table { d.store(old.TakeChanges()); return d.load(t, old) }
 	for server, between := range map[string]func(*Table) *Table{
@@ -66,5 +69,52 @@ func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 				t.Errorf("a server that %s answered %v with %v; want %q", server, step.call, refusal, step.refusal)
 			}
 		}
+	}
+}
+
+func applyRequest(table *Table, request proto.Message) *pb.Answer {
+	return table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(request)}})
+}
+
+// hoard has a node stand for shards and accept them, until it is refused or has asked for twice its share.
+func hoard(table *Table, node string, ttl time.Duration) *Node {
+	incarnation := applyRequest(table, &pb.RegisterRequest{Node: node}).GetRegister().GetIncarnation()
+	for id := range uint64(2 * maxShare / pb.MaxShards) {
+		stand := &pb.StandRequest{Node: node, Incarnation: incarnation}
+		for i := range pb.MaxShards {
+			stand.Candidacies = append(stand.Candidacies, &pb.Candidacy{Shard: fmt.Sprint(incarnation, "/", id, "/", i)})
+		}
+		if applyRequest(table, stand).GetRefusal() != nil {
+			break
+		}
+		applyRequest(table, &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: shardsOf(stand.Candidacies), Ttl: durationpb.New(ttl), RequestId: id + 1})
+	}
+	return table.NodeNamed(node)
+}
+
+func TestOneNodeHasOnlyItsShareOfTheTable(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	table.limits.share = 2 * pb.MaxShards
+	for range 2 { // Another incarnation has no other share.
+		n := hoard(table, "rogue", time.Minute)
+		if len(n.Stands) != table.limits.share || len(n.Held) != table.limits.share {
+			t.Fatalf("the node has %d candidacies and %d leases; its share is %d", len(n.Stands), len(n.Held), table.limits.share)
+		}
+		a := applyRequest(table, &pb.AcquireRequest{Node: n.Name, Incarnation: n.Incarnation, Shard: "more", Ttl: durationpb.New(time.Minute)})
+		if a.GetRefusal().GetReason() != pb.Reason_INVALID {
+			t.Fatalf("one more acquire was answered %v", a)
+		}
+	}
+	if n := hoard(table, "honest", time.Minute); len(n.Held) == 0 {
+		t.Error("another node was granted nothing")
+	}
+}
+
+func TestAShortLeaseAmongManyDoesNotKeepTheSweepBusy(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	n := hoard(table, "rogue", pb.MinTTL)
+	n.visit.lookedAt = mono.Instant(time.Hour)
+	if rest := n.nextLook().Sub(n.visit.lookedAt); rest < 30*time.Millisecond {
+		t.Errorf("%d leases are looked at every %v", len(n.Held), rest)
 	}
 }

@@ -214,23 +214,30 @@ func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *p
 		response.Kept = true
 	}
 	if r.Complete != nil {
-		response.Orphans = o.orphans(n, r)
+		response.Orphans = o.orphans(now, n, r)
 	}
 	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
 }
 
 // orphans returns the leases that a complete list leaves out, the oldest first.
-func (o *Office) orphans(n *Node, r *pb.HeartbeatRequest) (orphans []*pb.HeartbeatResponse_Orphan) {
+func (o *Office) orphans(now mono.Instant, n *Node, r *pb.HeartbeatRequest) (orphans []*pb.HeartbeatResponse_Orphan) {
 	named := slices.Sorted(slices.Values(r.Tokens))
+	var tokens []Token
 	for _, id := range n.Held {
 		s := o.Shard(id)
-		token := uint64(s.Token)
-		if _, known := slices.BinarySearch(named, token); !known && s.heldBy(n) && r.Complete.Has(token) {
-			orphans = append(orphans, &pb.HeartbeatResponse_Orphan{Shard: s.Name, Token: token})
+		if !s.heldBy(n) || !r.Complete.Has(uint64(s.Token)) {
+			continue
+		}
+		if _, known := slices.BinarySearch(named, uint64(s.Token)); !known {
+			tokens = append(tokens, s.Token)
 		}
 	}
-	slices.SortFunc(orphans, func(a, b *pb.HeartbeatResponse_Orphan) int { return cmp.Compare(a.Token, b.Token) })
-	return orphans[:min(len(orphans), pb.MaxShards)]
+	n.charge(now, lookCost*time.Duration(len(n.Held))+copyCost*time.Duration(len(tokens)))
+	slices.Sort(tokens)
+	for _, token := range tokens[:min(len(tokens), pb.MaxShards)] {
+		orphans = append(orphans, &pb.HeartbeatResponse_Orphan{Shard: o.Shard(o.tokens.shard(token)).Name, Token: uint64(token)})
+	}
+	return orphans
 }
 
 func (o *Office) renewByName(now mono.Instant, n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {

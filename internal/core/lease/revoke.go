@@ -114,7 +114,7 @@ func (o *Office) Late(now mono.Instant, n *Node) bool {
 // revokeIfLate takes what a heartbeat says, and reports whether it has proposed to revoke the node's leases.
 func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
 	o.lateness.note(now, n, late)
-	if !o.Late(now, n) || now < o.lateness.nextRevoke {
+	if !o.Late(now, n) || now < o.lateness.nextRevoke || n.usable == 0 {
 		return false
 	}
 	var tokens []uint64
@@ -122,9 +122,6 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
 		if s := o.Shard(id); s.heldBy(n) {
 			tokens = append(tokens, uint64(s.Token))
 		}
-	}
-	if len(tokens) == 0 {
-		return false
 	}
 	slices.Sort(tokens)
 	o.proposeRevoke(n, tokens)

@@ -55,7 +55,9 @@ func (t *Table) survey(n *Node) {
 func (n *Node) nextLook() mono.Instant {
 	h := n.horizon
 	renewable := max(h.renewable, n.kept.Add(mono.AtLeast(h.shortestTTL)))
-	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(h.shortestTTL/looksPerTTL))
+	// A few short leases among very many must not keep the leader looking at them all.
+	rest := max(h.shortestTTL/looksPerTTL, lookCost*time.Duration(len(n.Held)))
+	return max(min(h.unrenewable, renewable), n.visit.lookedAt.Add(rest))
 }
 
 func (n *Node) nextVisit() mono.Instant {

@@ -62,12 +62,14 @@ type Node struct {
 	Stands []ShardID
 
 	tokenSum uint64 // Of the current incarnation's leases.
+	usable   int    // How many those are.
 	revoked  int    // How many of Held are.
 	dirty    bool
 
 	// The rest is not replicated.
 	heard   mono.Instant // When it last gave a sign of life...
 	kept    mono.Instant // ...and when all of its renewable leases were last covered.
+	paidAt  mono.Instant // When it will have paid for its costly calls.
 	horizon horizon
 	visit   visit
 }
@@ -159,7 +161,7 @@ func NewTable(head *wire.Head) *Table {
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
-		limits:     limits{maxNodes, maxShards, maxCandidacies},
+		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
 	}
 }
 

@@ -116,6 +116,10 @@ func (d *desk) propose(c *requests.Call) {
 		d.Requests.Refuse(c, refusal)
 		return
 	}
+	if !d.office.Afford(d.now(), c.Call) {
+		d.Requests.Refuse(c, d.Requests.Policy.Costly())
+		return
+	}
 	logged := &pb.Call{Request: c.Request}
 	if accept := c.GetAccept(); accept != nil {
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
@@ -170,7 +174,7 @@ func (d *desk) decide(c *requests.Call) {
 func (d *desk) decideForNode(c *requests.Call) {
 	switch req := c.Request.(type) {
 	case *pb.Call_Heartbeat, *pb.Call_Renew:
-		d.answerOrBlock(c, d.withMail(c, d.office.Renew(d.now(), c.Call)))
+		d.renew(c)
 	case *pb.Call_Acquire:
 		d.acquire(c, req.Acquire)
 	case *pb.Call_Accept, *pb.Call_Stand:
@@ -193,6 +197,14 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, d.listNodes(req.ListNodes))
 	default:
 		d.start(c) // It came this way only to have its revision checked.
+	}
+}
+
+func (d *desk) renew(c *requests.Call) {
+	if d.office.Afford(d.now(), c.Call) {
+		d.answerOrBlock(c, d.withMail(c, d.office.Renew(d.now(), c.Call)))
+	} else {
+		d.Requests.Refuse(c, d.Requests.Policy.Costly())
 	}
 }
 

@@ -15,15 +15,15 @@ const (
 	windowPer = 25 * time.Millisecond
 )
 
-// enrolment lets registrations and stands into the log only as fast as they come out of it.
+// enrolment lets registrations, deregistrations and stands into the log only as fast as they come out of it.
 //
 // A fleet that returns has seconds of them, since each names or withdraws all of a node's candidacies. The log is first
 // in, first out, so every write, grant and expiry would wait behind them there. They wait here instead, and registrations go
 // first, because a node can do nothing else until it has registered.
 type enrolment struct {
-	registrations, stands []*requests.Call
-	admitted              []enrolling // Oldest first.
-	weight                int         // Of those.
+	registrations, stands []*requests.Call // Deregistrations are among the first.
+	admitted              []enrolling      // Oldest first.
+	weight                int              // Of those.
 }
 
 type enrolling struct {
@@ -34,7 +34,7 @@ type enrolling struct {
 // add reports whether the call is one that must wait its turn.
 func (e *enrolment) add(c *requests.Call) bool {
 	switch {
-	case c.GetRegister() != nil:
+	case c.GetRegister() != nil, c.GetDeregister() != nil:
 		e.registrations = append(e.registrations, c)
 	case c.GetStand() != nil:
 		e.stands = append(e.stands, c)
@@ -52,23 +52,27 @@ func (e *enrolment) admit(office *lease.Office, usualCommit time.Duration, start
 	window := enrolmentWindow * (1 + int(usualCommit/windowPer))
 	for _, waiting := range []*[]*requests.Call{&e.registrations, &e.stands} {
 		for len(*waiting) > 0 && e.weight < window {
-			if c := queue.Shift(waiting); !c.Answered() {
+			c := queue.Shift(waiting)
+			if !c.Answered() {
+				start(c)
+			}
+			if !c.Answered() { // One that was refused at once must not hold up the rest.
 				next := enrolling{c, weigh(office, c)}
 				e.admitted = append(e.admitted, next)
 				e.weight += next.weight
-				start(c)
 			}
 		}
 	}
 }
 
-// weigh counts the candidacies that a registration withdraws, at which its Kind can only guess.
+// weigh counts the candidacies and leases of an incarnation that ends, at which its Kind can only guess.
 func weigh(office *lease.Office, c *requests.Call) int {
-	if c.GetRegister() == nil {
+	if c.GetStand() != nil {
 		return c.Kind.Weight
 	}
-	if n := office.NodeNamed(c.GetRegister().Node); n != nil {
-		return 1 + len(n.Stands)/8
+	name, _ := c.Actor()
+	if n := office.NodeNamed(name); n != nil {
+		return 1 + (len(n.Stands)+len(n.Held))/8
 	}
 	return 1
 }

@@ -154,13 +154,23 @@ func writeFiles(dir string, files ...file) error {
 		return err
 	}
 	for _, f := range files {
-		path := filepath.Join(dir, f.name)
-		if err := os.WriteFile(path+".new", f.data, f.mode); err != nil {
-			return err
-		}
-		if err := os.Rename(path+".new", path); err != nil {
+		if err := f.writeIn(dir); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeIn leaves the old file or all of the new, whether the machine fails or another process is writing it too.
+func (f file) writeIn(dir string) error {
+	next, err := os.CreateTemp(dir, "."+f.name+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(next.Name())
+	_, err = next.Write(f.data)
+	if err := errors.Join(err, next.Chmod(f.mode), next.Sync(), next.Close()); err != nil {
+		return err
+	}
+	return os.Rename(next.Name(), filepath.Join(dir, f.name))
 }

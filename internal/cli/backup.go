@@ -9,10 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
-	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tenure/internal/cli/operator"
 	"tenure/internal/storage/backup"
@@ -39,13 +36,9 @@ func (c *backupCommand) Run(ctx context.Context, p *program, o *operator.Operato
 	return p.print(summary, describeBackup(c.File, summary))
 }
 
-// writeBackup gives the path a backup that has been read back and found whole.
+// writeBackup gives the path a backup that has been read back and found whole. It is private, like a data directory.
 func (p *program) writeBackup(path string, write func(io.Writer) error) (summary backup.Summary, err error) {
-	err = p.disk().Replace(path, func(f vfs.File) error {
-		// It holds all that a data directory does, and those are private.
-		if err := syscall.Fchmod(int(f.Fd()), 0o600); err != nil {
-			return err
-		}
+	err = p.replaceFile(path, func(f *os.File) error {
 		if err := write(f); err != nil {
 			return err
 		}
@@ -132,14 +125,18 @@ func (c *recoverCommand) Run(p *program) error {
 	if err != nil {
 		return err
 	}
-	defer p.say("\nRecover every survivor, and `tenure restore` the file with the highest term, and then the highest entry.")
+	defer p.say("\nRecover every survivor. Pass over any file that lacks an entry which another knows to be committed, or has it in another term.\n" +
+		"Of the rest, `tenure restore` the one with the highest term, and then the highest entry.")
 	return p.print(r, describeBackup(c.File, r.Summary), describeRecovery(r))
 }
 
 func describeRecovery(r backup.Recovery) string {
 	text := fmt.Sprintf("It reaches term %d, entry %d. Writes that the cluster acknowledged after that are lost.", r.Term, r.Index)
-	if r.Unconfirmed > 0 {
-		text += fmt.Sprintf("\nEntries from %d on were not known to be committed, and may hold writes that were never acknowledged.", r.Index-r.Unconfirmed+1)
+	text += fmt.Sprintf("\nIt is known to be committed up to entry %d, of term %d.", r.Committed.Index, r.Committed.Term)
+	from := r.Committed.Index + 1
+	for _, end := range r.TermEnds {
+		text += fmt.Sprintf("\nEntries %d to %d, of term %d, were not known to be committed, and may hold writes that were never acknowledged.", from, end.Index, end.Term)
+		from = end.Index + 1
 	}
 	if r.SetAside {
 		text += "\nIt comes from data that the server had set aside as damaged, out of date or a copy."

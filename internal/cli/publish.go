@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -106,8 +107,11 @@ func (c *clusterPublish) writeHosts(ctx context.Context, addresses []string) err
 	}
 	slices.Sort(lines)
 	// dnsmasq ignores names that end in a tilde, so it never reads half of a file.
-	if err := os.WriteFile(c.HostsFile+"~", []byte(strings.Join(slices.Compact(lines), "")), 0o644); err != nil {
+	// The name is this process's own, or another could rename what this one has only begun.
+	next := c.HostsFile + "." + rand.Text()[:8] + "~"
+	defer os.Remove(next)
+	if err := os.WriteFile(next, []byte(strings.Join(slices.Compact(lines), "")), 0o644); err != nil {
 		return err
 	}
-	return os.Rename(c.HostsFile+"~", c.HostsFile)
+	return os.Rename(next, c.HostsFile)
 }

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"tenure/internal/core/wire"
+	"tenure/internal/storage/datadir"
 )
 
 type version struct{}
@@ -15,6 +16,6 @@ func (version) Run(p *program) error {
 	if build, ok := debug.ReadBuildInfo(); ok {
 		release = build.Main.Version
 	}
-	return p.print(map[string]any{"version": release, "format": wire.Version, "go": runtime.Version()},
-		fmt.Sprintf("tenure %s, format %d, %s", release, wire.Version, runtime.Version()))
+	return p.print(map[string]any{"version": release, "format": wire.Version, "data_format": datadir.Format, "go": runtime.Version()},
+		fmt.Sprintf("tenure %s, format %d, data format %d, %s", release, wire.Version, datadir.Format, runtime.Version()))
 }

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tenure/internal/core/wire"
+	"tenure/internal/storage/datadir"
 )
 
 // The leader's disk forgets in each of the ways that a disk can, and it is started as it always is.
@@ -86,6 +86,6 @@ func TestADirectoryOfAnUnknownFormatIsRefused(t *testing.T) {
 	m := newCluster(t).spares(1)[0]
 	m.kill()
 	format := func(version int) string { return filepath.Join(m.dir, fmt.Sprint("tenure-format-", version)) }
-	check(t, os.Rename(format(wire.Version), format(wire.Version+1)))
+	check(t, os.Rename(format(datadir.Format), format(datadir.Format+1)))
 	launch(t, nil, m.cmd.Args[1:]...).fails("format")
 }

@@ -11,8 +11,8 @@ import (
 	"tenure/internal/core/codec"
 )
 
-// Version is the version of every format here, and of the files and frames around them. A data
-// directory, a backup and a peer's greeting each carry it, and one that differs is refused.
+// Version is the version of what servers send each other. A peer's greeting carries it, and one that
+// differs is refused. A data directory and a backup have numbers of their own.
 const Version = 5
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat

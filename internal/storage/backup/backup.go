@@ -32,11 +32,13 @@ import (
 
 const (
 	magic = "tenure backup "
+	// format changes only with the file itself, so that a backup outlives changes to the protocol and to the data directory.
+	format = 5
 	// frameTarget is when a frame is full. With one more record it is still far below frame.MaxPayload.
 	frameTarget = 256 << 10
 )
 
-var firstLine = fmt.Sprintf("%s%d\n", magic, wire.Version)
+var firstLine = fmt.Sprintf("%s%d\n", magic, format)
 
 // ErrDamaged means that a file is not a whole backup, as it was written.
 var ErrDamaged = errors.New("the backup is truncated or altered")
@@ -143,7 +145,7 @@ func read(file io.Reader, use func(records []byte) error) (Summary, error) {
 	if version, ok := strings.CutPrefix(string(line), magic); !ok {
 		return Summary{}, errors.New("the file is not a Tenure backup")
 	} else if string(line) != firstLine {
-		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only format %d", strings.TrimSpace(version), wire.Version)
+		return Summary{}, fmt.Errorf("the backup is in format %.10q, and this program knows only format %d", strings.TrimSpace(version), format)
 	}
 	digest.Write(line)
 	hashed, header := io.TeeReader(r, digest), new(wire.BackupHeader)

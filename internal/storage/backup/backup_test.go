@@ -200,3 +200,27 @@ func FuzzVerify(f *testing.F) {
 		})
 	})
 }
+
+func TestRecoverLosesNothingToDamageThatIsNotInTheEntriesItReplays(t *testing.T) {
+	mem := survivor(t, 10)
+	want, _ := recovered(t, mem)
+	for damage, d := range disktest.Rot(t, mem, "old/data/log", 3) {
+		if strings.Contains(damage, ".log ") {
+			continue
+		}
+		if r, _ := recovered(t, d.FS); r.Digest != want.Digest || r.LogDamage != "" {
+			t.Errorf("%s: recovered %+v", damage, r)
+		}
+	}
+}
+
+// Without these, a file that ends in a deposed leader's entries cannot be told from one that is merely further on.
+func TestARecoverySaysWhatIsCommittedAndTheTermsOfTheRest(t *testing.T) {
+	mem := survivor(t, 10)
+	dir, err := datadir.Open(disktest.On(mem), "old")
+	must(t, err)
+	must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{{Index: new(uint64(14)), Term: new(uint64(5))}}, true), dir.Close()))
+	if r, _ := recovered(t, mem); fmt.Sprint(r.Committed, r.TermEnds) != "{3 11} [{3 13} {5 14}]" {
+		t.Errorf("recovered %+v", r)
+	}
+}

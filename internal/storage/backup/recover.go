@@ -1,23 +1,28 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/store"
 )
 
-// replayBytes is how much of a log is held in memory at once.
+// replayBytes is how much of a log is applied in one update.
 const replayBytes = 32 << 20
 
-// A Recovery says how far a survivor's data reached. Of several survivors, the one with the highest
-// term, and then the highest index, has everything that any of them knew to be committed.
+// A Recovery says how far a survivor's data reached.
+//
+// Of several, the one with the highest term and then the highest index is the best, as in an election, once those
+// are set apart that lack an entry which another knows to be committed. An election needs no such step, because it hears
+// from a majority. Among fewer, the highest term may be that of a leader whose entries were all replaced.
 type Recovery struct {
 	Summary
 	// The last entry that the backup reflects.
@@ -26,6 +31,9 @@ type Recovery struct {
 	// How many entries, at the end, the survivor did not know to be committed. They may have been
 	// acknowledged, so they are kept; they may equally be writes whose callers never heard back.
 	Unconfirmed uint64 `json:"unconfirmed,string"`
+	// The last entry that it knew to be committed, and the last of each term among the unconfirmed.
+	Committed Entry   `json:"committed"`
+	TermEnds  []Entry `json:"unconfirmed_term_ends,omitempty"`
 	// The data had been set aside, so it may be older than what that server once held.
 	SetAside bool `json:"set_aside"`
 	// Which part of the directory it came from, and which others could be recovered.
@@ -35,79 +43,70 @@ type Recovery struct {
 	LogDamage string `json:"log_damage,omitempty"`
 }
 
+// An Entry names one of the log's.
+type Entry struct {
+	Term  uint64 `json:"term,string"`
+	Index uint64 `json:"index,string"`
+}
+
 // Recover writes a backup from the directory of a stopped server: its state, with its whole log
 // replayed. The server's data is left as it was. For from, see datadir.Salvage.
 func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recovery, err error) {
 	err = datadir.Salvage(d, dir, from, func(remains datadir.Remains) error {
-		confirmed, err := replay(d, remains)
-		if errors.Is(err, errLog) {
-			r.LogDamage = err.Error()
-		} else if err != nil {
-			return err
-		}
 		head, err := remains.Store.Head()
 		if err != nil {
 			return err
 		}
-		r.Term = head.Applied.GetTerm()
-		r.Index = head.Applied.GetIndex()
+		log, err := raftlog.Salvage(d, remains.LogDir, head.Applied)
+		if err != nil {
+			return err
+		}
+		if err := replay(remains.Store, log.Entries); err != nil {
+			return err
+		}
+		r = reach(head.Applied, log)
+		if log.Short != "" {
+			r.LogDamage = "the log is damaged: " + log.Short
+		} else if log.Writes < remains.LogWrites {
+			r.LogDamage = fmt.Sprintf("the log is damaged: it has lost its last %d writes", remains.LogWrites-log.Writes)
+		}
 		r.SetAside = remains.SetAside()
 		r.From = remains.Home
 		r.Others = remains.Others
-		r.Unconfirmed = r.Index - min(r.Index, confirmed)
 		r.Summary, err = Write(w, remains.Store, now)
 		return err
 	})
 	return r, err
 }
 
-// errLog marks damage to the log. The state is still whole, as of the last entry replayed.
-var errLog = errors.New("the log is damaged")
-
-func blameLog(err error) error {
-	if errors.Is(err, disk.ErrCorrupt) {
-		return fmt.Errorf("%w: %v", errLog, err)
-	}
-	return err
-}
-
-// replay brings the state to the end of the log, and returns the last index known to be committed.
-func replay(d disk.Disk, remains datadir.Remains) (confirmed uint64, err error) {
-	head, err := remains.Store.Head()
-	if err != nil {
-		return 0, err
-	}
-	applied := head.Applied.GetIndex()
-	log, err := raftlog.OpenReadOnly(d, remains.LogDir)
-	if err != nil {
-		return applied, blameLog(err)
-	}
-	defer log.Close()
-	if held, err := log.Holds(head.Applied); err != nil {
-		return applied, blameLog(err)
-	} else if !held {
-		return applied, fmt.Errorf("%w: it does not hold entry %d, where the state is", errLog, applied)
-	}
-	err = replayFrom(log, applied+1, remains.Store)
-	if err == nil && log.SyncedWrites() < remains.LogWrites {
-		err = fmt.Errorf("%w: it has lost its last %d writes", errLog, remains.LogWrites-log.SyncedWrites())
-	}
-	return max(applied, log.HardState().GetCommit()), err
-}
-
-func replayFrom(log *raftlog.Log, next uint64, s *store.Store) error {
-	for limit := replayBytes; ; {
-		entries, err := log.Read(next, limit)
-		switch {
-		case err != nil && limit > 0:
-			limit /= 2 // Close in on the damage, to save what lies before it.
-			continue
-		case err != nil || len(entries) == 0:
-			return blameLog(err)
+// reach describes how far a state goes with a log replayed on it.
+func reach(applied *wire.EntryID, log raftlog.Salvaged) (r Recovery) {
+	last := Entry{applied.GetTerm(), applied.GetIndex()}
+	r.Committed = last
+	for i, e := range log.Entries {
+		last = Entry{e.GetTerm(), e.GetIndex()}
+		if last.Index <= log.Commit {
+			r.Committed = last
+		} else if i+1 == len(log.Entries) || log.Entries[i+1].GetTerm() != last.Term {
+			r.TermEnds = append(r.TermEnds, last)
 		}
-		if err := s.Update(func(w state.Writer) error { return state.Replay(w, entries) }); err != nil {
+	}
+	r.Term = last.Term
+	r.Index = last.Index
+	r.Unconfirmed = last.Index - r.Committed.Index
+	return r
+}
+
+func replay(s *store.Store, entries []*raftpb.Entry) error {
+	for len(entries) > 0 {
+		n := 0
+		for size := 0; n < len(entries) && size < replayBytes; n++ {
+			size += len(entries[n].Data)
+		}
+		if err := s.Update(func(w state.Writer) error { return state.Replay(w, entries[:n]) }); err != nil {
 			return err
 		}
-		next += uint64(len(entries))
+		entries = entries[n:]
 	}
+	return nil
 }

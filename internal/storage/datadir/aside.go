@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -173,8 +174,12 @@ func (d *Dir) survey(name string) aside {
 		a.ClusterId = file.Identity.Configuration.GetClusterId()
 	}
 	stateErr := d.surveyState(&a)
-	logErr := d.surveyLog(&a)
-	if err := errors.Join(unlessDamage(stateErr), unlessDamage(logErr)); err != nil {
+	applied := &wire.EntryID{Index: a.Index, Term: a.Term}
+	logErr := unlessDamage(d.surveyLog(&a))
+	if stateErr == nil && logErr == nil {
+		logErr = d.surveySalvage(&a, applied)
+	}
+	if err := errors.Join(unlessDamage(stateErr), logErr); err != nil {
 		d.disk.Log.Warn("cannot read data that was set aside, so it will be kept", "in", d.path(name), "error", err)
 		return a
 	}
@@ -240,6 +245,21 @@ func (d *Dir) surveyLog(a *aside) error {
 		}
 	}
 	return nil
+}
+
+// surveySalvage looks at what a recovery would replay, which may be more than a damaged log gives up when it is opened.
+func (d *Dir) surveySalvage(a *aside, applied *wire.EntryID) error {
+	log, err := raftlog.Salvage(d.disk, d.path(a.Directory, logDir), applied)
+	for _, e := range log.Entries {
+		if e.GetIndex() > a.Index {
+			a.Term = e.GetTerm()
+			a.Index = e.GetIndex()
+		}
+		if e.GetIndex() > a.last.GetIndex() {
+			a.last = cmp.Or(state.ProposalIn(e), a.last)
+		}
+	}
+	return err
 }
 
 func unlessDamage(err error) error {

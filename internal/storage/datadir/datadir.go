@@ -19,14 +19,10 @@ package datadir
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -38,7 +34,6 @@ import (
 )
 
 const (
-	formatPrefix    = "tenure-format-"
 	dataDir         = "data"
 	asideDir        = "aside"
 	seedDir         = "seed"
@@ -60,7 +55,7 @@ const (
 type Dir struct {
 	disk disk.Disk
 	root string
-	lock io.Closer
+	lock locks
 
 	mu       sync.Mutex // Held by whatever changes the directory.
 	identity atomic.Pointer[wire.Identity]
@@ -82,6 +77,9 @@ func Open(d disk.Disk, path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := dir.upgrade(); err != nil {
+		return nil, errors.Join(err, dir.lock.Close())
+	}
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) {
 		// Only in memory: a directory that is a copy can still be vouched for.
@@ -92,40 +90,6 @@ func Open(d disk.Disk, path string) (*Dir, error) {
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), dir.closeData(), dir.lock.Close())
 	}
-	return dir, nil
-}
-
-// claim checks that the directory is ours and of this version, and locks it.
-func claim(d disk.Disk, path string) (*Dir, error) {
-	if err := d.MakeDir(path); err != nil {
-		return nil, fmt.Errorf("create the data directory: %w", err)
-	}
-	names, err := d.FS.List(path)
-	if err != nil {
-		return nil, fmt.Errorf("list the data directory: %w", err)
-	}
-	format := fmt.Sprint(formatPrefix, wire.Version)
-	for _, name := range names {
-		if version, ok := strings.CutPrefix(name, formatPrefix); ok && name != format {
-			return nil, fmt.Errorf("%s is in format %s, and this program knows only format %d: run the version of Tenure that wrote it", path, version, wire.Version)
-		}
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
-	if len(names) > 0 && !slices.Contains(names, format) {
-		return nil, fmt.Errorf("%s is not empty and is not a Tenure data directory: name one that is, or an empty one", path)
-	}
-	lock, err := d.FS.Lock(d.FS.PathJoin(path, format))
-	if pathErr := new(fs.PathError); errors.As(err, &pathErr) || errors.Is(err, syscall.ENOLCK) {
-		return nil, fmt.Errorf("lock the data directory: %w", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("%s is in use by another process: stop it, or name another directory (%w)", path, err)
-	}
-	if err := d.SyncDir(path); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	dir := &Dir{disk: d, root: path, lock: lock, damaged: make(chan struct{}, 1)}
-	dir.identity.Store(new(wire.Identity))
-	dir.asides.Store(new([]aside))
 	return dir, nil
 }
 
@@ -179,10 +143,7 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.identity.Store(file.Identity)
-	reason := new(wrapperspb.StringValue)
-	if err := d.disk.ReadMessage(d.path(dataDir, quarantinedFile), reason); err == nil {
-		return disk.Corruptf("before it last stopped: %s", reason.Value)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := d.checkVerdict(dataDir); err != nil {
 		return err
 	}
 	if err := d.checkSeal(file); err != nil {
@@ -193,8 +154,8 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.log.Store(log)
-	if log.SyncedWrites() < file.LogWrites {
-		return disk.Corruptf("the log has lost its end: it had synced %d writes, and now has %d", file.LogWrites, log.SyncedWrites())
+	if err := checkWrites(log, file); err != nil {
+		return err
 	}
 	if err := d.finishInstall(); err != nil {
 		return err
@@ -209,10 +170,7 @@ func (d *Dir) openState() error {
 	if exists, err := d.disk.Exists(d.path(dataDir, stateDir)); err != nil {
 		return err
 	} else if !exists {
-		if _, last := d.Log().Bounds(); last.Index > 0 {
-			return disk.Corruptf("there is a log up to entry %d, and no state", last.Index)
-		}
-		return nil
+		return checkNeedsNoState(d.Log())
 	}
 	s, err := store.Open(d.watched(), d.path(dataDir, stateDir))
 	if err != nil {
@@ -223,12 +181,42 @@ func (d *Dir) openState() error {
 	if err != nil {
 		return err
 	}
-	if held, err := d.Log().Holds(head.Applied); err != nil {
+	if err := checkHolds(d.Log(), head); err != nil {
 		return err
-	} else if !held {
-		return disk.Corruptf("the state is at entry %d of term %d, which the log does not hold", head.Applied.GetIndex(), head.Applied.GetTerm())
 	}
 	return d.dropSeed()
+}
+
+func (d *Dir) checkVerdict(home string) error {
+	reason := new(wrapperspb.StringValue)
+	if err := d.disk.ReadMessage(d.path(home, quarantinedFile), reason); err == nil {
+		return disk.Corruptf("before it last stopped: %s", reason.Value)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func checkWrites(log *raftlog.Log, file *wire.IdentityFile) error {
+	if log.SyncedWrites() < file.LogWrites {
+		return disk.Corruptf("the log has lost its end: it had synced %d writes, and now has %d", file.LogWrites, log.SyncedWrites())
+	}
+	return nil
+}
+
+func checkNeedsNoState(log *raftlog.Log) error {
+	if _, last := log.Bounds(); last.Index > 0 {
+		return disk.Corruptf("there is a log up to entry %d, and no state", last.Index)
+	}
+	return nil
+}
+
+func checkHolds(log *raftlog.Log, head *wire.Head) error {
+	held, err := log.Holds(head.Applied)
+	if err == nil && !held {
+		return disk.Corruptf("the state is at entry %d of term %d, which the log does not hold", head.Applied.GetIndex(), head.Applied.GetTerm())
+	}
+	return err
 }
 
 func (d *Dir) closeData() error {

@@ -24,13 +24,19 @@ func (d *Dir) findSeed() error {
 	if exists, err := d.disk.Exists(d.path(seedDir)); !exists {
 		return err
 	}
-	digest := new(wrapperspb.StringValue)
-	if err := d.disk.ReadMessage(d.path(seedDir, digestFile), digest); err != nil {
+	digest, err := d.readDigest()
+	if err != nil {
 		// Not a verdict: to carry on as a plain spare would invite founding an empty cluster.
 		return fmt.Errorf("the restored backup cannot be read, so restore it again into an empty directory: %v", err)
 	}
-	d.seed.Store(&digest.Value)
+	d.seed.Store(&digest)
 	return nil
+}
+
+func (d *Dir) readDigest() (string, error) {
+	digest := new(wrapperspb.StringValue)
+	err := d.disk.ReadMessage(d.path(seedDir, digestFile), digest)
+	return digest.Value, err
 }
 
 func (d *Dir) dropSeed() error {
@@ -56,6 +62,9 @@ func Seed(d disk.Disk, path string, fill func(*store.Store) (digest string, err 
 		} else if exists {
 			return fmt.Errorf("%s has been used before: restore into an empty directory", path)
 		}
+	}
+	if err := dir.upgrade(); err != nil {
+		return err
 	}
 	if err := dir.emptyScratch(); err != nil {
 		return err

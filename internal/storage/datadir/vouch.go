@@ -1,15 +1,19 @@
 package datadir
 
 import (
+	"errors"
 	"fmt"
 
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
+	"tenure/internal/storage/store"
 )
 
 // Vouch is an operator's word that a directory was moved while its server was stopped, and that the
 // original will never run again. It seals the directory where it now is, so it is good for that one
-// move. It excuses nothing else: damage is still found, and other servers still bring evidence.
+// move. It excuses nothing else: other servers still bring evidence. The operator will delete the original on
+// its success, so it first reads all of the copy, and syncs it.
 //
 // If a server has already started on the copy and set it aside, Vouch brings it back, provided that the
 // new id is still a spare's. That id has promised nothing, so to the cluster the old one was only down.
@@ -48,7 +52,49 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := d.verify(home, file); err != nil {
+		return nil, fmt.Errorf("%s cannot be started from, so keep the original: %w", d.path(home), err)
+	}
+	// A copy is only in memory until somebody syncs it. That goes for the asides and the seed too.
+	if err := d.disk.SyncTree(d.root); err != nil {
+		return nil, fmt.Errorf("sync %s, and keep the original until that succeeds: %w", d.root, err)
+	}
 	return file.Identity, d.writeIdentity(d.path(home), file)
+}
+
+// verify checks all that a start would, but for the seal, and every block that a start would leave for later.
+// It changes nothing.
+func (d *Dir) verify(home string, file *wire.IdentityFile) error {
+	if err := d.checkVerdict(home); err != nil {
+		return err
+	}
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(home, logDir))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if err := errors.Join(checkWrites(log, file), log.Verify()); err != nil {
+		return err
+	}
+	path, err := d.stateIn(home)
+	if err != nil {
+		return err
+	} else if path == "" {
+		return errors.Join(checkNeedsNoState(log), d.verifySeed())
+	}
+	head, err := store.Verify(d.disk, path)
+	if err != nil || path == d.path(home, incomingDir) { // A start fits the log to that.
+		return err
+	}
+	return checkHolds(log, head)
+}
+
+func (d *Dir) verifySeed() error {
+	if err := d.findSeed(); err != nil || d.Backup() == "" {
+		return err
+	}
+	_, err := store.Verify(d.disk, d.path(seedDir, stateDir))
+	return err
 }
 
 // reinstate puts what was set aside in the place of a spare's data. Each step may be repeated.

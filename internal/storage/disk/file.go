@@ -31,6 +31,46 @@ func (d Disk) SyncDir(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// SyncTree makes durable everything in a directory, and the names that lead to it.
+func (d Disk) SyncTree(dir string) error {
+	err := d.syncBelow(dir)
+	for ; err == nil && d.FS.PathDir(dir) != dir; dir = d.FS.PathDir(dir) {
+		err = unlessForeign(d.SyncDir(d.FS.PathDir(dir)))
+	}
+	return err
+}
+
+// syncBelow passes over empty files, which are only names. To open and close one that is a lock would release it.
+func (d Disk) syncBelow(dir string) error {
+	names, err := d.FS.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := d.FS.PathJoin(dir, name)
+		info, err := d.FS.Stat(path)
+		switch {
+		case err != nil, name == "lost+found":
+		case info.IsDir():
+			err = d.syncBelow(path)
+		case info.Size() > 0:
+			err = d.syncFile(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return d.SyncDir(dir)
+}
+
+func (d Disk) syncFile(path string) error {
+	f, err := d.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
 // MakeDir durably creates a directory, and any of its parents that are missing.
 func (d Disk) MakeDir(dir string) error {
 	parent := d.FS.PathDir(dir)
@@ -71,7 +111,8 @@ func (d Disk) Move(from, to string) error {
 	return d.SyncDir(d.FS.PathDir(from))
 }
 
-// Replace gives the path a new file, filled by write. A crash leaves the old file or the new.
+// Replace gives the path a new file, filled by write. A crash leaves the old file or the new. The caller must be the
+// only one to write the path, as under a data directory's lock.
 func (d Disk) Replace(path string, write func(vfs.File) error) error {
 	next := path + ".next"
 	f, err := d.FS.Create(next, vfs.WriteCategoryUnspecified)

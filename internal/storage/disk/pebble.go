@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,22 +32,24 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 	}
 	if !o.ReadOnly {
 		turn.Done()
-	} else if err := d.countValues(db, dir); err != nil {
+	} else if err := d.checkValues(db, dir); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return db, nil
 }
 
-// countValues notices that a file of values is missing. Pebble checks only for its tables, and panics
-// when it wants the file. Leftovers of a crash can hide the loss, but only until they are cleared away.
-func (d Disk) countValues(db *pebble.DB, dir string) error {
-	names, err := d.FS.List(dir)
-	if err != nil {
-		return err
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != valuesExt })
-	if live := db.Metrics().BlobFiles.LiveCount; uint64(len(names)) < live {
-		return Corruptf("%s has %d of its %d files of values", dir, len(names), live)
+// checkValues notices that a file of values is missing or cut short. Pebble checks only its tables, and panics
+// when it wants the file. Nothing may be changing the database.
+func (d Disk) checkValues(db *pebble.DB, dir string) error {
+	for values := range db.DebugCurrentVersion().BlobFiles.All() {
+		path := d.FS.PathJoin(dir, values.Physical.FileNum.String()+valuesExt)
+		info, err := d.FS.Stat(path)
+		if err != nil {
+			return Judge(err)
+		}
+		if uint64(info.Size()) != values.Physical.Size {
+			return Corruptf("%s has %d bytes, and had %d", path, info.Size(), values.Physical.Size)
+		}
 	}
 	return nil
 }

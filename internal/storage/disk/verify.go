@@ -25,6 +25,20 @@ func Immutable(path string) bool {
 	return filepath.Ext(path) == tableExt || filepath.Ext(path) == valuesExt
 }
 
+// LiveFiles names the Immutable files that a database uses. Nothing may be changing it.
+func LiveFiles(db *pebble.DB) (names []string) {
+	version := db.DebugCurrentVersion()
+	for _, level := range version.Levels {
+		for table := range level.All() {
+			names = append(names, table.TableBacking.DiskFileNum.String()+tableExt)
+		}
+	}
+	for values := range version.BlobFiles.All() {
+		names = append(names, values.Physical.FileNum.String()+valuesExt)
+	}
+	return names
+}
+
 // Verify checks every block of an Immutable file against its checksum. It passes any other file.
 func (d Disk) Verify(path string) error {
 	if !Immutable(path) {
@@ -52,14 +66,18 @@ func (borrowed) Close() error { return nil }
 
 func readable(f vfs.File) (objstorage.Readable, error) { return sstable.NewSimpleReadable(borrowed{f}) }
 
-func verifyTable(f vfs.File) error {
+func openTable(f vfs.File) (*sstable.Reader, error) {
 	file, err := readable(f)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var o pebble.Options
 	o.EnsureDefaults()
-	table, err := sstable.NewReader(context.Background(), file, o.MakeReaderOptions())
+	return sstable.NewReader(context.Background(), file, o.MakeReaderOptions())
+}
+
+func verifyTable(f vfs.File) error {
+	table, err := openTable(f)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,8 @@
 // compacted: Trim drops whole tables from the front. Every byte is written twice, once to Pebble's
 // write-ahead log and once to a table, and nothing is kept in memory for each entry.
 //
+// Pebble can forget a file from the middle of its history without a word. view.go says how that is found out.
+//
 // One goroutine calls Append and Reset. Any may call the rest. Errors that are disk.ErrCorrupt
 // quarantine the directory; a failed write or sync ends the process, through disk.Disk.
 package raftlog
@@ -42,13 +44,6 @@ type Log struct {
 	base   position
 	tail   tail // As written.
 	synced tail // As it would be after a loss of power, or later.
-}
-
-// A tail is the end of the log after some write.
-type tail struct {
-	last  position
-	hard  hardState
-	write uint64
 }
 
 func options() *pebble.Options {
@@ -96,7 +91,11 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Log, error) {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	l := &Log{db: db}
-	if err := l.findEnds(); err != nil {
+	err = l.look(l.findEnds)
+	if err == nil && !o.ReadOnly {
+		err = l.look(l.checkNewest)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), db.Close())
 	}
 	// Pebble flushes what it recovers, so even what a killed process left unsynced is durable now.
@@ -123,7 +122,7 @@ func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool)
 			return err
 		}
 		var err error
-		if t.last, err = l.position(from - 1); err != nil {
+		if t.last, err = l.trusted(from - 1); err != nil {
 			return fmt.Errorf("replace the log from entry %d: %w", from, err)
 		}
 	}
@@ -141,7 +140,7 @@ func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool)
 
 // batchSize is room for the entries and a tail, so that a batch is not copied as it grows.
 func batchSize(entries []*raftpb.Entry) int {
-	const recordOverhead = 64
+	const recordOverhead = 80
 	size := 2 * recordOverhead
 	for _, e := range entries {
 		size += recordOverhead + len(e.Data)
@@ -159,7 +158,7 @@ func putEntry(b *pebble.Batch, at position, e *raftpb.Entry) error {
 // commit finishes a batch with its tail, and writes it.
 func (l *Log) commit(b *pebble.Batch, t tail, sync bool) error {
 	t.write++
-	if err := b.Set(key(t.last.index, t.write), t.hard.encode(), nil); err != nil {
+	if err := b.Set(key(t.last.index, t.write), t.encode(), nil); err != nil {
 		return err
 	}
 	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
@@ -184,7 +183,8 @@ func (l *Log) Reset(to *wire.EntryID) error {
 	if err := b.DeleteRange(entryKey(0), entryKey(t.last.index+1), nil); err != nil {
 		return err
 	}
-	t.last = position{index: to.Index, term: to.Term}
+	base := entryID{to.Index, to.Term}
+	t.last = position{entryID: base, prior: base}
 	t.hard = hardStateOf(hosting.AfterSnapshot(l.HardState(), to))
 	if err := putEntry(b, t.last, &raftpb.Entry{}); err != nil {
 		return err
@@ -204,13 +204,13 @@ func (l *Log) Trim(retention hosting.Retention) (*wire.EntryID, error) {
 	base, t := l.base, l.synced
 	l.mu.Unlock()
 
-	firstKept, err := l.search(base.index+1, t.last.index+1, func(p position) bool {
+	firstKept, err := search(l.position, base.index+1, t.last.index+1, func(p position) bool {
 		return retention.Keeps(p.index, p.end-p.start, t.last.end-p.end)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("trim the log: %w", err)
 	}
-	next, err := l.position(firstKept - 1)
+	next, err := l.trusted(firstKept - 1)
 	if err != nil {
 		return nil, fmt.Errorf("trim the log: %w", err)
 	}
@@ -219,8 +219,6 @@ func (l *Log) Trim(retention hosting.Retention) (*wire.EntryID, error) {
 	}
 	return next.id(), l.cut(next)
 }
-
-func (p position) id() *wire.EntryID { return &wire.EntryID{Index: p.index, Term: p.term} }
 
 // cut drops every record before the new base, in one change to Pebble's manifest.
 func (l *Log) cut(base position) error {

@@ -275,18 +275,20 @@ func TestAFailedSyncIsNeverAcknowledged(t *testing.T) {
 }
 
 func FuzzRecords(f *testing.F) {
-	f.Add(key(1, 2), hardState{1, 2, 3}.encode())
+	f.Add(key(1, 2), tail{hard: hardState{1, 2, 3}}.encode())
 	f.Fuzz(func(t *testing.T, k, value []byte) {
 		index, write, err := decodeKey(k)
 		if err == nil && !bytes.Equal(key(index, write), k) {
 			t.Errorf("key %x does not survive a round trip", k)
 		}
-		if h, err := decodeHardState(value); err == nil && !bytes.Equal(h.encode(), value) {
+		if end, err := decodeTail(index, write, value); err == nil && !bytes.HasPrefix(end.encode(), value) {
 			t.Errorf("tail %x does not survive a round trip", value)
 		}
-		if e, err := decodeEntry(index, value); err == nil {
-			at, _ := decodePosition(index, value)
-			again := make([]byte, len(value))
+		if at, err := decodePosition(index, value); err == nil {
+			e, again := at.entry(value), make([]byte, len(value))
+			if at.unlinked {
+				return // Format 5 is only read.
+			}
 			if encodeEntry(again, at, e); !bytes.Equal(again, value) {
 				t.Errorf("entry %x does not survive a round trip", value)
 			}

@@ -51,60 +51,32 @@ func (l *Log) HardState() *raftpb.HardState {
 	return &raftpb.HardState{Term: new(h.term), Vote: new(h.vote), Commit: new(h.commit)}
 }
 
-// terms finds where each term starts with a binary search, about twenty reads for 2 GB of log.
-func (l *Log) terms(base, last position) ([]*wire.EntryID, error) {
-	var terms []*wire.EntryID
-	for index := base.index + 1; index <= last.index; {
-		first, err := l.position(index)
-		if err != nil {
-			return nil, err
-		}
-		terms = append(terms, first.id())
-		index, err = l.search(index+1, last.index+1, func(p position) bool { return p.term > first.term })
-		if err != nil {
-			return nil, err
-		}
+// terms returns the first entry of each term, among those after the base.
+func (l *Log) terms(base, last position) (terms []*wire.EntryID, err error) {
+	if base.index == last.index {
+		return nil, nil
 	}
-	return terms, nil
+	err = l.look(func(v view) error {
+		ends, err := v.termEnds(base.index + 1)
+		start := base.index + 1
+		for _, end := range ends {
+			terms = append(terms, &wire.EntryID{Index: start, Term: end.term})
+			start = end.index + 1
+		}
+		return err
+	})
+	return terms, err
 }
 
 // Read returns consecutive entries from the given index: as many as have maxBytes of data, but at
 // least one if there is one. They may not be synced yet.
 func (l *Log) Read(from uint64, maxBytes int) (entries []*raftpb.Entry, err error) {
-	// The iterator sees the log at one moment, whatever is cut or replaced meanwhile.
-	it, err := l.db.NewIter(nil)
+	err = l.look(func(v view) error {
+		entries, err = v.read(from, maxBytes)
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if failed := it.Close(); failed != nil {
-			entries = nil
-			err = fmt.Errorf("read the log from entry %d: %w", from, disk.Judge(failed))
-		}
-	}()
-	if !it.SeekLT(entryKey(from)) {
-		return nil, ErrTrimmed
-	}
-	for it.Next() {
-		index, write, err := decodeKey(it.Key())
-		next := from + uint64(len(entries))
-		switch {
-		case err != nil:
-			return nil, err
-		case write != 0 && index < next:
-			continue
-		case write != 0 || index != next:
-			return nil, disk.Corruptf("entry %d is missing from the log", next)
-		}
-		maxBytes -= len(it.Value()) - entryHeaderSize
-		if maxBytes < 0 && len(entries) > 0 {
-			break
-		}
-		e, err := decodeEntry(index, it.Value())
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, e)
+		return nil, fmt.Errorf("read the log from entry %d: %w", from, err)
 	}
 	return entries, nil
 }
@@ -116,11 +88,20 @@ func (l *Log) Holds(id *wire.EntryID) (bool, error) {
 	if base, last := l.ends(); id.GetIndex() < base.index || id.GetIndex() > last.index {
 		return false, nil
 	}
-	p, err := l.position(id.GetIndex())
+	p, err := l.trusted(id.GetIndex())
 	return err == nil && p.term == id.GetTerm(), err
 }
 
-// position reads that of an entry which must be there.
+// trusted returns the position of an entry which must be there, and must belong to the log.
+func (l *Log) trusted(index uint64) (p position, err error) {
+	err = l.look(func(v view) error {
+		p, err = v.trusted(index)
+		return err
+	})
+	return p, err
+}
+
+// position reads that of an entry which must be there, and takes it at its word.
 func (l *Log) position(index uint64) (position, error) {
 	value, closer, err := l.db.Get(entryKey(index))
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -134,9 +115,9 @@ func (l *Log) position(index uint64) (position, error) {
 
 // search returns the first index in [from, to) that is reached, or max(from, to) if none is. Every
 // entry after one that is reached must be so too.
-func (l *Log) search(from, to uint64, reached func(position) bool) (uint64, error) {
+func search(at func(uint64) (position, error), from, to uint64, reached func(position) bool) (uint64, error) {
 	for from < to {
-		p, err := l.position(from + (to-from)/2)
+		p, err := at(from + (to-from)/2)
 		switch {
 		case err != nil:
 			return 0, err
@@ -149,40 +130,34 @@ func (l *Log) search(from, to uint64, reached func(position) bool) (uint64, erro
 	return from, nil
 }
 
-// findEnds reads the base from the first record and the tail from the last.
-func (l *Log) findEnds() (err error) {
-	it, err := l.db.NewIter(nil)
+// findEnds reads the base from the first record and the tail from the last, and checks the links between them.
+func (l *Log) findEnds(v view) error {
+	first, err := v.first()
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if failed := it.Close(); failed != nil {
-			err = disk.Judge(failed)
-		}
-	}()
-	if !it.First() {
-		return disk.Corruptf("the log has no base")
-	}
-	first, _, err := decodeKey(it.Key())
-	if err != nil {
+	if l.base, err = v.trusted(first); err != nil {
 		return err
 	}
-	if l.base, err = l.position(first); err != nil {
+	if l.tail, err = v.tail(); err != nil {
 		return err
 	}
-	if !it.Last() {
-		return disk.Corruptf("the log has no tail")
-	}
-	last, write, err := decodeKey(it.Key())
-	if err != nil {
-		return err
-	} else if write == 0 {
-		return disk.Corruptf("the log has no tail")
-	}
-	l.tail.write = write
-	if l.tail.hard, err = decodeHardState(it.Value()); err != nil {
-		return err
-	}
-	l.tail.last, err = l.position(last)
+	l.tail.last, err = v.trusted(l.tail.last.index)
 	return err
+}
+
+func (l *Log) checkNewest(v view) error { return v.checkNewest(l.written()) }
+
+// Verify reads the whole of a log that is not being written, and checks all that any other call would.
+func (l *Log) Verify() error {
+	const batchBytes = 32 << 20
+	base, last := l.ends()
+	for next := base.index + 1; next <= last.index; {
+		entries, err := l.Read(next, batchBytes)
+		if err != nil {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+	return l.look(l.checkNewest)
 }

@@ -61,7 +61,7 @@ func Create(d disk.Disk, dir string) (*Store, error) {
 
 // Open opens a store, or a checkpoint of one.
 func Open(d disk.Disk, dir string) (*Store, error) {
-	// Opening it first for reading is the only way to count its files while nothing changes them.
+	// Opening it first for reading is the only way to check its files while nothing changes them.
 	s, err := OpenReadOnly(d, dir)
 	if err != nil {
 		return nil, err
@@ -111,6 +111,22 @@ func Inspect(d disk.Disk, dir string) (*wire.Head, error) {
 	}
 	head, err := s.Head()
 	return head, errors.Join(err, s.Close())
+}
+
+// Verify checks every block of a store that is not open, and returns its Head.
+func Verify(d disk.Disk, dir string) (*wire.Head, error) {
+	s, err := OpenReadOnly(d, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	// Not all that are in the directory: a crash leaves unfinished files that Pebble does not want.
+	for _, name := range disk.LiveFiles(s.db) {
+		if err := d.Verify(d.FS.PathJoin(dir, name)); err != nil {
+			return nil, disk.Judge(err)
+		}
+	}
+	return s.Head()
 }
 
 // Close flushes the store and closes it, and with it every view. It may be called once.

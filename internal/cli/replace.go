@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// replaceFile gives the path a new, private file, filled by write. A failure or a crash leaves the old one.
+//
+// It refuses while another is replacing the same path. If both went on, the one that began first could finish last,
+// and put older contents in the place of those that the other had reported.
+func (p *program) replaceFile(path string, write func(*os.File) error) error {
+	next := path + ".next"
+	f, err := claimFile(next)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another process is writing %s: wait for it, stop it, or name another file", path)
+	} else if err != nil {
+		return err
+	}
+	defer f.Close() // Only now, since it holds the lock.
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		err = os.Rename(next, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(next))
+	}
+	return p.disk().SyncDir(filepath.Dir(path))
+}
+
+// claimFile creates a file and locks it. Only the holder of that lock may rename or remove the name, and one
+// that nobody holds was left by a process that died.
+func claimFile(path string) (*os.File, error) {
+	for {
+		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		created := err == nil
+		if errors.Is(err, fs.ErrExist) {
+			if f, err = os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW, 0); errors.Is(err, fs.ErrNotExist) {
+				continue
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		held, err := lockName(f)
+		if held && created {
+			return f, nil
+		} else if held {
+			err = os.Remove(path)
+		}
+		if err := errors.Join(err, f.Close()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lockName locks a file, and reports whether it still has the name that it was opened by.
+func lockName(f *os.File) (bool, error) {
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return false, &fs.PathError{Op: "lock", Path: f.Name(), Err: err}
+	}
+	locked, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	named, err := os.Lstat(f.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && os.SameFile(locked, named), err
+}

@@ -174,6 +174,24 @@ func TestDamageToAnAsidesLogHidesNoEntryThatCanStillBeRead(t *testing.T) {
 	}
 }
 
+func TestAnAsideIsKeptForEntriesThatOnlyARecoveryCanRead(t *testing.T) {
+	d := disktest.On(vfs.NewMem())
+	dir := open(t, d, "dir")
+	live(t, dir, "ours", "2a 2a", 1)
+	must(t, dir.SetAside("a test"))
+	must(t, dir.Close())
+	for _, file := range disktest.Files(t, d.FS, "dir/aside/log") {
+		if strings.Contains(file, "MANIFEST") {
+			must(t, d.FS.Remove(file))
+		}
+	}
+	dir = open(t, d, "dir")
+	defer dir.Close()
+	live(t, dir, "ours", "2a", all)
+	must(t, dir.DropAsides())
+	expectAsides(t, dir, "aside")
+}
+
 func readsAny(d disk.Disk, path string, entries []*raftpb.Entry) bool {
 	log, err := raftlog.OpenReadOnly(d, path)
 	if err != nil {

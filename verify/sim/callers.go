@@ -212,7 +212,7 @@ func (c *caller) campaign(incarnation uint64) *pb.Call {
 	shard, other := c.anyShard(), c.anyShard()
 	switch c.Rand.IntN(4) {
 	case 0:
-		return pb.CallOf(&pb.BidRequest{Node: c.name, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard, Decline: c.Chance(0.3)}}})
+		return pb.CallOf(&pb.BidRequest{Node: c.name, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard, Decline: c.Chance(0.3), CanvassedAt: max(c.revision, 1)}}})
 	case 1:
 		c.lastID++
 		shards := slices.Compact([]string{shard, other})

@@ -222,7 +222,7 @@ func (r *run) requireNodes() {
 	r.require(rejoins, rejoinTime, func() bool { return len(waiting) == 0 })
 }
 
-// requireHolders waits for each shard that a running node could lead to be acted on by some node.
+// requireHolders waits for each shard that a running node could lead to be acted on by some node. No drain is undone for it.
 func (r *run) requireHolders() {
 	held := map[string]bool{}
 	var unled []string
@@ -237,7 +237,6 @@ func (r *run) requireHolders() {
 			for _, c := range r.stands[i] {
 				if _, awaited := r.awaited(c.Shard); awaited && n.Up() && !c.Unfit && !held[c.Shard] {
 					unled = append(unled, c.Shard)
-					r.ask(drain(n, true), func(*pb.Answer) {})
 				}
 			}
 		}

@@ -85,7 +85,7 @@ func (c *Call) Validate() *Refusal {
 			validShards(r.Stand.GetCandidacies(), (*Candidacy).GetShard, MaxShards),
 			validShards(r.Stand.GetWithdrawn(), itself, MaxShards))
 	case *Call_Bid:
-		return cmp.Or(ValidName("node", r.Bid.GetNode()), validShards(r.Bid.GetBids(), (*BidRequest_Bid).GetShard, MaxShards))
+		return r.Bid.validate()
 	case *Call_Acquire:
 		return cmp.Or(validPair(r.Acquire), within("ttl", r.Acquire.GetTtl(), MinTTL, MaxTTL))
 	case *Call_Accept:
@@ -153,6 +153,18 @@ func (r *RegisterRequest) validate() *Refusal {
 		ValidLine("address", r.GetAddress()),
 		ValidLine("zone", r.GetZone()),
 		within("heartbeat interval", r.GetHeartbeatInterval(), 0, MaxTTL))
+}
+
+func (r *BidRequest) validate() *Refusal {
+	if refusal := cmp.Or(ValidName("node", r.GetNode()), validShards(r.GetBids(), (*BidRequest_Bid).GetShard, MaxShards)); refusal != nil {
+		return refusal
+	}
+	for _, bid := range r.GetBids() {
+		if bid.CanvassedAt == 0 {
+			return Refuse(Reason_INVALID, "the bid for shard %s needs the revision of the notice that it answers, as canvassed_at", bid.Shard)
+		}
+	}
+	return nil
 }
 
 func (r *AcceptRequest) validate() *Refusal {

@@ -744,7 +744,7 @@ type Notice struct {
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
 	// Finish the work under these tokens, and release them.
 	Yield []uint64 `protobuf:"varint,3,rep,packed,name=yield,proto3" json:"yield,omitempty"`
-	// With a canvass: the leader's revision, for each bid's canvassed_at.
+	// With a canvass or an invitation: the leader's revision, for each bid's canvassed_at.
 	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1075,7 +1075,8 @@ func (x *DrainRequest) GetUndo() bool {
 
 type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many leases the node still holds, and how many of them no other live candidate can take.
+	// How many leases the node still holds, and how many of them no other live candidate can take, or
+	// would when they were last yielded.
 	Leases        uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
 	Stranded      uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1185,8 +1186,8 @@ type BidRequest_Bid struct {
 	// comes last, unless the leader has changed since.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Decline  bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
-	// The revision of a canvass that had arrived before the position was read. If the shard has had a holder since, the
-	// position is ignored and asked for again. Without this, a bid that is delayed may count for a later vacancy.
+	// Required: the revision of the notice that this answers, which had arrived before the position was read. If the shard has
+	// had a holder since, the bid is ignored and asked for again. One that was delayed would otherwise count for a later vacancy.
 	CanvassedAt   uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

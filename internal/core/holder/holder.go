@@ -257,7 +257,7 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 	}
 	for _, notice := range d.Notices {
 		n.out.Canvass = append(n.out.Canvass, n.candidacy.Canvassed(notice.Canvass, notice.Revision)...)
-		n.candidacy.Invited(notice.Invite)
+		n.candidacy.Invited(notice.Invite, notice.Revision)
 		for _, token := range notice.Yield {
 			n.leases.Yield(now, Token(token))
 		}

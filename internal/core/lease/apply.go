@@ -2,7 +2,6 @@ package lease
 
 import (
 	"cmp"
-	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
@@ -84,14 +83,6 @@ func refused(r *pb.Refusal) *pb.Answer {
 		return nil
 	}
 	return r.Answer()
-}
-
-// LastResort reports whether n stands for a vacant shard whose fit candidates are all drained. Such a
-// shard goes to one of them all the same: its holder may have yielded to a node that was drained a moment
-// later, and a drain must not leave it unled.
-func (t *Table) LastResort(n *Node, s *Shard) bool {
-	available := func(c Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained }
-	return s.Token == 0 && s.Candidate(n.ID) != nil && !slices.ContainsFunc(s.Candidates, available)
 }
 
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {

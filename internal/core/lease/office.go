@@ -31,6 +31,7 @@ type Office struct {
 	changing map[string]int
 	dying    map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	warning  map[string]int  // Warn and Clear, for which only the sweep waits.
+	draining map[string]int  // Drains, which hold up grants.
 	lifting  bool
 	backlog  backlog
 	lateness lateness
@@ -53,6 +54,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
 	t.office.warning = map[string]int{}
+	t.office.draining = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
 	for _, n := range t.Nodes() {
@@ -110,6 +112,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.changing, call.GetRegister().Node, by)
 	case call.GetDeregister() != nil:
 		add(o.dying, process{call.GetDeregister().Node, call.GetDeregister().Incarnation}, by)
+	case call.GetDrain() != nil && !call.GetDrain().Undo:
+		add(o.draining, call.GetDrain().Node, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetRevoke() != nil:
@@ -138,6 +142,9 @@ func (o *Office) Live(now mono.Instant, n *Node) bool {
 	return n.expected() && !n.silent(now) && !o.Late(now, n)
 }
 
+// Draining reports whether the node is drained, or will be by the time that what is proposed now is applied.
+func (o *Office) Draining(n *Node) bool { return n.Drained || o.draining[n.Name] > 0 }
+
 // expected reports whether, for all that the log says, the node is alive.
 func (n *Node) expected() bool { return !n.suspected() && !n.Deregistered }
 
@@ -145,9 +152,11 @@ func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 
 // silentAfter is when the node will have missed two heartbeats. The first must also be later than a stall of our
 // own could make it seem, or each stall would have the whole fleet suspected.
-func (n *Node) silentAfter() mono.Instant {
+func (n *Node) silentAfter() mono.Instant { return n.heard.Add(n.patience()) }
+
+func (n *Node) patience() time.Duration {
 	interval := cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
-	return n.heard.Add(interval + max(interval, maxCredit))
+	return interval + max(interval, maxCredit)
 }
 
 // inFlux reports whether a proposal may yet change an incarnation's standing.

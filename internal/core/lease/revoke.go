@@ -29,6 +29,9 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 		t.countDown(now, s, mono.AtLeast(s.ttl))
 		n.disown(s)
 		t.markRevoked(n, s)
+		if m.Late {
+			s.Successor = 0 // As when the holder dies.
+		}
 	}
 	t.survey(n)
 }
@@ -57,14 +60,14 @@ func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
 	case s.revoked:
 		return &pb.Answer{}
 	case o.changing[holder.Name] == 0: // Otherwise a copy of this call may have proposed it already.
-		o.proposeRevoke(holder, []uint64{r.Token})
+		o.proposeRevoke(holder, []uint64{r.Token}, false)
 	}
 	return nil
 }
 
-func (o *Office) proposeRevoke(n *Node, tokens []uint64) {
+func (o *Office) proposeRevoke(n *Node, tokens []uint64, late bool) {
 	for some := range slices.Chunk(tokens, pb.MaxShards) {
-		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some}}})
+		o.Propose(&wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: n.Name, Tokens: some, Late: late}}})
 	}
 }
 
@@ -89,7 +92,14 @@ type lateness struct {
 
 type lateNode struct {
 	incarnation Incarnation
-	since       mono.Instant
+	lateFor     time.Duration // How long it had been late...
+	saidAt      mono.Instant  // ...when it last said so.
+}
+
+// by returns for how long the node has been late. A silence counts only until it is noticed: the node's cable may be out, and
+// it would resume when that is mended.
+func (l lateNode) by(now mono.Instant, n *Node) time.Duration {
+	return l.lateFor + min(now.Sub(l.saidAt), n.patience())
 }
 
 func (l *lateness) note(now mono.Instant, n *Node, late bool) {
@@ -97,7 +107,9 @@ func (l *lateness) note(now mono.Instant, n *Node, late bool) {
 	case !late:
 		delete(l.nodes, n.ID)
 	case l.nodes[n.ID].incarnation != n.newest():
-		l.nodes[n.ID] = lateNode{n.newest(), now}
+		l.nodes[n.ID] = lateNode{n.newest(), 0, now}
+	default:
+		l.nodes[n.ID] = lateNode{n.newest(), l.nodes[n.ID].by(now, n), now}
 	}
 }
 
@@ -108,7 +120,7 @@ func (o *Office) ForgiveLateness() { clear(o.lateness.nodes) }
 // Late reports whether the node's answers have been coming too late for so long that it should hold nothing.
 func (o *Office) Late(now mono.Instant, n *Node) bool {
 	late, found := o.lateness.nodes[n.ID]
-	return found && late.incarnation == n.newest() && now.Sub(late.since) > lateGrace
+	return found && late.incarnation == n.newest() && late.by(now, n) > lateGrace
 }
 
 // revokeIfLate takes what a heartbeat says, and reports whether it has proposed to revoke the node's leases.
@@ -124,7 +136,7 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
 		}
 	}
 	slices.Sort(tokens)
-	o.proposeRevoke(n, tokens)
+	o.proposeRevoke(n, tokens, true)
 	o.lateness.nextRevoke = now.Add(revokeEvery)
 	return true
 }

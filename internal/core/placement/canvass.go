@@ -27,6 +27,8 @@ type vacancy struct {
 	since    uint64 // A revision by which the last holder had gone.
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
+	// Some canvass of it has come to nothing, so its drained candidates are asked too.
+	spurned bool
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -131,7 +133,7 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	for i, v := range c.bidFor(c.office.ShardsNamed(names), n.ID) {
 		answer := bids[i]
 		b := v.bid(n.ID)
-		if b == nil || !answer.Decline && !v.wants(b, answer) {
+		if b == nil || !v.wants(b, answer) {
 			continue
 		}
 		c.answered(now, b)
@@ -148,11 +150,11 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	}
 }
 
-// wants reports whether a position is awaited, and is not known to answer an earlier vacancy. The shard may have
-// been led and written to since that one.
+// wants reports whether an answer is of use, and is not to an earlier vacancy. The shard may have been led and written to
+// since that one, and a node that declined it may now be the furthest.
 func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
-	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < v.since
-	return b.stage == asked && !outdated
+	outdated := answer.CanvassedAt < v.since
+	return (b.stage == asked || answer.Decline) && !outdated
 }
 
 // bidFor returns the vacancy of each shard, or nil unless the node has a bid for it.
@@ -181,6 +183,9 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 // nobody could be. A candidate that lives and never answers must not keep the shard from everybody, itself included.
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
+	if s, n := c.office.Shard(shard), c.office.Node(node); s.Candidate(node) != nil && c.office.Draining(n) && !c.lastResort(now, s) {
+		return false
+	}
 	if b := v.bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
 		c.answered(now, b)
 		b.accepted = true
@@ -200,7 +205,8 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if v.has(invited) {
 		return
 	}
-	// An operator's choice needs no canvass: the holder has finished its work for that very node.
+	// An operator's choice needs no canvass: the holder has finished its work for that very node, or the operator has
+	// revoked it. A lease that ends in any other way takes its move with it.
 	if b := c.bidOf(now, v, s, s.Candidate(s.Successor), invited); b != nil && b.running() {
 		c.enter(now, v, b, invited)
 		return
@@ -214,6 +220,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 		c.enter(now, v, c.best(v, s), invited)
 	case len(v.bids) > 0:
 		v.ignored = !v.has(out)
+		v.spurned = true
 		c.dismiss(v)
 		v.waitIn(&c.idle, now.Add(retryAfter))
 	default:
@@ -244,14 +251,18 @@ func (c *Chooser) best(v *vacancy, s *lease.Shard) (best *bid) {
 	return best
 }
 
-// compare ranks bids: anyone before the node that has just given the shard up, then the furthest
+// compare ranks bids: anyone before a drained node, and before the node that has just given the shard up, then the furthest
 // ahead, then by priority, then the least loaded.
 func (c *Chooser) compare(v *vacancy, s *lease.Shard, a, b *bid) int {
 	load := func(n lease.NodeID) int { return len(c.office.Node(n).Held) + c.node(n).invited }
-	switch v.releaser {
-	case a.node:
+	switch aDrained, bDrained := c.office.Node(a.node).Drained, c.office.Node(b.node).Drained; {
+	case aDrained && !bDrained:
 		return -1
-	case b.node:
+	case bDrained && !aDrained:
+		return +1
+	case a.node == v.releaser:
+		return -1
+	case b.node == v.releaser:
 		return +1
 	}
 	return cmp.Or(
@@ -266,7 +277,29 @@ func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Ca
 		return false
 	}
 	n := c.office.Node(candidate.Node)
-	return (!n.Drained || c.office.LastResort(n, s)) && c.office.Live(now, n)
+	return (!n.Drained || c.lastResort(now, s)) && c.office.Live(now, n)
+}
+
+// lastResort reports whether a shard may go to a drained candidate: it is vacant, and no other can take it or has been willing to.
+// Its holder may have yielded to a node that then died, declined or was drained, and a drain must not leave it unled.
+func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
+	if s.Token != 0 {
+		return false
+	}
+	if v := c.vacancies.at(c.office.ShardNamed(s.Name)); v != nil && v.spurned {
+		return true
+	}
+	return c.takers(now, s) == 0
+}
+
+// takers counts the candidates that are live, fit and not drained.
+func (c *Chooser) takers(now mono.Instant, s *lease.Shard) (count int) {
+	for _, candidate := range s.Candidates {
+		if n := c.office.Node(candidate.Node); !candidate.Unfit && !n.Drained && c.office.Live(now, n) {
+			count++
+		}
+	}
+	return count
 }
 
 // hasOther reports whether any node but the holder could be given the shard.

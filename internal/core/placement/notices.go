@@ -107,12 +107,14 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		switch toCome := len(sent.shards) - i; b.stage {
 		case asked:
 			message.Canvass = append(slices.Grow(message.Canvass, toCome), v.name)
-			message.Revision = c.office.Revision()
 		case invited:
 			message.Invite = append(slices.Grow(message.Invite, toCome), v.name)
 		}
 	}
 	asks := len(message.Canvass)+len(message.Invite) > 0
+	if asks {
+		message.Revision = c.office.Revision()
+	}
 	reachable := c.reachable(n.id)
 	if reachable && c.office.Live(now, c.office.Node(n.id)) {
 		sent.weight = weigh(message)

@@ -57,6 +57,8 @@ type Chooser struct {
 
 	moving map[lease.ShardID]bool // The shards that are in moves.
 	moves  queue[wait]
+
+	respites map[lease.ShardID]respite
 }
 
 // A wait is a shard's place in a queue.
@@ -67,7 +69,10 @@ type wait struct {
 
 // New returns a Chooser that will find the table's vacancies and moves over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
-	return &Chooser{office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now}, moving: map[lease.ShardID]bool{}}
+	return &Chooser{
+		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
+		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
+	}
 }
 
 // Changed takes note of applied commands.
@@ -87,7 +92,11 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 		c.vacancies.remove(id)
 		if s.Token != 0 {
 			c.meter.filled++
+			c.noteFilled(now, v)
 		}
+	}
+	if s.Token == 0 && len(s.Candidates) == 0 {
+		delete(c.respites, id) // Its id may be given to another shard.
 	}
 	if !vacant(s) {
 		c.noteMove(now, id)

@@ -88,7 +88,7 @@ func (f *fleet) release(shard string) {
 // bid answers for n1, n2 and so on, with these positions.
 func (f *fleet) bid(shard string, positions ...uint64) {
 	for i, position := range positions {
-		f.chooser.Bid(f.now, f.office.Nodes()[i], []*pb.BidRequest_Bid{{Shard: shard, Position: position}})
+		f.chooser.Bid(f.now, f.office.Nodes()[i], []*pb.BidRequest_Bid{{Shard: shard, Position: position, CanvassedAt: f.office.Revision()}})
 	}
 }
 
@@ -97,7 +97,7 @@ func (f *fleet) permits(shard, node string) bool {
 }
 
 func (f *fleet) decline(node, shard string) {
-	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true}})
+	f.chooser.Bid(f.now, f.office.NodeNamed(node), []*pb.BidRequest_Bid{{Shard: shard, Decline: true, CanvassedAt: f.office.Revision()}})
 }
 
 func (f *fleet) run(d time.Duration) {
@@ -177,6 +177,8 @@ func TestABidForAnEarlierVacancyDoesNotCount(t *testing.T) {
 	f.release("a")
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 	bid(1, first) // A copy that was delayed.
+	bid(1, 0)
+	f.chooser.Bid(f.now, f.office.NodeNamed("n3"), []*pb.BidRequest_Bid{{Shard: "a", Decline: true, CanvassedAt: first}})
 	f.bid("a", 9, 8)
 	f.expect()
 	bid(9, f.canvassedAt)
@@ -323,6 +325,104 @@ func TestAMoveNeedsNoCanvass(t *testing.T) {
 	f.expect("n1 yield 1")
 	f.release("a")
 	f.expect("n3 invite a")
+}
+
+func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
+	command := func(f *fleet, cmd *wire.Command) {
+		f.office.Propose(cmd)
+		f.office.Apply(f.now, f.office.TakeProposals()[0])
+		f.chooser.Changed(f.now, f.office.TakeChanges())
+	}
+	tokens := func(f *fleet) []uint64 { return []uint64{f.office.Lease("a").Token} }
+	expire := func(f *fleet) {
+		command(f, &wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: "n1", Tokens: tokens(f)}}})
+	}
+	revoke := func(late bool) func(*fleet) {
+		return func(f *fleet) {
+			command(f, &wire.Command{Kind: &wire.Command_Revoke{Revoke: &wire.Revoke{Node: "n1", Tokens: tokens(f), Late: late}}})
+			expire(f)
+		}
+	}
+	die := func(f *fleet) {
+		f.apply(pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: f.incarnation("n1"), Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
+	}
+	for name, c := range map[string]struct {
+		end  func(*fleet)
+		want string
+	}{"expired": {expire, "n2"}, "dead": {die, "n2"}, "late": {revoke(true), "n2"}, "revoked by the operator": {revoke(false), "n3"}} {
+		t.Run(name, func(t *testing.T) {
+			f := held(t)
+			f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n3"}))
+			c.end(f)
+			f.takeNotices()
+			f.bid("a", 0, 1000, 5)
+			if f.takeNotices(); !f.permits("a", c.want) {
+				t.Errorf("the notices are %v, want %s to be invited", f.told, c.want)
+			}
+		})
+	}
+}
+
+// drainedInVain has the drained n1 yield "a", and get it back since the others decline.
+func (f *fleet) drainedInVain() {
+	f.t.Helper()
+	f.expect("n1 yield 1")
+	f.release("a")
+	f.expect("n2 canvass a", "n3 canvass a")
+	f.decline("n2", "a")
+	f.decline("n3", "a")
+	f.run(retryAfter + gatherTime + 2*tick)
+	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
+	f.bid("a", 9)
+	f.decline("n2", "a")
+	f.decline("n3", "a")
+	f.expect("n1 invite a")
+	if !f.permits("a", "n1") {
+		f.t.Fatal("the last resort may not have the shard")
+	}
+	f.acquire("n1", "a")
+}
+
+func TestAShardThatTheOthersDeclineGoesBackToItsDrainedHolderForEverLonger(t *testing.T) {
+	f := held(t)
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
+	f.run(tick)
+	for _, respite := range []time.Duration{minRespite, 2 * minRespite} {
+		f.drainedInVain()
+		if stranded := f.chooser.Drain(f.now, f.office.NodeNamed("n1")); stranded != 1 {
+			t.Errorf("%d leases are stranded, want 1", stranded)
+		}
+		f.run(respite - tick)
+		f.expect()
+		f.run(repeatEvery + tick)
+	}
+	f.drainedInVain()
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "n4"}))
+	f.stand(&pb.Candidacy{Shard: "a"}, "n4")
+	f.run(repeatEvery + tick)
+	f.expect("n1 yield 1")
+}
+
+func TestADrainedCandidateIsTheLastResortIfTheOthersAreDead(t *testing.T) {
+	f := held(t)
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
+	f.silent = []string{"n2", "n3"}
+	f.run(2 * time.Second)
+	f.told = nil
+	f.release("a")
+	f.expect("n1 canvass a")
+	f.bid("a", 1)
+	f.expect("n1 invite a")
+}
+
+func TestAnInvitationDoesNotOvertakeADrain(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 9, 8, 7)
+	f.expect("n1 invite a")
+	f.office.Propose(&wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(&pb.DrainRequest{Node: "n1"})}})
+	if f.permits("a", "n1") {
+		t.Error("it would be granted the shard after its drain had been answered")
+	}
 }
 
 func TestNobodyYieldsToADeadSuccessor(t *testing.T) {

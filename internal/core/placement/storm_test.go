@@ -136,7 +136,7 @@ func (s *storm) notify(id lease.NodeID, notice *pb.Notice) {
 	}
 	bid := &pb.BidRequest{Node: n.Name}
 	for _, shard := range notice.Canvass {
-		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard})
+		bid.Bids = append(bid.Bids, &pb.BidRequest_Bid{Shard: shard, CanvassedAt: notice.Revision})
 	}
 	if len(bid.Bids) > 0 {
 		s.send(&pb.Call{Request: &pb.Call_Bid{Bid: bid}})

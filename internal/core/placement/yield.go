@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 )
@@ -38,7 +40,7 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	}
 	c.askToDrain(now, n)
 	for _, id := range n.Held {
-		if !c.hasOther(now, c.office.Shard(id)) {
+		if !c.mayPassOn(now, id) {
 			stranded++
 		}
 	}
@@ -52,9 +54,39 @@ func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
 }
 
 func (c *Chooser) drain(now mono.Instant, n *node, id lease.ShardID) {
-	if s := c.office.Shard(id); c.office.Node(n.id).Drained && c.hasOther(now, s) {
-		c.askToYield(now, s)
+	if c.office.Node(n.id).Drained && c.mayPassOn(now, id) {
+		c.askToYield(now, c.office.Shard(id))
 	}
+}
+
+// Only a vacancy shows whether the other candidates will take a shard, and each costs a failover. So a drained node that got
+// a shard because they would not is left with it for a time, which doubles between these, or until there is one more of them.
+const minRespite, maxRespite = 10 * time.Second, time.Hour
+
+type respite struct {
+	length time.Duration
+	until  mono.Instant
+	takers int // When it began.
+}
+
+// noteFilled takes a vacancy whose shard has just been granted.
+func (c *Chooser) noteFilled(now mono.Instant, v *vacancy) {
+	s := c.office.Shard(v.shard)
+	if !v.spurned || !c.office.Node(s.Holder).Drained {
+		delete(c.respites, v.shard)
+		return
+	}
+	length := min(max(2*c.respites[v.shard].length, minRespite), maxRespite)
+	c.respites[v.shard] = respite{length, now.Add(length), c.takers(now, s)}
+}
+
+// mayPassOn reports whether a drained holder should yield a shard.
+func (c *Chooser) mayPassOn(now mono.Instant, id lease.ShardID) bool {
+	s := c.office.Shard(id)
+	if r, found := c.respites[id]; found && now < r.until && c.takers(now, s) <= r.takers {
+		return false
+	}
+	return c.hasOther(now, s)
 }
 
 // askToYield gives up if the holder's turn is so slow in coming that requests are piling up.

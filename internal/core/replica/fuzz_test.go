@@ -33,7 +33,7 @@ func FuzzSubmit(f *testing.F) {
 	node, incarnation := all.Calls[0].Actor()
 	all.Calls = append(all.Calls, &pb.Call{},
 		&pb.Call{Request: &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}}}},
-		&pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard}}}}},
+		&pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: 1 << 20}}}}},
 		&pb.Call{Request: &pb.Call_Accept{Accept: &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{shard, shard}, Ttl: durationpb.New(pb.MinTTL), RequestId: 9}}},
 		&pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{Node: node, Shard: shard}}},
 		&pb.Call{Request: &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node}}},

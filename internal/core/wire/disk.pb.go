@@ -614,9 +614,11 @@ func (x *Clear) GetNode() string {
 
 // Revoke ends the renewals of those of a node's leases whose tokens are still live. Each then runs out.
 type Revoke struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Tokens        []uint64               `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Tokens []uint64               `protobuf:"varint,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// It is for the node's lateness, and no operator has asked for it.
+	Late          bool `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *Revoke) GetTokens() []uint64 {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Revoke) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
 }
 
 // RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
@@ -1588,10 +1597,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04Warn\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x1b\n" +
 	"\x05Clear\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"4\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"H\n" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\"+\n" +
+	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12\x12\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +

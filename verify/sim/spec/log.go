@@ -60,7 +60,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.expire(at, token, own+uint64(i))
 	}
 	for _, token := range cmd.GetRevoke().GetTokens() {
-		s.revoke(token)
+		s.revoke(token, cmd.GetRevoke().Late)
 	}
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
@@ -166,7 +166,7 @@ func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {
 	for _, shard := range slices.Sorted(maps.Keys(st.leases)) {
 		if l := st.leases[shard]; l.by == p && (r.GetReleaseAll() || r.GetReleaseToken() == l.token) {
 			revision++
-			s.vacate(shard, revision)
+			s.abandon(shard, revision)
 		}
 	}
 	return outcome{ends || revision > own, succeeded}
@@ -281,12 +281,12 @@ func (s *Spec) expire(at time.Duration, token, revision uint64) {
 	if t := s.tenures[token]; t != nil && s.latest().leases[t.shard].token == token {
 		t.expiredAt = at
 		s.checkExpiry(token)
-		s.vacate(t.shard, revision)
+		s.abandon(t.shard, revision)
 	}
 }
 
 // revoke checks that somebody has asked for it: an operator, or the holder by saying that it was late.
-func (s *Spec) revoke(token uint64) {
+func (s *Spec) revoke(token uint64, late bool) {
 	t := s.tenures[token]
 	l := s.latest().leases[t.shard]
 	if l.token != token {
@@ -296,8 +296,19 @@ func (s *Spec) revoke(token uint64) {
 	if asked.sent == asked.refused && !s.saidLate[t.owner] {
 		s.violate(noEffect, "token %d of %s is revoked, and no call for that is open", token, t.shard)
 	}
+	if late && !l.revoked {
+		delete(s.latest().successors, t.shard)
+	}
 	l.revoked = true
 	s.latest().leases[t.shard] = l
+}
+
+// abandon ends a lease that its holder has not released. A move outlives that only if an operator has revoked it.
+func (s *Spec) abandon(shard string, revision uint64) {
+	if !s.latest().leases[shard].revoked {
+		delete(s.latest().successors, shard)
+	}
+	s.vacate(shard, revision)
 }
 
 func (s *Spec) vacate(shard string, revision uint64) {

@@ -121,9 +121,9 @@ func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string
 	for _, shard := range shards {
 		switch _, finding := c.canvassed[shard]; {
 		case !c.fit[shard]:
-			c.decline(shard)
+			c.decline(shard, revision)
 		case !c.positions:
-			c.Bid(shard, 0, true)
+			c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, CanvassedAt: revision}
 		case !finding:
 			c.canvassed[shard] = revision
 			wanted = append(wanted, shard)
@@ -133,12 +133,12 @@ func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string
 }
 
 // Invited notes invitations, or declines them.
-func (c *Candidate) Invited(shards []string) {
+func (c *Candidate) Invited(shards []string, revision uint64) {
 	for _, shard := range shards {
 		if c.fit[shard] {
 			c.invitations[shard] = true
 		} else {
-			c.decline(shard)
+			c.decline(shard, revision)
 		}
 	}
 }
@@ -162,8 +162,8 @@ func (c *Candidate) Bid(shard string, position uint64, ok bool) {
 	delete(c.canvassed, shard)
 }
 
-func (c *Candidate) decline(shard string) {
-	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Decline: true}
+func (c *Candidate) decline(shard string, revision uint64) {
+	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Decline: true, CanvassedAt: revision}
 }
 
 // SendBids starts one call with the bids that have gathered, unless one is under way.

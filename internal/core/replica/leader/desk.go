@@ -246,6 +246,9 @@ func (d *desk) reserved(req *pb.AcquireRequest) *pb.Refusal {
 	if d.office.Late(d.now(), d.office.NodeNamed(req.Node)) {
 		return pb.Refuse(pb.Reason_RESERVED, "node %s says that its answers come too late to use", req.Node)
 	}
+	if d.office.Draining(d.office.NodeNamed(req.Node)) {
+		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", req.Node)
+	}
 	return pb.Refuse(pb.Reason_RESERVED, "shard %s has live candidates; stand for it and wait to be invited", req.Shard)
 }
 

@@ -180,7 +180,18 @@ func TestThePagesPythonClientNeverSharesAShard(t *testing.T) {
 	t.Log(handovers, "handovers")
 }
 
-// This shows that the test above can fail, and why the page does not have a simple client release what it has not heard of.
+func TestThePagesPythonClientFollowsAReshapeAndLeavesAServerThatFails(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("this needs python3")
+	}
+	t.Parallel()
+	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
+	if out, err := exec.Command("python3", "testdata/python_servers.py", nodePage).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
+// This shows that TestThePagesPythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")
 	f.mend()

@@ -37,6 +37,7 @@ type holdCommand struct {
 	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
 	DemoteTime  time.Duration `default:"2s" help:"The longest that --demote takes (default: ${default})."`
 	StopTime    time.Duration `default:"1s" help:"The longest that --stop takes (default: ${default})."`
+	StopIsFinal bool          `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
 }
 
 func (c *holdCommand) Validate() error {
@@ -59,7 +60,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 		Host: host,
 		Hooks: sidecar.Hooks{
 			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Demote: c.Demote, Stop: c.Stop,
-			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime,
+			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},
 		Cluster: func() (client.Cluster, error) {

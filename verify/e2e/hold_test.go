@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,8 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/prometheus/procfs"
 
 	"tenure/internal/certs"
 )
@@ -69,19 +68,21 @@ func (c *cluster) hooks() (hooks []string) {
 
 // descendants returns the ids of the processes that one has started, and theirs, with their command lines.
 func descendants(ancestor int) map[int]string {
-	children := map[int][]procfs.Proc{}
-	for _, p := range must(procfs.AllProcs()) {
-		if stat, err := p.Stat(); err == nil {
-			children[stat.PPID] = append(children[stat.PPID], p)
+	children := map[string][]string{}
+	for _, entry := range must(os.ReadDir("/proc")) {
+		stat, _ := os.ReadFile("/proc/" + entry.Name() + "/stat") // It may have ended, or be no process.
+		if after := bytes.LastIndex(stat, []byte(") ")); after > 0 && entry.IsDir() {
+			parent := string(bytes.SplitN(stat[after:], []byte(" "), 4)[2])
+			children[parent] = append(children[parent], entry.Name())
 		}
 	}
 	all := map[int]string{}
-	for found := children[ancestor]; len(found) > 0; found = found[1:] {
-		p := found[0]
-		command, _ := p.CmdLine() // It may have ended.
-		all[p.PID] = strings.Join(command, " ")
-		found = append(found, children[p.PID]...)
-		delete(children, p.PID)
+	for found := children[strconv.Itoa(ancestor)]; len(found) > 0; found = found[1:] {
+		pid := found[0]
+		command, _ := os.ReadFile("/proc/" + pid + "/cmdline")
+		all[must(strconv.Atoi(pid))] = strings.ReplaceAll(string(command), "\x00", " ")
+		found = append(found, children[pid]...)
+		delete(children, pid)
 	}
 	return all
 }
@@ -171,7 +172,7 @@ func TestHoldDemotesThroughAnOutageAndThenResumes(t *testing.T) {
 
 func TestAFrozenHoldsPromoteHookDoesNotOutliveItsLease(t *testing.T) {
 	c := newCluster(t).founded()
-	a := c.holding("a", 0, "--promote", "sleep 60 & echo begun; wait")
+	a := c.holding("a", 0, "--promote", "sleep 60 & echo begun; wait", "--stop-is-final")
 	a.prints("begun")
 	a.freeze()
 	c.holding("b", 0).prints("msg=leading")

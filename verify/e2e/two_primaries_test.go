@@ -3,16 +3,21 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 // A pair is two nodes, a and b, of the database in testdata/db. The tests try to make both lead.
@@ -97,6 +102,30 @@ func killedBelow(prefix string) fault {
 	}
 }
 
+// withWatchdog returns the ids of hold and of its watchdog, which are then both frozen. They are found beforehand, so that
+// neither has the time to notice the other's fate.
+func withWatchdog(p pair, a *process) []int {
+	both := []int{a.cmd.Process.Pid}
+	for pid, command := range descendants(a.cmd.Process.Pid) {
+		if strings.HasPrefix(command, "tenure watchdog") {
+			both = append(both, pid)
+		}
+	}
+	if len(both) == 1 {
+		p.t.Fatal("there is no watchdog")
+	}
+	for _, pid := range both {
+		syscall.Kill(pid, syscall.SIGSTOP)
+	}
+	return both
+}
+
+func killedWithWatchdog(p pair, a *process) {
+	for _, pid := range slices.Backward(withWatchdog(p, a)) {
+		syscall.Kill(pid, syscall.SIGKILL)
+	}
+}
+
 // delayPromotions keeps a slow promotion from getting on, so that no fault comes too late for it.
 func (p pair) delayPromotions() (proceed func()) {
 	p.touch("waiting")
@@ -118,6 +147,8 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 		hangs      = doubleFork + "; sleep 600"
 		// The test would give up before such a lease had run out, so it has to be released.
 		released = "--ttl=60s "
+		// Killing alone must be enough, since the successor does not wait for the promotion's time to be up.
+		unawaited = "--stop-is-final"
 	)
 	promoterKilled := killedBelow("tenure promoter")
 	for name, test := range map[string]struct {
@@ -134,9 +165,9 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 		"the hook is done first, and the promoter dies":  {background, released + "--promote-time=12s", []fault{promoterKilled, moved}},
 		"it has forked twice, and the hook fails":        {doubleFork + "; sleep 2; false", released, nil},
 		"it has forked twice, and the hook is late":      {hangs, released + "--promote-time=3s", nil},
-		"it has forked twice, and hold is killed":        {hangs, "", []fault{killed}},
-		"it has forked twice, and hold is frozen":        {hangs, "", []fault{frozen}},
-		"it has forked twice, and hold and watchdog die": {hangs, "", []fault{frozen, killedBelow("tenure watchdog"), killed}},
+		"it has forked twice, and hold is killed":        {hangs, unawaited, []fault{killed}},
+		"it has forked twice, and hold is frozen":        {hangs, unawaited, []fault{frozen}},
+		"it has forked twice, and hold and watchdog die": {hangs, unawaited, []fault{killedWithWatchdog}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
@@ -244,28 +275,113 @@ func TestHoldDoesNotWaitForADemotionThatItMayNotKill(t *testing.T) {
 	p.neverBothLed()
 }
 
-// Nothing can prevent these promotions, because the lease is gone when they take effect.
+// Nothing can prevent this promotion, because the hook has said that it was over.
 func TestHoldUndoesAPromotionThatItCouldNotSee(t *testing.T) {
+	p := newPair(t)
+	p.daemon("6000")
+	p.node("a", "--promote", "touch asked")
+	p.comes("promotions")
+	p.successor()
+	moved(p, nil)
+	p.comes("promoted")
+	p.goes("a.leads")
+}
+
+// The promotion takes effect well over a ttl after the fault, or at once if b leads sooner.
+func TestAPromotionThatCannotBeKilledMakesNoSecondPrimary(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is left to make test-all")
+	}
 	t.Parallel()
+	const (
+		ttl        = 6 * time.Second
+		underSudo  = "(" + asNobody + "./db slowly 0) & wait"
+		handedOver = "exec ./db ask"
+		// Processes that can be seen are waited for even when they are late, while the node can renew.
+		tooShort, enough = "--promote-time=1s", "--promote-time=15s"
+	)
 	for name, test := range map[string]struct {
-		promote string
-		fault   fault
+		promote, flag string
+		fault         string
+		keepsLease    bool
 	}{
-		"the hook did not wait for it": {"touch asked", moved},
-		"hold has been killed":         {"./db ask", killed},
-		"hold is frozen":               {"./db ask", frozen},
+		"under sudo, and hold is killed":         {underSudo, tooShort, "killed", true},
+		"under sudo, and hold is frozen":         {underSudo, tooShort, "frozen", true},
+		"under sudo, and hold is restarted":      {underSudo, tooShort, "restarted", true},
+		"under sudo, and the lease is lost":      {underSudo, enough, "revoked", false},
+		"a daemon has it, and hold is killed":    {handedOver, enough, "killed", true},
+		"a daemon has it, and hold is frozen":    {handedOver, enough, "frozen", true},
+		"a daemon has it, and hold is restarted": {handedOver, enough, "restarted", false},
+		"a daemon has it, and the lease is lost": {handedOver, enough, "revoked", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := newPair(t)
-			p.daemon("6000")
-			a := p.node("a", "--promote", test.promote)
+			p, script := newPair(t), `exec "$@"`
+			if test.promote == underSudo {
+				p.allowPowerless()
+				script = "exec " + withoutKill + `"$@"`
+			}
+			p.daemon("0")
+			proceed := p.delayPromotions()
+			a := p.nodeUnder(script, "a", "--promote", test.promote, test.flag, "--ttl", ttl.String(), "--stop-time=2s")
 			p.comes("promotions")
 			p.successor()
-			test.fault(p, a)
+			leases := p.operator().Leases
+			lease := func() *pb.Lease { return must(leases.Get(t.Context(), &pb.GetLeaseRequest{Shard: "orders"})) }
+			token := lease().Token
+			switch test.fault {
+			case "killed":
+				killed(p, a)
+			case "frozen":
+				frozen(p, a)
+			case "restarted":
+				killed(p, a)
+				p.nodeUnder(script, "a", "--position", "false")
+			case "revoked": // To the node this is as if it were cut off: nothing that it does can keep the lease.
+				must(leases.Revoke(t.Context(), &pb.RevokeRequest{Shard: "orders", Token: token}))
+			}
+			time.Sleep(ttl + 2*time.Second)
+			if now := lease(); test.keepsLease && now.Token != token {
+				t.Errorf("the promotion is under way, and the lease is %v", now)
+			}
+			proceed()
 			p.comes("promoted")
+			p.comes("b.leads")
 			p.goes("a.leads")
+			p.neverBothLed()
 		})
 	}
+}
+
+// The promote time is longer than the test's patience.
+func TestOnlyAPromotionThatIsInDoubtDelaysTheNextHolder(t *testing.T) {
+	t.Parallel()
+	t.Run("it is over, and the machine dies", func(t *testing.T) {
+		p := newPair(t)
+		a := p.node("a", "--promote-time=10m")
+		a.prints("msg=leading")
+		meta := pb.NewMetaServiceClient(p.operator().Conn)
+		eventually(t, "the intent to be withdrawn", func() bool {
+			_, err := meta.Get(t.Context(), &pb.GetMetaRequest{Shard: "orders", Key: "tenure-hold/promotion"})
+			return errors.Is(err, client.ErrNotFound)
+		})
+		p.successor()
+		killedWithWatchdog(p, a)
+		p.comes("b.leads")
+	})
+	t.Run("the lease lapses and resumes, and the stop is final", func(t *testing.T) {
+		p := newPair(t)
+		a := p.node("a", "--promote", "[ ! -e begun ] && touch begun && sleep 600", "--promote-time=10m", "--stop-is-final")
+		p.comes("begun")
+		p.successor()
+		for _, m := range p.servers {
+			m.freeze()
+		}
+		a.prints("not leading")
+		for _, m := range p.servers {
+			m.thaw()
+		}
+		p.comes("b.leads")
+	})
 }
 
 func TestAWatchdogThatKeepsWatchMakesWayForTheNextHold(t *testing.T) {

@@ -37,8 +37,10 @@ func (db database) under(token uint64) database {
 	return db
 }
 
-// demoter is the role of the shell that waits for a demote or stop hook.
-const demoter Role = "demoter"
+const (
+	keeping Role = "keeper"  // That of `tenure hold` itself.
+	demoter Role = "demoter" // That of the shell that waits for a demote or stop hook.
+)
 
 // mark is the name by which any process on the machine can find those that have a role for this database.
 func (db database) mark(role Role) string {
@@ -46,6 +48,9 @@ func (db database) mark(role Role) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []string{db.Node, db.Shard, db.Stop, directory}))
 	return fmt.Sprintf("tenure/%s/%x", role, sum[:16])
 }
+
+// identity is the same for every `tenure hold` of this database until its machine is restarted, and for no other.
+func (db database) identity() string { return db.mark(keeping) + "/" + machine() }
 
 func (db database) log() *slog.Logger {
 	if db.Token == 0 {

@@ -6,19 +6,21 @@
 //	    renewal sent              Demote starts        Stop starts          deadline
 //	... ─────┼─────────────────────────┼─── DemoteTime ───┼──── StopTime ────┼──▶ others may be granted it
 //
-// Five rules make that enough.
+// Six rules make that enough.
 //
 //   - The schedule is kept twice, because a process can be killed or frozen. For as long as the database
 //     may be leading, a second process has the time at which Stop must start (watchdog.go).
 //   - A demotion proves nothing while a promotion may still take effect, so a lease is released only after
 //     a demotion that began later than that (promotion.go, and keeper.doubtUntil).
+//   - A node that is cut off cannot keep its lease, so it records each promotion in Tenure beforehand, and the next
+//     holder waits out one that was not seen to its end (intent.go).
 //   - Without the lease the database is demoted again and again, in case something that we cannot see
 //     has promoted it (keeper.keepWatch).
 //   - A promotion proves nothing once an abandoned demotion has run, so that ends the reign. While one is at work, or
 //     the hooks fail, the node declines the shard and gives back a lease that comes all the same (demotions.go).
 //   - No hook's fate depends on the log (output.go).
 //
-// If we are killed, the watchdog releases the lease as soon as the second rule allows. If we and the watchdog
+// If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the watchdog
 // are both frozen or killed while the database runs on, only the database's own use of the token protects the data.
 package sidecar
 
@@ -54,6 +56,9 @@ type Hooks struct {
 
 	// The longest that those hooks take.
 	PromoteTime, DemoteTime, StopTime time.Duration
+	// StopIsFinal says that Promote can be killed, and that nothing which it has set going can take effect after a Stop that
+	// began once it had ended.
+	StopIsFinal bool
 }
 
 // A Role is a job that is given a process of its own, so that it gets done whatever becomes of ours.
@@ -107,6 +112,9 @@ func Run(ctx context.Context, o Options) error {
 		watching.Go(func() { k.keepWatch(ctx, starting.Done) })
 	}
 	starting.Wait()
+	for _, k := range keepers {
+		k.db.awaitPromotions(ctx)
+	}
 
 	o.Node.Margin = o.DemoteTime + o.StopTime
 	o.Node.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
@@ -132,6 +140,15 @@ func Run(ctx context.Context, o Options) error {
 	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
 	defer cancel()
 	return errors.Join(err, node.Close(closing))
+}
+
+// awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
+// the lease meanwhile, which it could not do once we had registered.
+func (db database) awaitPromotions(ctx context.Context) {
+	warn := sync.OnceFunc(func() { db.log().Warn("waiting for the promotion that an earlier tenure hold has begun") })
+	for db.postIsTaken(Promoter) && pause(ctx, retryEvery) == nil {
+		warn()
+	}
 }
 
 func join(ctx context.Context, o Options) (node *client.Node, err error) {

@@ -31,6 +31,7 @@ type keeper struct {
 	// doubtUntil is the client.Instant when the promotions that we have lost sight of can no longer take effect. It is
 	// zero once the database has been demoted after that, and only then may a lease be released. It is set with the turn.
 	doubtUntil atomic.Int64
+	intents    intents
 }
 
 func newKeeper(db database) *keeper { return &keeper{db: db, turn: make(chan struct{}, 1)} }
@@ -38,6 +39,10 @@ func newKeeper(db database) *keeper { return &keeper{db: db, turn: make(chan str
 func (k *keeper) takeTurn()     { k.turn <- struct{}{} }
 func (k *keeper) endTurn()      { <-k.turn }
 func (k *keeper) inDoubt() bool { return k.doubtUntil.Load() != 0 }
+
+func (k *keeper) doubt(until client.Instant) {
+	k.doubtUntil.Store(max(k.doubtUntil.Load(), int64(until)))
+}
 
 // keepWatch demotes the database whenever it has no lease. It calls started after the first time, and
 // returns once ctx has ended, the database does not lead, and nothing that we began can make it.
@@ -65,7 +70,7 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 }
 
 func (k *keeper) takePost() (leave func()) {
-	leave, taken := k.db.takePost()
+	leave, taken := k.db.takePost(keeping)
 	if taken {
 		k.db.findStrays()
 		k.alone.Store(true)
@@ -136,6 +141,9 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 			why = k.reign(ctx, db, lease)
 		}
 		k.resolveDoubt(lease.Held) // Of an earlier reign, if this one never began.
+		if !k.inDoubt() {
+			k.withdraw(lease.Context(), lease)
+		}
 		k.endTurn()
 	}
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
@@ -177,26 +185,34 @@ func askedToGo(ctx context.Context, lease *client.Lease) error {
 
 // reign promotes the database and in the end demotes it. It returns the reason for that.
 func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) error {
+	if err := k.declare(ctx, db, lease); err != nil {
+		return err
+	}
 	promoter, err := db.startPromoter()
 	if err != nil {
 		return fmt.Errorf("start the promoter: %w", err)
 	}
 	defer promoter.close()
-	dog, err := db.startWatchdog(k.node, lease, promoter, client.Instant(k.doubtUntil.Load()))
+	dog, err := db.startWatchdog(k.node, lease, promoter, client.Instant(k.doubtUntil.Load()), k.intents.ours)
 	if err != nil {
 		return err
 	}
 	defer dog.dismiss()
 	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
 	// promote the database after the watchdog had stopped it.
-	if err := lease.Err(); err != nil {
+	if err := cmp.Or(k.obstacle(), lease.Err()); err != nil { // The declaration may have taken long.
 		return err
 	}
 	_, stirred := db.demotions.look()
 	why := promoter.promote(lease.Context())
 	if why == nil {
 		db.log().Info("leading")
+		settling, enough := context.WithCancel(lease.Context())
+		var withdrawing sync.WaitGroup
+		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
 		why = serve(ctx, db, lease, dog, stirred)
+		enough()
+		withdrawing.Wait()
 	}
 	db.log().Info("stepping down", "because", why)
 	k.stepDown(db, lease, promoter)
@@ -221,8 +237,11 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()
 	}
-	if !over || p.outOfSight() {
-		k.doubtUntil.Store(int64(p.deadline))
+	switch doubtful := !over || p.outOfSight(); {
+	case doubtful && db.StopIsFinal && p.hookHasEnded():
+		db.stop()
+	case doubtful:
+		k.doubt(p.deadline)
 		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))
 	}
 	k.resolveDoubt(lease.Held)

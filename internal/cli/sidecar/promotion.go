@@ -45,12 +45,15 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		report(outcome{Answered: true, Error: err.Error()})
 		return
 	}
+	leavePost, _ := db.takePost(Promoter) // See awaitPromotions.
+	defer leavePost()
 	timeUp := time.After(db.PromoteTime)
 	exited, childless := reap(hook)
 	ended := awaitHook(ctx, input, exited)
 	report(ended)
 
 	if ended.Error == "" {
+		leavePost()
 		// What it has left running may be the database, and so must live. But it may also be the rest of the promotion.
 		select {
 		case <-childless:
@@ -161,6 +164,16 @@ func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error ==
 
 // outOfSight reports whether the promotion may have work under way that its being over says nothing about.
 func (p *promotion) outOfSight() bool { return !p.answered() || p.over.happened() && p.orphaned }
+
+// hookHasEnded reports whether all that is left of the promotion is what the hook has meant to leave, or has handed on.
+func (p *promotion) hookHasEnded() bool { return p.succeeded() || p.over.happened() && !p.orphaned }
+
+// settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns,
+// and what is out of sight of this one, can no longer take effect.
+func (p *promotion) settled(doubtUntil, deadline client.Instant) bool {
+	now := client.Now()
+	return now >= doubtUntil && p.over.happened() && (now >= deadline || !p.outOfSight())
+}
 
 // abort has the promotion killed unless it has succeeded, and waits a while for that to be done.
 func (p *promotion) abort(patience time.Duration) {

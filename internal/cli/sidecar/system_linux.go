@@ -1,9 +1,15 @@
 package sidecar
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"net"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -16,35 +22,45 @@ func adoptOrphans() error { return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0,
 // killDescendants kills those that it finds and may kill, and returns the sessions of all that it finds. It can miss
 // one that is being born.
 func killDescendants(ancestor int) (sessions []int) {
-	children := map[int][]procfs.ProcStat{}
+	children := map[int][]int{}
 	for _, p := range allProcesses() {
-		children[p.PPID] = append(children[p.PPID], p)
+		parent := parentOf(p.PID)
+		children[parent] = append(children[parent], p.PID)
 	}
 	for doomed := children[ancestor]; len(doomed) > 0; doomed = doomed[1:] {
-		p := doomed[0]
-		_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended, or be another user's.
-		sessions = append(sessions, p.Session)
-		doomed = append(doomed, children[p.PID]...)
-		delete(children, p.PID)
+		pid := doomed[0]
+		if session, err := unix.Getsid(pid); err == nil {
+			sessions = append(sessions, session)
+		}
+		_ = syscall.Kill(pid, syscall.SIGKILL) // It may have ended, or be another user's.
+		doomed = append(doomed, children[pid]...)
+		delete(children, pid)
 	}
 	return sessions
 }
 
-func allProcesses() (all []procfs.ProcStat) {
-	processes, _ := procfs.AllProcs() // Without /proc we could not have started the watchdog.
-	for _, p := range processes {
-		if stat, err := p.Stat(); err == nil {
-			all = append(all, stat)
-		}
-	}
+// allProcesses may be thousands, and hooks wait while we go through them. So none is asked for more than is needed.
+func allProcesses() procfs.Procs {
+	all, _ := procfs.AllProcs() // Without /proc we could not have started the watchdog.
 	return all
+}
+
+// parentOf returns zero if the process has ended. Its stat begins "PID (NAME) STATE PARENT ", and the name may be anything.
+func parentOf(pid int) int {
+	stat, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	fields := bytes.SplitN(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" "), 4)
+	if len(fields) < 4 {
+		return 0
+	}
+	parent, _ := strconv.Atoi(string(fields[2]))
+	return parent
 }
 
 // killAllBut kills the descendants and the group of a group's leader, and returns the sessions of the former.
 func killAllBut(leader int) (sessions []int) {
 	sessions = killDescendants(leader)
 	for _, p := range allProcesses() {
-		if p.PGRP == leader && p.PID != leader {
+		if group, _ := unix.Getpgid(p.PID); group == leader && p.PID != leader {
 			_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended, or be another user's.
 		}
 	}
@@ -55,8 +71,12 @@ func killAllBut(leader int) (sessions []int) {
 // which nothing is left but a stopped leader.
 func survey(sessions map[int]bool) map[process]uint64 {
 	members := map[int][]procfs.ProcStat{}
-	for _, p := range allProcesses() {
-		dead := p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
+	for _, candidate := range allProcesses() {
+		if session, _ := unix.Getsid(candidate.PID); !sessions[session] {
+			continue
+		}
+		p, err := candidate.Stat()
+		dead := err != nil || p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
 		if sessions[p.Session] && !dead {
 			members[p.Session] = append(members[p.Session], p)
 		}
@@ -85,8 +105,7 @@ func contextSwitches(pid int) (sum uint64) {
 
 // processesMarked returns those that have the mark as an argument.
 func processesMarked(mark string) (marked []process) {
-	processes, _ := procfs.AllProcs()
-	for _, p := range processes {
+	for _, p := range allProcesses() {
 		if args, _ := p.CmdLine(); !slices.Contains(args, mark) {
 			continue
 		}
@@ -98,22 +117,31 @@ func processesMarked(mark string) (marked []process) {
 }
 
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
-func (db database) post() string { return "@" + db.mark("keeper") }
+func (db database) post(role Role) string { return "@" + db.mark(role) }
 
-// takePost tells a watchdog that has outlived an earlier `tenure hold` that we are watching the database now. It
-// fails if that `tenure hold` is still there.
-func (db database) takePost() (leave func(), taken bool) {
-	listener, err := net.Listen("unix", db.post())
+// takePost tells other processes that this one has a role for the database. It fails if another still has.
+func (db database) takePost(role Role) (leave func(), taken bool) {
+	listener, err := net.Listen("unix", db.post(role))
 	if err != nil {
 		return func() {}, !errors.Is(err, syscall.EADDRINUSE) // Where nobody can have a post, nobody waits for one.
 	}
 	return func() { listener.Close() }, true
 }
 
-func (db database) postIsTaken() bool {
-	conn, err := net.Dial("unix", db.post())
+func (db database) postIsTaken(role Role) bool {
+	conn, err := net.Dial("unix", db.post(role))
 	if err == nil {
 		conn.Close()
 	}
-	return err == nil
+	return err == nil || errors.Is(err, syscall.EAGAIN) // Nobody accepts, so in time the backlog is full.
 }
+
+// machine names this boot of this machine, and the network namespace in which posts are seen.
+var machine = sync.OnceValue(func() string {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	network, _ := os.Readlink("/proc/self/ns/net") // A kernel without namespaces has none.
+	if err != nil {
+		return rand.Text()
+	}
+	return strings.TrimSpace(string(boot)) + "/" + network
+})

@@ -2,10 +2,14 @@
 
 package sidecar
 
-import "syscall"
+import (
+	"crypto/rand"
+	"sync"
+	"syscall"
+)
 
 // Elsewhere only a hook's process group is killed, strays are not seen, and a watchdog cannot tell that it has
-// been relieved.
+// been relieved, nor a `tenure hold` that an intent is of its own database.
 
 func adoptOrphans() error { return nil }
 
@@ -20,6 +24,8 @@ func survey(map[int]bool) map[process]uint64 { return nil }
 
 func processesMarked(string) []process { return nil }
 
-func (database) takePost() (leave func(), taken bool) { return func() {}, true }
+func (database) takePost(Role) (leave func(), taken bool) { return func() {}, true }
 
-func (database) postIsTaken() bool { return false }
+func (database) postIsTaken(Role) bool { return false }
+
+var machine = sync.OnceValue(rand.Text)

@@ -32,6 +32,8 @@ type charge struct {
 	Promoter int
 	// DoubtUntil is the keeper's, from before this promotion.
 	DoubtUntil client.Instant
+	// Intent is the revision of the keeper's, if it has one.
+	Intent uint64
 }
 
 type order struct {
@@ -44,7 +46,7 @@ type order struct {
 }
 
 // Watch is the watchdog's process. Unless it is dismissed first, it stops the database when its time
-// comes or its input ends, and then keeps it down for as long as a promotion may still take effect. After that
+// comes or its input ends, and then keeps it down, and its lease renewed, for as long as a promotion may still take effect. After that
 // it releases the lease, if `tenure hold` is dead. It writes a line when it is ready, and another if it begins to stop.
 func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) error {
 	var c charge
@@ -69,18 +71,29 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	promotion.abort(abortTime)
 	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
-	safe := func() bool {
-		now := client.Now()
-		return now >= c.DoubtUntil && promotion.over.happened() && (now >= promoteBy || !promotion.outOfSight())
-	}
+	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
+	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil, promoteBy) }
 	last := safe()
+	executor := executor{db, latest.Will}
+	renewing, enough := context.WithCancel(context.Background())
+	defer enough()
+	if !last {
+		go executor.renewUntil(renewing, safe)
+	}
 	db.stopOrDemote()
 	for !last {
 		last = safe()
-		db.under(0).keepDown()
-		if !last && orders.relieved(db) {
+		if last && stopSuffices() {
+			db.stop()
+		} else {
+			db.under(0).keepDown()
+		}
+		if !last && orders.relieved(db, promotion) {
 			return nil
 		}
+	}
+	if c.Intent != 0 {
+		executor.withdraw(c.Intent)
 	}
 	// The database does not lead, and nothing that was begun can make it. But a keeper that is only frozen may
 	// thaw, find the lease renewed, and promote it again.
@@ -127,15 +140,16 @@ func (s orders) follow(latest order) (_ order, ended bool) {
 }
 
 // relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
-// the keeper's, if that has thawed, or its successor's, if it has died.
-func (s orders) relieved(db database) bool {
+// the keeper's, if that has thawed, or its successor's, if it has died. But a successor knows nothing of our promotion's
+// processes, and waits for them before it registers.
+func (s orders) relieved(db database, p *promotion) bool {
 	timeout := time.After(checkEvery)
 	for {
 		select {
 		case o, open := <-s:
 			if !open {
 				<-timeout
-				return db.postIsTaken()
+				return (p.over.happened() || p.succeeded()) && db.postIsTaken(keeping)
 			}
 			if o.Dismissed {
 				return true
@@ -156,7 +170,7 @@ type watchdog struct {
 }
 
 // startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
-func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, doubtUntil client.Instant) (*watchdog, error) {
+func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, doubtUntil client.Instant, intent uint64) (*watchdog, error) {
 	theirs, ours, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -186,7 +200,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil})
+		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil, Intent: intent})
 		for ; err == nil; err = dog.tell(next()) {
 			time.Sleep(feedEvery)
 		}

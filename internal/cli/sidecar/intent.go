@@ -1,0 +1,143 @@
+package sidecar
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"tenure/client"
+	"tenure/internal/core/mono"
+)
+
+// intentKey is where, in its shard's metadata, an intent is kept.
+const intentKey = "tenure-hold/promotion"
+
+// An intent tells the shard's later holders that a promotion may be under way. It is written before the hook begins, and
+// withdrawn once the promotion cannot take effect after a demotion. Whoever finds one waits it out before promoting.
+//
+// To keep the lease for that long is not enough: a node that is cut off cannot, and it can neither kill a promotion under
+// sudo nor take back one that it has asked of a daemon. The hook begins only while the lease lasts, and so before any later
+// grant. A wait that is counted from such a grant therefore needs no common clock.
+type intent struct {
+	Node string
+	// Database tells this node's replica from one on another machine that has had its name.
+	Database string
+	// Within is how long after the lease the promotion can take effect, and Undo how much longer until it has been undone.
+	Within, Undo time.Duration
+}
+
+// intents is what a keeper knows of its shard's. They are named by their revisions, and used with the turn.
+type intents struct {
+	// ours is one that the keeper answers for: whatever it warns of is over, or within the keeper's doubt or its present promotion.
+	ours uint64
+	// theirs is one that is being waited out. A lease that lapses and resumes does not begin the wait again.
+	theirs      uint64
+	theirsUntil client.Instant
+}
+
+// declare returns once no other database can come to lead, and later holders have been warned that this one may.
+func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) error {
+	if err := k.heedIntent(ctx, db, lease); err != nil {
+		return err
+	}
+	if db.StopIsFinal {
+		return nil // The database is stopped before the lease can end, and that is the last word.
+	}
+	value, _ := json.Marshal(intent{ // It is a plain struct.
+		Node: db.Node, Database: db.identity(),
+		Within: max(db.PromoteTime, client.Instant(k.doubtUntil.Load()).Sub(client.Now())),
+		Undo:   checkEvery + checkTries*db.DemoteTime + db.StopTime, // The next keepDown, at its slowest.
+	})
+	return insist(ctx, lease, "record the promotion", func() error {
+		revision, err := lease.Put(lease.Context(), intentKey, value)
+		k.intents.ours = cmp.Or(revision, k.intents.ours)
+		return err
+	})
+}
+
+// heedIntent makes the shard's intent ours, if there is one.
+func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Lease) error {
+	var item client.Item
+	err := insist(ctx, lease, "look for an earlier promotion", func() (err error) {
+		item, err = k.node.Get(lease.Context(), db.Shard, intentKey)
+		return err
+	})
+	switch {
+	case errors.Is(err, client.ErrNotFound):
+		k.intents.ours = 0
+		return nil
+	case err != nil:
+		return err
+	case item.Revision == k.intents.ours:
+		return nil
+	}
+	var found intent
+	if err := json.Unmarshal(item.Value, &found); err != nil {
+		return fmt.Errorf("the shard's key %s is not as tenure hold writes it: %w", intentKey, err)
+	}
+	if found.Database == db.identity() { // An earlier hold began it. It does no harm for as long as we keep the lease.
+		k.doubt(client.Now().Add(found.Within))
+		k.intents.ours = item.Revision
+		return nil
+	}
+	if item.Revision != k.intents.theirs {
+		k.intents.theirs = item.Revision
+		k.intents.theirsUntil = client.Now().Add(mono.AtLeast(found.Within + found.Undo))
+	}
+	db.log().Warn("waiting: an earlier holder's promotion may yet take effect", "node", found.Node, "for", max(0, k.intents.theirsUntil.Sub(client.Now())))
+	for client.Now() < k.intents.theirsUntil {
+		k.keepDown()
+		if err := rest(ctx, lease, checkEvery); err != nil {
+			return err
+		}
+	}
+	k.intents.ours = item.Revision
+	return nil
+}
+
+// withdraw deletes our intent. If that fails, the next holder only waits in vain.
+func (k *keeper) withdraw(ctx context.Context, lease *client.Lease) {
+	if k.intents.ours == 0 {
+		return
+	}
+	_, err := lease.Delete(ctx, intentKey, client.IfRevision(k.intents.ours))
+	if err == nil || errors.Is(err, client.ErrConflict) {
+		k.intents.ours = 0
+	}
+}
+
+// withdrawWhenSettled is for a database that leads. Its demotion begins after ctx has ended, and so is the last word
+// if no promotion can take effect by then.
+func (k *keeper) withdrawWhenSettled(ctx context.Context, lease *client.Lease, p *promoter) {
+	p.over.await(lingerTime) // Most hooks leave nothing running.
+	for ; k.intents.ours != 0 && ctx.Err() == nil; _ = pause(ctx, feedEvery) {
+		if p.settled(client.Instant(k.doubtUntil.Load()), p.deadline) {
+			k.withdraw(ctx, lease)
+		}
+	}
+}
+
+// insist makes a call again for as long as the cluster is only too busy for it.
+func insist(ctx context.Context, lease *client.Lease, what string, call func() error) error {
+	for {
+		err := call()
+		switch {
+		case err == nil:
+			return nil
+		case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrNoAnswer):
+			return cmp.Or(lease.Err(), fmt.Errorf("%s: %w", what, err))
+		}
+		if err := rest(ctx, lease, retryEvery); err != nil {
+			return err
+		}
+	}
+}
+
+// rest pauses, and then says why the database should no longer be promoted, if there is a reason.
+func rest(ctx context.Context, lease *client.Lease, d time.Duration) error {
+	_ = pause(lease.Context(), d)
+	return cmp.Or(lease.Err(), askedToGo(ctx, lease))
+}

@@ -129,7 +129,7 @@ func (db embedder) crash() { db.signal(syscall.SIGKILL) }
 
 func (db embedder) coroners() (pids []int) {
 	for pid, command := range descendants(db.cmd.Process.Pid) {
-		if strings.HasSuffix(command, " --tenure-coroner") {
+		if strings.HasSuffix(strings.TrimSpace(command), " --tenure-coroner") {
 			pids = append(pids, pid)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"tenure/client"
 )
 
 const (
@@ -84,15 +86,35 @@ func (db database) check(ctx context.Context) error {
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a
 // demotion, so a wrong one costs a failover and nothing else.
-func (db database) monitor(ctx context.Context) error {
+func (db database) monitor(ctx context.Context, lease *client.Lease) error {
 	if db.Monitor == "" {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	if err := db.run(ctx, "monitor", db.shell(db.Monitor), killHook); err != nil {
+	theirs, ours, err := os.Pipe()
+	if err != nil {
+		return fmt.Errorf("the monitor hook: %w", err)
+	}
+	defer theirs.Close()
+	defer ours.Close()
+	go db.tellDeadlines(ours, lease)
+	cmd := db.shell(db.Monitor)
+	cmd.ExtraFiles = []*os.File{theirs}
+	if err := db.run(ctx, "monitor", cmd, killHook); err != nil {
 		return fmt.Errorf("the monitor hook: %w", err)
 	}
 	return errors.New("the monitor hook has ended")
+}
+
+// tellDeadlines lets the monitor hook have the kernel stop the database, should we and the watchdog both be frozen. Each
+// line is a client.Instant: after the stop hook is due, and before the lease can end. A hook need not read them.
+func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
+	for ; ; time.Sleep(feedEvery) {
+		// The clock is read first, so a pause between the two readings makes the time early, never late.
+		if _, err := fmt.Fprintln(hook, int64(client.Now().Add(lease.Remaining()-db.StopTime/2))); err != nil {
+			return
+		}
+	}
 }
 
 // demote returns once the database does not lead.

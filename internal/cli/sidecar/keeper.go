@@ -253,7 +253,7 @@ func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog,
 	var monitoring sync.WaitGroup
 	defer monitoring.Wait() // Until the hook has been killed, which it would not be if we exited first.
 	defer cancel(nil)
-	monitoring.Go(func() { cancel(db.monitor(leading)) })
+	monitoring.Go(func() { cancel(db.monitor(leading, lease)) })
 	go func() {
 		select {
 		case <-lease.Yield():

@@ -4,13 +4,11 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -77,13 +75,11 @@ func systemIdentifier() (id uint64, err error) {
 	if !exists(dataDir) {
 		return 0, nil
 	}
-	control, err := os.Open(controlFile)
+	c, err := readControl()
 	if err != nil {
 		return 0, fmt.Errorf("%s is not PostgreSQL's, and must be removed if the node is to be cloned: %w", dataDir, err)
 	}
-	defer control.Close()
-	err = binary.Read(control, binary.NativeEndian, &id)
-	return id, err
+	return c.SystemIdentifier, nil
 }
 
 // sign makes the charter this node's. Whom it followed under another, it follows no more.
@@ -172,7 +168,15 @@ func (n *node) record(ctx context.Context, conn *client.Conn, c charter) error {
 		return err
 	}
 	nodes := pb.NewNodeServiceClient(conn)
-	self, err := nodes.Register(ctx, &pb.RegisterRequest{Node: n.Name, Address: n.Address, RequestId: rand.Uint64()})
+	list, err := nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1})
+	if err != nil {
+		return err
+	}
+	var since uint64 // Or a copy of the request that came late would supersede hold.
+	for _, earlier := range list.Nodes {
+		since = earlier.Incarnation
+	}
+	self, err := nodes.Register(ctx, &pb.RegisterRequest{Node: n.Name, Address: n.Address, RequestId: rand.Uint64(), IfNoneSince: &since})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,10 @@ const (
 	rewindingFile = "rewinding"
 	drainedFile   = "drained"
 	lockFile      = "lock"
+	doubtFile     = "doubt"
+	optionsFile   = "options"
+	latchFile     = "data/postmaster.opts"
+	stampName     = "tenure.stamp" // Within the data.
 )
 
 // settings are appended to initdb's. Those that safety rests on are a role's.
@@ -65,6 +70,14 @@ func following(p primary) role {
 	return role(fmt.Sprintf(followingForm, host, port, p.token))
 }
 
+// copying is the role of a standby whose acknowledgements nobody counts, since no token is zero.
+func copying(address string) role { return following(primary{address: address}) }
+
+// outlastsRestart is true of the role of a standby that follows under a token. Any other was for a step that is over.
+func (r role) outlastsRestart() bool { return followerOfAReign.MatchString(string(r)) }
+
+var followerOfAReign = regexp.MustCompile(`application_name=reign_[1-9]`)
+
 var quorumOfARole = regexp.MustCompile(`^(nobody|ANY 1 \(reign_\d+\))$`)
 
 // checkQuorum refuses a synchronous_standby_names that no role has. A primary with it could commit alone.
@@ -77,9 +90,11 @@ func checkQuorum(setting string) error {
 
 func (r role) save() error { return replace(roleFile, []byte(r)) }
 
-func (r role) isSaved() bool {
-	text, err := os.ReadFile(roleFile)
-	return err == nil && role(text) == r
+func (r role) isSaved() bool { return savedRole() == r }
+
+func savedRole() role {
+	text, _ := os.ReadFile(roleFile) // Without the file, it has none.
+	return role(text)
 }
 
 func (n *node) initialize(ctx context.Context) error {
@@ -98,13 +113,12 @@ func (n *node) initialize(ctx context.Context) error {
 	)
 }
 
-// promised is the token of this node's latest promise, or zero.
-func promised() (uint64, error) {
-	var p promise
+// promised is this node's latest promise. Its token is zero if there is none.
+func promised() (p promise, err error) {
 	if err := load(promiseFile, &p); !errors.Is(err, fs.ErrNotExist) {
-		return p.Token, err
+		return p, err
 	}
-	return 0, nil
+	return p, nil
 }
 
 // timelineFile is what PostgreSQL writes, or fetches, before it has any WAL of a timeline.
@@ -132,7 +146,7 @@ func loadHistory() (history, error) {
 }
 
 // knownHistory is the history, provided that the data is what it says.
-func knownHistory() (history, error) {
+func (n *node) knownHistory() (history, error) {
 	h, err := loadHistory()
 	switch {
 	case exists(rewindingFile):
@@ -141,8 +155,44 @@ func knownHistory() (history, error) {
 		return nil, fmt.Errorf("%w: there is none", errUnknownData)
 	case errors.Is(err, errNoToken):
 		return nil, fmt.Errorf("%w: %w", errUnknownData, err)
+	case err == nil && n.hasWrittenAlone(h):
+		return nil, fmt.Errorf("%w: it was left as a standby, and something has written to it", errUnknownData)
 	}
 	return h, err
+}
+
+// hasWrittenAlone reports whether a standby's data has since been run as a primary with no promotion, as by
+// `postgres --single` or pg_resetwal. That writes other WAL on the same timeline, under what looks like the same token.
+func (n *node) hasWrittenAlone(h history) bool {
+	last, err := promised()
+	switch {
+	case err != nil || last.Token == 0:
+		return false // It has never been a standby.
+	case last.To == n.Address && last.Token == h.last().Token:
+		return false // Whatever it adds to its own reign, no other node has anything else there.
+	case exists("data/backup_label"):
+		return false // A new clone has the primary's control file.
+	}
+	const shutDown, shuttingDown, inProduction = 1, 3, 6 // A standby is in none of these states.
+	c, err := readControl()
+	return err == nil && slices.Contains([]int32{shutDown, shuttingDown, inProduction}, c.State)
+}
+
+// A control is how pg_control has begun in every version of PostgreSQL.
+type control struct {
+	SystemIdentifier uint64
+	_, _             uint32
+	State            int32
+}
+
+func readControl() (c control, err error) {
+	f, err := os.Open(controlFile)
+	if err != nil {
+		return c, err
+	}
+	defer f.Close()
+	err = binary.Read(f, binary.NativeEndian, &c)
+	return c, err
 }
 
 func exists(path string) bool {

@@ -7,13 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	pb "tenure/api/tenure/v1"
 )
 
 // patience is how long a node waits for another to take its part, before it logs why not or does without.
@@ -56,10 +55,13 @@ func (p primary) reigning(ctx context.Context, s *session) (history, error) {
 // follow makes this node a standby of p, by the cheapest route that is safe. Its acknowledgements count once it
 // connects under p's token, so by then its WAL must be a prefix of p's.
 func (n *node) follow(ctx context.Context, p primary) error {
-	if last, err := promised(); err != nil || p.token < last {
+	if last, err := promised(); err != nil || p.token < last.Token {
 		return err // Our news of the lease is old.
 	}
-	if _, err := knownHistory(); errors.Is(err, errUnknownData) {
+	if err := errors.Join(n.undoRewind(ctx), n.attest(ctx)); err != nil {
+		return err
+	}
+	if _, err := n.knownHistory(); errors.Is(err, errUnknownData) {
 		return n.clone(ctx, p, err)
 	}
 	if following(p).isSaved() {
@@ -73,17 +75,26 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if err != nil {
 		return err
 	}
+	if at.InDoubt {
+		if err := n.confirm(ctx, p); err != nil {
+			return err
+		}
+	}
 	switch ours.routeTo(theirs, at.End) {
 	case byCloning:
 		return n.clone(ctx, p, fmt.Errorf("the reign of token %d came to nothing, and its timeline has been used again", at.Reign))
 	case byRewinding:
 		return n.rewind(ctx, p, ours, theirs)
 	}
+	return n.startFollowing(ctx, p)
+}
+
+func (n *node) startFollowing(ctx context.Context, p primary) error {
 	if err := n.assume(following(p)); err != nil {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)
-	return nil
+	return n.catchUp(ctx, p)
 }
 
 // keepFollowing restarts a standby that has died, and clones one for which the primary has not kept enough WAL.
@@ -95,7 +106,7 @@ func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	const starved = `select pg_last_wal_replay_lsn() - '0/0' from pg_stat_activity
 		where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval'`
 	if ask(ctx, n.Address, starved, &replayed) != nil {
-		return nil // It is streaming, replaying or starting.
+		return n.catchUp(ctx, p) // It is streaming, replaying or starting.
 	}
 	err := p.hasWAL(ctx, replayed)
 	if errors.Is(err, errWALGone) {
@@ -108,10 +119,22 @@ var errWALGone = errors.New("the primary no longer has the WAL")
 
 // hasWAL fails with errWALGone if a standby could not stream from there.
 func (p primary) hasWAL(ctx context.Context, from lsn) error {
-	var kept bool
+	s := session{address: p.address}
+	defer s.close()
+	h, err := p.reigning(ctx, &s)
+	if err != nil {
+		return err
+	}
 	// A segment's name is its timeline, in eight digits, and then its number.
-	err := ask(ctx, p.address, fmt.Sprintf(`select min(substr(name, 9)) <= substr(pg_walfile_name('0/1'::pg_lsn + %d), 9)
-		from pg_ls_waldir() where name ~ '^[0-9A-F]{24}$'`, from), &kept)
+	segment := func(at lsn) string { return fmt.Sprintf("substr(pg_walfile_name('0/1'::pg_lsn + %d), 9)", at) }
+	query := "select min(substr(name, 9)) <= " + segment(from)
+	// It also needs the first segment of each timeline that it has yet to reach. With an archive, PostgreSQL renames
+	// that to .partial if the next promotion falls within it.
+	for i := len(h.reached(from)); i < len(h); i++ {
+		query += fmt.Sprintf(" and bool_or(name = '%08X' || %s)", i+1, segment(h[i].Start))
+	}
+	var kept bool
+	err = s.ask(ctx, query+" from pg_ls_waldir() where name ~ '^[0-9A-F]{24}$'", &kept)
 	if err == nil && !kept {
 		return fmt.Errorf("%w from %X/%X", errWALGone, from>>32, uint32(from))
 	}
@@ -123,9 +146,6 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	fork := theirs[len(ours)].Start
 	if err := p.hasWAL(ctx, fork); errors.Is(err, errWALGone) {
 		return n.clone(ctx, p, err)
-	}
-	if !n.thirdFollows(ctx, p) {
-		return n.clone(ctx, p, errors.New("a rewind could leave only one node whole"))
 	}
 	slog.Info("rewinding", "primary", p.name, "token", p.token)
 	// pg_rewind takes each side's timeline from its last checkpoint, and does nothing if they are the same.
@@ -144,8 +164,31 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	if err := n.halt(ctx, fast); err != nil {
 		return err
 	}
+	if err := n.rewindInPlace(ctx, p, theirs, fork); err != nil {
+		if err := n.undoRewind(ctx); err != nil {
+			return err
+		}
+		return n.clone(ctx, p, err)
+	}
+	return n.startFollowing(ctx, p)
+}
 
-	if err := replace(rewindingFile, nil); err != nil {
+// rewindInPlace is for a server that is not running. pg_rewind destroys the data before it mends it, and only p can
+// finish the mending. So a copy is made first, with which the node can still promise if p is lost meanwhile.
+func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, fork lsn) error {
+	if err := os.RemoveAll(spareDir); err != nil {
+		return err
+	}
+	if _, err := complete(ctx, "cp", "--archive", "--reflink=auto", "--no-target-directory", dataDir+"/.", spareDir); err != nil {
+		return err
+	}
+	if err := n.tool(ctx, "initdb", "--sync-only", spareDir); err != nil {
+		return err
+	}
+	if err := n.claim(spareDir); err != nil {
+		return err
+	}
+	if err := replace(rewindingFile, []byte(identity(spareDir))); err != nil {
 		return err
 	}
 	if err := n.tool(ctx, "pg_rewind", "--target-pgdata", dataDir, "--source-server", conninfo(p.address)); err != nil {
@@ -158,10 +201,13 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
-	if err := n.startFollowing(ctx, p); err != nil {
+	// It must acknowledge nothing while it may yet go back to the copy.
+	if err := errors.Join(n.start(ctx), n.assume(copying(p.address))); err != nil {
 		return err
 	}
 	// The data is whole only when recovery has passed the end of the copying, with WAL that only p may have.
+	local := session{address: n.Address}
+	defer local.close()
 	err := until(ctx, func() (bool, error) {
 		if !n.running() {
 			return false, errNotRunning
@@ -177,31 +223,39 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	if err != nil {
 		return err
 	}
+	if err := n.claim(dataDir); err != nil {
+		return err
+	}
 	return remove(rewindingFile)
 }
 
-// thirdFollows reports whether the node that is neither we nor p is a standby of p, or soon becomes one. Only then
-// may we rewind. A rewind that is cut short is mended by cloning a primary, and it takes two whole nodes to make one.
-func (n *node) thirdFollows(ctx context.Context, p primary) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	const query = "select pg_read_file('../" + roleFile + "') where pg_read_file('../" + rewindingFile + "', 0, 0, true) is null"
-	return until(ctx, func() (bool, error) {
-		return slices.ContainsFunc(n.Peers, func(peer string) bool {
-			var theirs string
-			return ask(ctx, peer, query, &theirs) == nil && role(theirs) == following(p)
-		}), nil
-	}) == nil
+// undoRewind goes back to the copy that was made for a rewind that has not finished, if there is one.
+func (n *node) undoRewind(ctx context.Context) error {
+	copied, _ := os.ReadFile(rewindingFile) // There is usually none.
+	switch string(copied) {
+	case identity(spareDir):
+		slog.Warn("undoing a rewind that did not finish")
+		if err := errors.Join(sealed.save(), n.halt(ctx, killed)); err != nil {
+			return err
+		}
+		if err := swapInSpare(); err != nil {
+			return err
+		}
+		return remove(rewindingFile)
+	case identity(dataDir):
+		return remove(rewindingFile)
+	}
+	return nil
 }
 
 // clone copies p afresh. The old data is kept until the new is whole and known to be of p's reign, and is then
-// set aside until the next clone, in case somebody wants rows that were never committed.
+// set aside until the next clone or rewind, in case somebody wants rows that were never committed.
 //
 // The node will vouch for the copy, so that must have every commit that the node has ever acknowledged.
 func (n *node) clone(ctx context.Context, p primary, why error) error {
-	// So p must not have been deposed. A watch may be late, and a new disk has no promise to say so.
-	if _, err := n.leases.Check(ctx, &pb.CheckRequest{Shard: n.shard, Token: p.token}); err != nil {
-		return fmt.Errorf("confirm token %d: %w", p.token, err)
+	// So p must not have been deposed.
+	if err := n.confirm(ctx, p); err != nil {
+		return err
 	}
 	if _, err := p.history(ctx); err != nil {
 		return err
@@ -214,6 +268,9 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := n.halt(ctx, killed); err != nil {
 		return err
 	}
+	if stray, err := net.DialTimeout("tcp", n.Address, answerTime); err == nil {
+		return errors.Join(fmt.Errorf("a server that this node did not start answers at %s, and may be acknowledging. Stop it", n.Address), stray.Close())
+	}
 	if err := os.RemoveAll(spareDir); err != nil {
 		return err
 	}
@@ -223,6 +280,19 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
+	if err := n.claim(spareDir); err != nil {
+		return err
+	}
+	if err := swapInSpare(); err != nil {
+		return err
+	}
+	if err := remove(rewindingFile, doubtFile); err != nil {
+		return err
+	}
+	return n.follow(ctx, p)
+}
+
+func swapInSpare() error {
 	var swap uint
 	if exists(dataDir) {
 		swap = unix.RENAME_EXCHANGE
@@ -230,13 +300,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := unix.Renameat2(unix.AT_FDCWD, spareDir, unix.AT_FDCWD, dataDir, swap); err != nil {
 		return fmt.Errorf("put the copy in place: %w", err)
 	}
-	if err := syncPath("."); err != nil {
-		return err
-	}
-	if err := remove(rewindingFile); err != nil {
-		return err
-	}
-	return n.follow(ctx, p)
+	return syncPath(".")
 }
 
 // stillReigns checks a copy that has just been made of p. A node leads only once under a token, so if p led before
@@ -246,12 +310,4 @@ func (p primary) stillReigns(ctx context.Context) error {
 	defer s.close()
 	_, err := p.reigning(ctx, &s)
 	return err
-}
-
-func (n *node) startFollowing(ctx context.Context, p primary) error {
-	if err := following(p).save(); err != nil {
-		return err
-	}
-	slog.Info("following", "primary", p.name, "token", p.token)
-	return n.start(ctx)
 }

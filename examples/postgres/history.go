@@ -84,7 +84,29 @@ func (p position) covers(q position) bool {
 type promise struct {
 	Token uint64 `json:"token"`
 	To    string `json:"to"` // The holder's address. Were the nodes given different Tenures, two might have one token.
+	// InDoubt means that the node may be an old copy of itself, which has less WAL than it has acknowledged.
+	InDoubt bool `json:"in_doubt,omitzero"`
 	position
+
+	from string // The address at which it was read.
+}
+
+// suffices is the rule of promotion: whether the holder, whose own promise this is, is known to have every commit.
+//
+// A commit is on two nodes, so it is on one of any two that have kept what they acknowledged. If either is in doubt, only
+// all three will do. Two that have never had a primary need no third, or no cluster could begin with two.
+func (ours promise) suffices(theirs []promise) bool {
+	covered := 0
+	for _, peer := range theirs {
+		if !ours.covers(peer.position) {
+			continue
+		}
+		if !ours.InDoubt && !peer.InDoubt || ours.Reign == 0 {
+			return true
+		}
+		covered++
+	}
+	return covered == 2
 }
 
 // A route is a way for a node to become a standby of a primary.

@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"slices"
+	"time"
 )
 
 // These are the hooks of `tenure hold`.
@@ -16,7 +19,7 @@ var errNotStandby = errors.New("PostgreSQL is not running as a standby")
 
 // hint is for Tenure's choice: the more reigns first, and then the more WAL. It fails on a node that is not fit to lead.
 func (n *node) hint(ctx context.Context) (uint64, error) {
-	h, err := knownHistory()
+	h, err := n.knownHistory()
 	if err != nil {
 		return 0, err
 	}
@@ -42,8 +45,8 @@ func (n *node) printPosition(ctx context.Context) error {
 	return err
 }
 
-// promote makes a primary of this node if it and a peer have sealed for the token, and the peer has nothing that
-// it lacks. Otherwise it fails, hold releases the lease, and the canvass is run again.
+// promote makes a primary of this node once the promises for the token suffice. If they will not, it fails, hold
+// releases the lease, and the canvass is run again.
 func (n *node) promote(ctx context.Context, token uint64) error {
 	promises := n.gatherPromises(ctx, token)
 	// A move has no canvass, and the shard must not wait for a node that would have declined one.
@@ -51,7 +54,7 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		return err
 	}
 	// We seal last. If the old primary still runs, whoever seals first falls behind.
-	var theirs []position
+	var theirs []promise
 	select {
 	case p := <-promises:
 		theirs = append(theirs, p)
@@ -59,34 +62,84 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		return ctx.Err()
 	}
 	return exclusively(ctx, func() error {
-		if last, err := promised(); err != nil {
-			return err
-		} else if token <= last {
-			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last)
-		}
-		h, ours, err := n.seal(ctx, primary{address: n.Address, token: token})
+		last, err := promised()
 		if err != nil {
 			return err
 		}
-		if len(promises) > 0 {
-			theirs = append(theirs, <-promises)
+		if token <= last.Token {
+			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last.Token)
 		}
-		if !slices.ContainsFunc(theirs, ours.covers) {
-			return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours, theirs)
+		h, ours, err := n.seal(ctx, primary{address: n.Address, token: token})
+		chosenAgain := last.To == n.Address && last.position == ours.position
+		for err == nil && !ours.suffices(theirs) {
+			ahead := slices.IndexFunc(theirs, func(p promise) bool { return !ours.covers(p.position) })
+			if ahead >= 0 && len(promises) == 0 {
+				if !chosenAgain {
+					return errBehind(ours, theirs[ahead])
+				}
+				h, ours, err = n.fetch(ctx, h, ours, theirs[ahead])
+				continue
+			}
+			select {
+			case p := <-promises:
+				theirs = append(theirs, p)
+			case <-time.After(patience / 2):
+				return errors.New("the third node has not promised. " + doubtAdvice)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err != nil {
+			return err
+		}
+		// It has every commit, and is about to lead under the latest token.
+		if err := remove(doubtFile); err != nil {
+			return err
 		}
 		return n.beginReign(ctx, h, reign{Token: token, Start: ours.End})
 	})
 }
 
-// gatherPromises yields each peer's position once it has sealed for the token.
-func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position {
-	promises := make(chan position, len(n.Peers))
+func errBehind(ours, theirs promise) error {
+	return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and %s at %+v", ours.position, theirs.from, theirs.position)
+}
+
+// fetch streams what a sealed peer has and this node lacks, and seals again. It is for when leaving the shard to that
+// peer has not helped: one that is drained is never chosen.
+func (n *node) fetch(ctx context.Context, h history, ours, theirs promise) (history, promise, error) {
+	behind := errBehind(ours, theirs)
+	var text string
+	const query = `select pg_read_file('pg_wal/' || max(name)) from pg_ls_waldir() where name like '%.history'`
+	if err := ask(ctx, theirs.from, query, &text); err != nil {
+		return nil, ours, errors.Join(behind, err)
+	}
+	if source, err := parseHistory(text); err != nil || h.routeTo(source, ours.End) != byStreaming {
+		return nil, ours, errors.Join(behind, err)
+	}
+	slog.Info("fetching WAL", "from", theirs.from)
+	streaming, cancel := context.WithTimeout(ctx, answerTime) // What it gets by then counts in the next canvass.
+	defer cancel()
+	if err := n.assume(copying(theirs.from)); err != nil {
+		return nil, ours, err
+	}
+	_ = n.awaitReplay(streaming, theirs.End) // The seal says how far it got.
+	h, ours, err := n.seal(ctx, primary{address: n.Address, token: ours.Token})
+	if err == nil && ours.position != theirs.position { // Were it further, the peer would have gone on to a later token.
+		err = behind
+	}
+	return h, ours, err
+}
+
+// gatherPromises yields each peer's promise once it has sealed for the token.
+func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan promise {
+	promises := make(chan promise, len(n.Peers))
 	for _, address := range n.Peers {
 		go func() {
 			peer := session{address: address}
 			defer peer.close()
 			var p promise
 			err := until(ctx, func() (bool, error) {
+				p = promise{from: address}
 				var text string
 				err := peer.ask(ctx, "select pg_read_file('../"+promiseFile+"', 0, 1024, true)", &text)
 				if err != nil || json.Unmarshal([]byte(text), &p) != nil {
@@ -95,7 +148,7 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position
 				return p.Token == token && p.To == n.Address, nil
 			})
 			if err == nil {
-				promises <- p.position
+				promises <- p
 			}
 		}()
 	}
@@ -103,6 +156,14 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan position
 }
 
 func (n *node) beginReign(ctx context.Context, h history, r reign) error {
+	if err := n.assume(leading(r.Token) + gate); err != nil {
+		return err
+	}
+	local := session{address: n.Address}
+	defer local.close()
+	if err := n.closeGate(ctx, &local); err != nil {
+		return errors.Join(err, n.assume(sealed))
+	}
 	past, err := latestTimeline()
 	if err != nil {
 		return err
@@ -110,11 +171,6 @@ func (n *node) beginReign(ctx context.Context, h history, r reign) error {
 	if err := replace(timelineFile(h.timeline()), []byte(past+r.comment())); err != nil {
 		return err
 	}
-	if err := n.assume(leading(r.Token)); err != nil {
-		return err
-	}
-	local := session{address: n.Address}
-	defer local.close()
 	err = local.ask(ctx, "select from pg_promote(wait => false)")
 	if err == nil {
 		err = until(ctx, func() (promoted bool, err error) {
@@ -122,11 +178,48 @@ func (n *node) beginReign(ctx context.Context, h history, r reign) error {
 			return promoted, err
 		})
 	}
+	if err == nil {
+		err = n.lowerLimits(ctx)
+	}
 	if err != nil {
 		// The request may yet take effect, and a hook that has answered must leave nothing that can.
 		return errors.Join(err, n.silence(ctx, killed, always))
 	}
 	return nil
+}
+
+// monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse.
+func (n *node) monitor(ctx context.Context, token uint64) error {
+	pid, running := n.postmaster()
+	if !running {
+		return errNotRunning
+	}
+	if !mayLead() {
+		return errors.New("PostgreSQL has been restarted as a standby")
+	}
+	deadlines := os.NewFile(deadlinesFD, "deadlines")
+	fuse, err := newFuse()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(shutDownWithUs(pid), fuse.reset(deadlines)); err != nil {
+		return err
+	}
+	why := make(chan error, 3)
+	go func() { why <- awaitDeath(pid) }()
+	go func() {
+		err := fuse.reset(deadlines)
+		for err == nil {
+			err = fuse.reset(deadlines)
+		}
+		why <- err
+	}()
+	go func() {
+		if err := n.openGate(ctx, token); err != nil {
+			why <- err
+		}
+	}()
+	return <-why
 }
 
 // check fails if the primary does not answer, or commits alone. That it has died is for monitor to say.

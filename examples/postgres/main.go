@@ -3,15 +3,17 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go and history.go, and the steps that keep
-// them in seal.go, lead.go and follow.go. A node's directory has:
+// README.md says why no committed row can be lost. The rules are in charter.go, history.go and witness.go, and the steps
+// that keep them in seal.go, lead.go, gate.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
-//	spare/         a clone that is being made, or the data that one has replaced
+//	spare/         a clone that is being made, or the data from before the last clone or rewind
 //	charter        the shard, the database and the members that this node belongs to
 //	promise        the latest that this node has made
 //	role.conf      whom it follows, or whose acknowledgements it needs
 //	rewinding      if present, pg_rewind may have left the data in pieces
+//	doubt          if present, the data may be an old copy
+//	options        the server's command line. Its processes are known by having this open
 package main
 
 import (
@@ -39,6 +41,8 @@ type node struct {
 	// Hooks do without these.
 	shard  string
 	leases pb.LeaseServiceClient
+	nodes  pb.NodeServiceClient
+	goal   goal
 }
 
 type commands struct {
@@ -52,9 +56,11 @@ type commands struct {
 		Token uint64 `env:"TENURE_TOKEN" required:""`
 	} `cmd:"" hidden:""`
 	Check   struct{} `cmd:"" hidden:""`
-	Monitor struct{} `cmd:"" hidden:""`
-	Demote  struct{} `cmd:"" hidden:""`
-	Stop    struct{} `cmd:"" hidden:""`
+	Monitor struct {
+		Token uint64 `env:"TENURE_TOKEN" required:""`
+	} `cmd:"" hidden:""`
+	Demote struct{} `cmd:"" hidden:""`
+	Stop   struct{} `cmd:"" hidden:""`
 }
 
 func main() {
@@ -87,7 +93,7 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 	case "check":
 		return n.check(ctx)
 	case "monitor":
-		return n.monitor()
+		return n.monitor(ctx, c.Monitor.Token)
 	case "demote":
 		return n.demote(ctx)
 	case "stop":
@@ -99,6 +105,19 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 // pollEvery is the pace of the waits that a failover is made of. A wait that is not over by the time
 // that one should be goes on at a tenth of its age, up to a second.
 const pollEvery = 2 * time.Millisecond
+
+// every calls f at once and then at that pace, and logs its failures, until ctx ends.
+func every(ctx context.Context, pace time.Duration, f func() error) {
+	for tick := time.Tick(pace); ctx.Err() == nil; {
+		if err := f(); err != nil && ctx.Err() == nil {
+			slog.Warn("will try again", "error", err)
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+		}
+	}
+}
 
 // until calls done until it reports true or fails.
 func until(ctx context.Context, done func() (bool, error)) error {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,9 +41,13 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 		return err
 	}
 	defer conn.Close()
-	n.shard, n.leases = c.Shard, pb.NewLeaseServiceClient(conn)
+	n.shard, n.leases, n.nodes = c.Shard, pb.NewLeaseServiceClient(conn), pb.NewNodeServiceClient(conn)
 	// Until it has been admitted, the node hears of no holder and has no hold. So nothing else would end a primary that was left.
 	if err := errors.Join(n.silence(ctx, killed, mayLead), ours.sign()); err != nil {
+		return err
+	}
+	attest := func() error { return n.attest(context.Background()) }
+	if err := exclusively(ctx, attest); err != nil {
 		return err
 	}
 
@@ -50,6 +55,8 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	holders := make(chan primary)
 	var tending sync.WaitGroup
 	tending.Go(func() { n.tend(running, holders) })
+	tending.Go(func() { n.keepAttesting(running) })
+	tending.Go(func() { n.watchCommits(running, max(patience, 3*c.TTL)) })
 	if err = n.seekAdmission(ctx, conn, ours); err == nil {
 		go c.watch(running, conn, holders)
 		err = c.hold(ctx, n)
@@ -59,11 +66,17 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	return errors.Join(err, n.halt(context.Background(), fast))
+	// With a last stamp, no copy from before the server's last acknowledgement can pass for the data.
+	return errors.Join(err, n.halt(context.Background(), fast), exclusively(context.Background(), attest))
 }
 
 func (c *runCommand) dial() (_ *client.Conn, err error) {
 	cluster := client.Cluster{Servers: c.Servers, StateFile: "watch.json"}
+	if source := os.Getenv("TENURE_DISCOVERY"); source != "" { // hold reads it too.
+		if cluster.Discovery, err = client.ParseSource(source); err != nil {
+			return nil, fmt.Errorf("TENURE_DISCOVERY: %w", err)
+		}
+	}
 	if c.Certs != "" {
 		if cluster.TLS, err = client.LoadTLS(c.Certs); err != nil {
 			return nil, err
@@ -143,26 +156,25 @@ func (n *node) tend(ctx context.Context, holders <-chan primary) {
 }
 
 func (n *node) tendUnder(ctx context.Context, holder primary) {
-	for tick := time.Tick(tendEvery); ctx.Err() == nil; {
-		if err := n.step(ctx, holder); err != nil && ctx.Err() == nil {
-			slog.Warn("will try again", "error", err)
-		}
-		select {
-		case <-tick:
-		case <-ctx.Done():
-		}
+	// Any node of the fleet can take a lease, and a server can show any charter. So only the address says who is a member.
+	if holder.name != "" && holder.address != n.Address && !slices.Contains(n.Peers, holder.address) {
+		slog.Error("the holder is not a member, and is not followed. Stop it, and revoke its lease", "holder", holder.name, "address", holder.address)
 	}
+	every(ctx, tendEvery, func() error { return n.step(ctx, holder) })
 }
 
 func (n *node) step(ctx context.Context, holder primary) error {
-	if holder.name != "" && holder.address != n.Address {
+	if slices.Contains(n.Peers, holder.address) {
 		return exclusively(ctx, func() error { return n.follow(ctx, holder) })
 	}
 	if n.running() {
 		return n.checkpointReign(ctx)
 	}
 	return exclusively(ctx, func() error {
-		if _, err := knownHistory(); err != nil {
+		if err := n.undoRewind(ctx); err != nil {
+			return err
+		}
+		if _, err := n.knownHistory(); err != nil {
 			return fmt.Errorf("waiting for a primary: %w", err)
 		}
 		return n.start(ctx)

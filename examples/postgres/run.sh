@@ -28,6 +28,7 @@ finish() {
 	kill "${nodes[@]}" 2>/dev/null && wait "${nodes[@]}"
 	kill "$dev" && wait
 	rm -rf "$here"
+	for node in pg1 pg2 pg3; do rm -f "/dev/shm/tenure-postgres-$(printf %s "$here/$node" | sha256sum | cut -c-32)"; done
 }
 mkfifo dev.json
 setsid tenure dev --json >dev.json & # In a session of its own, so that Ctrl-C leaves it until the nodes have gone.

@@ -12,29 +12,29 @@ import (
 
 // seal ends this node's part in every reign before p's, and only then promises, with the WAL that it is left with.
 // It returns the history of that WAL, all of it reached.
-func (n *node) seal(ctx context.Context, p primary) (history, position, error) {
+func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 	if mayLead() {
 		if err := n.halt(ctx, killed); err != nil {
-			return nil, position{}, err
+			return nil, promise{}, err
 		}
 	}
 	end, err := n.drain(ctx)
 	if err != nil {
-		return nil, position{}, err
+		return nil, promise{}, err
 	}
-	h, err := knownHistory()
+	h, err := n.knownHistory()
 	if err != nil {
-		return nil, position{}, err
+		return nil, promise{}, err
 	}
 	if len(h.reached(end)) < len(h) {
 		// Only the last, since its files may have hidden WAL of the one before, which may have been acknowledged.
 		if err := n.forgetLast(ctx, h); err != nil {
-			return nil, position{}, err
+			return nil, promise{}, err
 		}
 		return n.seal(ctx, p)
 	}
-	at := position{Reign: h.last().Token, End: end}
-	return h, at, save(promiseFile, promise{Token: p.token, To: p.address, position: at})
+	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), position: position{Reign: h.last().Token, End: end}}
+	return h, word, save(promiseFile, word)
 }
 
 // drain stops the standby following, and returns the end of its WAL once it has replayed it all.
@@ -58,8 +58,14 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 		if !n.running() || mayLead() {
 			return false, errNotStandby
 		}
-		if !exists(drainedFile) {
-			return false, n.reload()
+		begun := exists(drainedFile)
+		if !begun {
+			if err := n.reload(); err != nil {
+				return false, err
+			}
+		}
+		if local.ask(ctx, clearTheWay, nil, nil) != nil || !begun {
+			return false, nil
 		}
 		// The questions fail while the server is starting, and the first also while it is replaying. They
 		// are two so that the position is read after the wait is seen.
@@ -68,6 +74,14 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 	})
 	return end, err
 }
+
+// clearTheWay resumes replay, and ends the transactions of every reader if one is holding it up. The readers of a
+// standby that is merely replaying are left alone.
+const clearTheWay = `select (select pg_wal_replay_resume() where pg_is_wal_replay_paused()),
+	(select count(pg_terminate_backend(pid)) from pg_stat_activity
+	where backend_type = 'client backend' and xact_start is not null and application_name <> '` + ownName + `'
+		and exists (select from pg_stat_activity where backend_type = 'startup'
+			and (wait_event like 'RecoveryConflict%' or wait_event_type in ('Lock', 'BufferPin'))))`
 
 // forgetLast removes what PostgreSQL has of a timeline that it was told of and never reached. That reign may have
 // come to nothing, and then its number will be used again.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,9 +24,15 @@ import (
 
 var errNotRunning = errors.New("PostgreSQL is not running")
 
-// serves reports whether a process is one of this node's PostgreSQL. A process id from a file proves nothing.
+// optionsFD is a descriptor of optionsFile that we give the server, and that each of its processes inherits.
+const optionsFD = 99
+
+// serves reports whether a process is one of this node's PostgreSQL. A process id from a file proves nothing, and the
+// working directory is not enough, since the data may be renamed under a server that goes on answering.
 func (n *node) serves(pid int) bool {
-	if cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); cwd != filepath.Join(n.Dir, dataDir) {
+	cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid))
+	options, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, optionsFD))
+	if cwd != filepath.Join(n.Dir, dataDir) && strings.TrimSuffix(options, " (deleted)") != filepath.Join(n.Dir, optionsFile) {
 		return false
 	}
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
@@ -71,8 +78,11 @@ func (n *node) start(ctx context.Context) error {
 	if err := removeShadows(h); err != nil {
 		return err
 	}
-	// Its reign is over. Were it promoted by hand in that role, standbys that have not heard so would acknowledge.
-	if leading(h.last().Token).isSaved() {
+	if err := n.attest(ctx); err != nil {
+		return err
+	}
+	// A reign is over, for one. Were it promoted by hand in that role, standbys that have not heard so would acknowledge.
+	if !savedRole().outlastsRestart() {
 		if err := sealed.save(); err != nil {
 			return err
 		}
@@ -80,6 +90,36 @@ func (n *node) start(ctx context.Context) error {
 	if err := replace(standbyFile, nil); err != nil {
 		return err
 	}
+	raised, err := n.raisedLimits(ctx)
+	if err != nil {
+		return err
+	}
+	return n.launch(ctx, raised...)
+}
+
+// closeLatch keeps anything else from starting the server, such as pg_ctl or the system's own unit. A primary's data
+// would come back as a second primary, and a copy of a standby's would acknowledge as the original does.
+//
+// PostgreSQL does not start unless it can write its command line to latchFile, which is made a link to optionsFD.
+// No base backup has that file, so one that is restored somewhere else starts as any other would.
+func closeLatch() error {
+	target := fmt.Sprint("/proc/self/fd/", optionsFD)
+	if present, _ := os.Readlink(latchFile); present == target {
+		return nil
+	}
+	return errors.Join(os.RemoveAll(latchFile), os.Symlink(target, latchFile), syncPath(dataDir))
+}
+
+// launch is for a server that has no process left.
+func (n *node) launch(ctx context.Context, options ...string) error {
+	if err := closeLatch(); err != nil {
+		return err
+	}
+	key, err := os.OpenFile(optionsFile, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer key.Close()
 	// Its process is dead, but PostgreSQL would believe the file if the id had been reused or not yet reaped.
 	if err := os.RemoveAll("data/postmaster.pid"); err != nil {
 		return err
@@ -93,7 +133,8 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), "-D", dataDir, "-h", host, "-p", port)
+	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port}, options...)...)
+	cmd.ExtraFiles = append(make([]*os.File, optionsFD-3), key) // They begin at 3.
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -173,18 +214,11 @@ func (n *node) silence(ctx context.Context, how shutdown, wanted func() bool) er
 	}
 }
 
-// monitor returns when the primary's postmaster has died. The kernel says so, and nothing is polled.
-func (n *node) monitor() error {
-	pid, running := n.postmaster()
-	if !running {
-		return errNotRunning
-	}
+// awaitDeath returns when the primary's postmaster has died. The kernel says so, and nothing is polled.
+func awaitDeath(pid int) error {
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return err
-	}
-	if !mayLead() {
-		return errors.New("PostgreSQL has been restarted as a standby")
 	}
 	for {
 		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, -1); err != unix.EINTR {
@@ -193,13 +227,27 @@ func (n *node) monitor() error {
 	}
 }
 
-// tool runs one of PostgreSQL's programs. It dies with us, since it would go on without the lock.
 func (n *node) tool(ctx context.Context, name string, args ...string) error {
-	cmd := exec.CommandContext(ctx, filepath.Join(n.Bin, name), args...)
+	_, err := n.output(ctx, name, args...)
+	return err
+}
+
+// output runs one of PostgreSQL's programs.
+func (n *node) output(ctx context.Context, name string, args ...string) ([]byte, error) {
+	return complete(ctx, filepath.Join(n.Bin, name), args...)
+}
+
+// complete runs a program. It dies with us, since it would go on without the lock.
+func complete(ctx context.Context, path string, args ...string) ([]byte, error) {
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(ctx, path, args...)
+	cmd.Env = append(os.Environ(), "LANGUAGE=C") // We read what it prints.
+	cmd.Stderr = &complaints
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", name, err, bytes.TrimSpace(output))
+	printed, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s", filepath.Base(path), err, bytes.TrimSpace(complaints.Bytes()))
 	}
-	return nil
+	return bytes.TrimSpace(printed), err
 }

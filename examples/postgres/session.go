@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -20,8 +21,20 @@ const answerTime = 2 * time.Second
 
 func superuser() string { return cmp.Or(os.Getenv("PGUSER"), "postgres") }
 
-// conninfo leaves passwords and TLS to libpq's environment, such as PGPASSFILE and PGSSLMODE.
+// ownName is the application_name of our sessions.
+const ownName = "tenure-postgres"
+
+// ownOptions take our sessions past the gate, and past defaults that are meant for applications. A standby refuses
+// every query that is serializable.
+const ownOptions = `-c local_preload_libraries= -c default_transaction_isolation=read\ committed -c default_transaction_read_only=off ` +
+	`-c synchronous_commit=on -c statement_timeout=0 -c idle_session_timeout=0`
+
 func conninfo(address string) string {
+	return plainConninfo(address) + "&application_name=" + ownName + "&options=" + strings.ReplaceAll(url.QueryEscape(ownOptions), "+", "%20")
+}
+
+// plainConninfo leaves passwords and TLS to libpq's environment, such as PGPASSFILE and PGSSLMODE.
+func plainConninfo(address string) string {
 	return fmt.Sprintf("postgresql://%s@%s/postgres?connect_timeout=%.0f", superuser(), address, answerTime.Seconds())
 }
 

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -77,7 +78,12 @@ func (c *cluster) database(env ...string) *database {
 // newDatabase names its nodes with a prefix, gives them three hosts of the subnet, and starts none.
 func (c *cluster) newDatabase(prefix string, host int, env ...string) *database {
 	d := &database{cluster: c, env: env, dir: must(os.MkdirTemp("", "tenure-postgres-"))}
-	c.t.Cleanup(func() { os.RemoveAll(d.dir) })
+	c.t.Cleanup(func() {
+		os.RemoveAll(d.dir)
+		for _, n := range d.nodes {
+			os.Remove(d.witness(n))
+		}
+	})
 	for i := range 3 {
 		d.nodes = append(d.nodes, &postgres{name: fmt.Sprint(prefix, i+1), address: fmt.Sprintf("%s%d:15432", c.subnet, host+i), group: 30_000 + rand.N[uint32](30_000)})
 	}
@@ -141,6 +147,11 @@ func (d *database) start(n *postgres, flags ...string) {
 
 func (d *database) path(n *postgres, name string) string { return filepath.Join(d.dir, n.name, name) }
 
+// witness is the file in memory that vouches for a node's data.
+func (d *database) witness(n *postgres) string {
+	return fmt.Sprintf("/dev/shm/tenure-postgres-%.16x", sha256.Sum256([]byte(d.path(n, ""))))
+}
+
 // crash kills every process of a node. They are those that work in its directory.
 func (d *database) crash(n *postgres) { killAllIn(d.t, filepath.Join(d.dir, n.name)) }
 
@@ -160,8 +171,15 @@ func (d *database) cutOff(n *postgres) (mend func()) {
 	return mend
 }
 
+// connect is for the administrator, who also looks at a primary that keeps applications out.
 func (n *postgres) connect(ctx context.Context) (*pgx.Conn, error) {
-	config := must(pgx.ParseConfig("postgres://postgres@" + n.address + "?sslmode=disable"))
+	return n.dial(ctx, "&local_preload_libraries=")
+}
+
+func (n *postgres) connectApplication(ctx context.Context) (*pgx.Conn, error) { return n.dial(ctx, "") }
+
+func (n *postgres) dial(ctx context.Context, options string) (*pgx.Conn, error) {
+	config := must(pgx.ParseConfig("postgres://postgres@" + n.address + "?sslmode=disable" + options))
 	config.DialFunc = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(applicationHost)}}).DialContext
 	return pgx.ConnectConfig(ctx, config)
 }
@@ -170,7 +188,7 @@ func (n *postgres) connect(ctx context.Context) (*pgx.Conn, error) {
 // for no standby, so nothing but the node's demotion can refuse it.
 func (d *database) keepWriting(ctx context.Context, n *postgres, replicated bool) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		conn, err := n.connect(ctx)
+		conn, err := n.connectApplication(ctx)
 		if err != nil {
 			continue
 		}
@@ -500,12 +518,13 @@ func TestAcceptancePostgresClonesAStandbyThatCannotFollow(t *testing.T) {
 	}
 }
 
-// slowCopies has pg_basebackup wait, once it has made its copy, for as long as the node has a file called slow.
-func slowCopies(t *testing.T) (env string) {
+// slowed has a program wait, once it has made its copy, for as long as the node has a file called slow. It fails if
+// the node then has one called cut.
+func slowed(t *testing.T, program string) (env string) {
 	bin := must(os.MkdirTemp("", "tenure-postgres-bin-"))
 	t.Cleanup(func() { os.RemoveAll(bin) })
-	succeeding(t, "sh", "-ec", `cd "$0"; chmod 755 .; ln -s "$1"/* .; rm pg_basebackup; echo "$2" >pg_basebackup; chmod 755 pg_basebackup`,
-		bin, postgresBin, "#!/bin/sh -e\n"+postgresBin+`/pg_basebackup "$@"; touch copied; while test -e slow; do sleep 0.05; done`)
+	succeeding(t, "sh", "-ec", `cd "$0"; chmod 755 .; ln -s "$1"/* .; rm "$3"; echo "$2" >"$3"; chmod 755 "$3"`, bin, postgresBin,
+		"#!/bin/sh -e\n"+postgresBin+"/"+program+` "$@"; touch copied; while test -e slow; do sleep 0.05; done; test ! -e cut`, program)
 	return "PGBIN=" + bin
 }
 
@@ -518,7 +537,7 @@ func (d *database) has(n *postgres, name string) bool {
 
 // What a node acknowledged after its copy was made would be on the primary alone, once the copy was in place.
 func TestAcceptancePostgresAcknowledgesNothingWhileItIsCloned(t *testing.T) {
-	d := newCluster(t).founded().database(slowCopies(t), "TENURE_TTL=4s")
+	d := newCluster(t).founded().database(slowed(t, "pg_basebackup"), "TENURE_TTL=4s")
 	stop := d.application()
 	first := d.primaryAfter(0)
 	cloned, third := d.others(first.node)[0], d.others(first.node)[1]
@@ -735,13 +754,18 @@ func TestAcceptancePostgres(t *testing.T) {
 		m.kill()
 	}
 
-	t.Log("the third primary's hold and watchdog are both frozen, so nothing demotes it")
+	t.Log("the third primary's hold, watchdog and postmaster are all frozen, so nothing demotes it, and its sessions go on")
+	session := must(third.node.connect(t.Context()))
+	defer session.Close(t.Context())
+	postmaster := int(third.node.column(postmasterID)[0])
+	check(t, syscall.Kill(postmaster, syscall.SIGSTOP)) // Or it would obey the fuse.
 	frozenAt := time.Now()
 	third.node.signalBelow(syscall.SIGSTOP, "tenure watchdog")
 	third.node.signalBelow(syscall.SIGSTOP, "tenure hold")
 	third.node.signal(syscall.SIGSTOP)
 	fourth := d.primaryAfter(third.token)
-	equal(t, third.node.column("select pg_is_in_recovery()::int"), []int64{0})
+	check(t, session.QueryRow(within(t, patience), "select where not pg_is_in_recovery()").Scan())
+	check(t, syscall.Kill(postmaster, syscall.SIGCONT))
 	third.node.signalBelow(syscall.SIGCONT, "tenure")
 	third.node.signal(syscall.SIGCONT)
 	d.whole()

@@ -1,0 +1,95 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// A new primary may have rows that are on no other disk, and PostgreSQL shows them as committed. They are safe only
+// when a record of the new reign is on two nodes, as with the entry that a Raft leader begins with. Until then a gate
+// keeps applications out: each new session is told to load a library that does not exist. Ours ask to load none.
+const (
+	gateName = "this primary is waiting for a standby"
+	gate     = `local_preload_libraries = '"` + gateName + `"'` + "\n"
+)
+
+// closeGate is for a standby whose role has just been given the gate. It returns when no application has a session.
+func (n *node) closeGate(ctx context.Context, local *session) error {
+	waiting, cancel := context.WithTimeoutCause(ctx, patience,
+		fmt.Errorf("applications are still let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile))
+	defer cancel()
+	err := until(waiting, func() (bool, error) {
+		conn, err := pgx.Connect(waiting, plainConninfo(n.Address))
+		if err == nil {
+			_ = conn.Close(ctx) // It only says goodbye.
+		}
+		var refusal *pgconn.PgError
+		return errors.As(err, &refusal) && strings.Contains(refusal.Message, gateName), nil
+	})
+	if err != nil {
+		return err
+	}
+	// The postmaster has the setting now. Its children are listed by the kernel, since one that is still logging in
+	// has the old setting, and is not yet in pg_stat_activity.
+	children, err := n.children()
+	if err != nil {
+		return err
+	}
+	var spared []int
+	const query = `select array_agg(pid) from pg_stat_activity where backend_type <> 'client backend' or application_name = '` + ownName + `'`
+	if err := local.ask(ctx, query, &spared); err != nil {
+		return err
+	}
+	for _, pid := range children {
+		if !slices.Contains(spared, pid) {
+			_ = syscall.Kill(pid, syscall.SIGTERM) // It answers no further query. It may have ended, or be the logger, which takes no notice.
+		}
+	}
+	return nil
+}
+
+// children are the postmaster's own.
+func (n *node) children() ([]int, error) {
+	postmaster, running := n.postmaster()
+	if !running {
+		return nil, errNotRunning
+	}
+	pids, err := n.processes()
+	return slices.DeleteFunc(pids, func(pid int) bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have ended.
+		return !strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", postmaster))
+	}), err
+}
+
+// openGate waits until a standby of this reign has the record with which the promotion ended recovery.
+func (n *node) openGate(ctx context.Context, token uint64) error {
+	local := session{address: n.Address}
+	defer local.close()
+	var begun lsn
+	err := until(ctx, func() (bool, error) {
+		if begun == 0 && local.ask(ctx, "select pg_current_wal_flush_lsn() - '0/0'", &begun) != nil {
+			return false, nil
+		}
+		const query = "select from pg_stat_replication where application_name = 'reign_%d' and flush_lsn - '0/0' >= %d"
+		return local.ask(ctx, fmt.Sprintf(query, token, begun)) == nil, nil
+	})
+	if err != nil {
+		return err
+	}
+	return exclusively(ctx, func() error {
+		if !(leading(token) + gate).isSaved() {
+			return errors.New("the reign is over")
+		}
+		return n.assume(leading(token))
+	})
+}

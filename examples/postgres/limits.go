@@ -1,0 +1,75 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"strconv"
+)
+
+// PostgreSQL will not run a standby with less of these than its primary had. They are by their names in pg_controldata.
+//
+// Every node starts as a standby, so one whose settings lower a limit is started with the primary's. The limit comes
+// down when such a node is promoted.
+var limits = map[string]string{
+	"max_connections":      "max_connections",
+	"max_worker_processes": "max_worker_processes",
+	"max_wal_senders":      "max_wal_senders",
+	"max_prepared_xacts":   "max_prepared_transactions",
+	"max_locks_per_xact":   "max_locks_per_transaction",
+}
+
+var limitLine = regexp.MustCompile(`(?m)^(max_\w+) setting: +(\d+)$`)
+
+// raisedLimits are the options that a standby needs.
+func (n *node) raisedLimits(ctx context.Context) (options []string, err error) {
+	control, err := n.output(ctx, "pg_controldata", dataDir)
+	if err != nil {
+		return nil, err
+	}
+	for _, line := range limitLine.FindAllStringSubmatch(string(control), -1) {
+		name, isLimit := limits[line[1]]
+		if !isLimit {
+			continue
+		}
+		value, err := n.output(ctx, "postgres", "-C", name, "-D", dataDir)
+		if err != nil {
+			return nil, err
+		}
+		theirs, _ := strconv.Atoi(line[2]) // They are digits.
+		if ours, _ := strconv.Atoi(string(value)); ours < theirs {
+			options = append(options, fmt.Sprintf("--%s=%d", name, theirs))
+		}
+	}
+	return options, nil
+}
+
+// lowerLimits restarts a server that has just been promoted with such options. It is the same reign, and the gate is still closed.
+func (n *node) lowerLimits(ctx context.Context) error {
+	pid, _ := n.postmaster()
+	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // If it has died, the monitor hook says so.
+	if !bytes.Contains(command, []byte("\x00--max_")) {
+		return nil
+	}
+	if raised, err := n.raisedLimits(ctx); err != nil || len(raised) == 0 {
+		return ctx.Err() // It had better lead as it is.
+	}
+	slog.Info("restarting, to lower the limits")
+	if err := n.halt(ctx, fast); err != nil {
+		return err
+	}
+	if err := n.launch(ctx); err != nil {
+		return err
+	}
+	return until(ctx, func() (bool, error) {
+		if !n.running() {
+			return false, errNotRunning
+		}
+		return ask(ctx, n.Address, "select") == nil, nil
+	})
+}

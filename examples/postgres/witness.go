@@ -1,0 +1,190 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A promise is worth something only if the node still has all that it has acknowledged, and nothing on a disk can
+// say that the disk is not an old copy. So a witness in the machine's memory must vouch for the data. A node without
+// one, as after a reboot, is in doubt until it has caught up with a primary: see promise.suffices for what that costs.
+
+// stampEvery is how old a copy must be for the witness to tell it, if it is put back in the very same directory
+// after a crash and without a reboot. Any other copy is told however fresh it is.
+const stampEvery = 200 * time.Millisecond
+
+// A stamp is written in the data, and then to the witness.
+type stamp struct {
+	Boot      string         `json:"boot"`
+	Directory string         `json:"directory"`
+	At        client.Instant `json:"at"`
+}
+
+// vouchesFor is the rule: the same directory, in the same boot, and no older than the witness last saw it.
+func (witness stamp) vouchesFor(found, fresh stamp) bool {
+	same := func(s stamp) bool { return s.Boot == fresh.Boot && s.Directory == fresh.Directory }
+	return same(witness) && same(found) && found.At >= witness.At
+}
+
+// identity stays with a directory that is renamed, and no program can give it to a copy.
+func identity(dir string) string {
+	var s unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &s) != nil {
+		return "none"
+	}
+	return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec)
+}
+
+func freshStamp(dir string) (stamp, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return stamp{Boot: strings.TrimSpace(string(boot)), Directory: identity(dir), At: client.Now()}, err
+}
+
+func (n *node) witnessFile() string {
+	return fmt.Sprintf("/dev/shm/tenure-postgres-%.16x", sha256.Sum256([]byte(n.Dir)))
+}
+
+// openOwn refuses a file that another user has planted.
+func openOwn(path string) (*os.File, error) {
+	f, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := f.Stat(); err != nil || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return nil, errors.Join(fmt.Errorf("%s is not this user's: remove it", path), err, f.Close())
+	}
+	return f, nil
+}
+
+// readStamp returns one that vouches for nothing if it cannot.
+func readStamp(path string) (s stamp) {
+	f, err := openOwn(path)
+	if err != nil {
+		return stamp{}
+	}
+	defer f.Close()
+	if json.NewDecoder(f).Decode(&s) != nil {
+		return stamp{}
+	}
+	return s
+}
+
+// write is in place, so that pg_basebackup and pg_rewind never see the file go, or change its size.
+func (s stamp) write(path string) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	f, err := openOwn(path)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-255s\n", text)
+	return errors.Join(err, unix.Fdatasync(int(f.Fd())), f.Close())
+}
+
+// claim has the witness vouch for a directory, and for no other from now on.
+func (n *node) claim(dir string) error {
+	s, err := freshStamp(dir)
+	if err != nil {
+		return err
+	}
+	if err := s.write(filepath.Join(dir, stampName)); err != nil {
+		return err
+	}
+	return s.write(n.witnessFile())
+}
+
+// attest puts the node in doubt unless the witness vouches for its data, and stamps that afresh. It needs the lock.
+func (n *node) attest(ctx context.Context) error {
+	if !exists(dataDir) || exists(rewindingFile) {
+		return nil // Such a node promises nothing.
+	}
+	fresh, err := freshStamp(dataDir)
+	if err != nil {
+		return err
+	}
+	if !readStamp(n.witnessFile()).vouchesFor(readStamp(filepath.Join(dataDir, stampName)), fresh) {
+		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
+		n.goal = goal{}
+		// Its role may be as old as its data, or be for other data.
+		if err := errors.Join(replace(doubtFile, []byte(doubtAdvice+"\n")), sealed.save(), n.halt(ctx, killed)); err != nil {
+			return err
+		}
+	}
+	return n.claim(dataDir)
+}
+
+const doubtAdvice = "A node that is in doubt may be an old copy of itself, so a promotion waits for all three nodes. " +
+	"If one is gone for good, and you are sure that neither of the others was put back from a copy or a snapshot, " +
+	"remove the file " + doubtFile + " from their directories"
+
+func (n *node) keepAttesting(ctx context.Context) {
+	every(ctx, stampEvery, func() error { return exclusively(ctx, func() error { return n.attest(ctx) }) })
+}
+
+// A goal is the WAL that a primary had at some time after this node fell into doubt.
+type goal struct {
+	token uint64
+	end   lsn
+}
+
+// catchUp ends the doubt of a node that follows p, once it has replayed all that it can ever have acknowledged.
+func (n *node) catchUp(ctx context.Context, p primary) error {
+	if !exists(doubtFile) {
+		return nil
+	}
+	if n.goal.token != p.token {
+		source := session{address: p.address}
+		defer source.close()
+		var end lsn
+		if err := source.ask(ctx, "select pg_current_wal_flush_lsn() - '0/0'", &end); err != nil {
+			return err
+		}
+		if _, err := p.reigning(ctx, &source); err != nil {
+			return err
+		}
+		n.goal = goal{p.token, end}
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	if n.awaitReplay(ctx, n.goal.end) != nil {
+		return nil // The goal stays, so a node that always lags still reaches it.
+	}
+	slog.Info("caught up, and no longer in doubt")
+	n.goal = goal{}
+	return remove(doubtFile)
+}
+
+func (n *node) awaitReplay(ctx context.Context, end lsn) error {
+	local := session{address: n.Address}
+	defer local.close()
+	return until(ctx, func() (bool, error) {
+		var replayed lsn
+		return local.ask(ctx, "select pg_last_wal_replay_lsn() - '0/0'", &replayed) == nil && replayed >= end, nil
+	})
+}
+
+// confirm fails if p has been deposed. A watch may be late, and a new or old disk lacks the promise that would say so.
+func (n *node) confirm(ctx context.Context, p primary) error {
+	if _, err := n.leases.Check(ctx, &pb.CheckRequest{Shard: n.shard, Token: p.token}); err != nil {
+		return fmt.Errorf("confirm token %d: %w", p.token, err)
+	}
+	return nil
+}

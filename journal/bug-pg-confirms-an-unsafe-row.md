@@ -1,0 +1,18 @@
+# pg-confirms-an-unsafe-row: a new primary showed rows that only it had
+
+**Fixed.** Applications are kept out until a standby has the first record of the reign.
+
+A commit that had no answer was on the primary's disk alone. That node was promoted again, a retry with `ON CONFLICT DO NOTHING` wrote nothing and so waited for nobody, and the row went with the primary.
+Raft has a leader commit an entry of its own term before it answers. We had left that out.
+
+| the gate | why not |
+|---|---|
+| `pg_hba.conf` | it is the administrator's, and cannot tell a node from an application with the same user |
+| `default_transaction_read_only` | a `SELECT` confirms a row as well |
+| copy the tail to a peer before promoting | it needs a second round of promises, and a peer that must be cloned would hold up the promotion for as long |
+| **`local_preload_libraries` names a library that does not exist** | chosen. It changes by a reload, and the nodes' own sessions override it |
+
+The promote hook sees that the gate refuses, ends every other session, and only then promotes (`gate.go`). The monitor hook opens it. `TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign` shows it.
+
+It costs the sessions that the standby had, and reads until a standby follows, for which commits waited already. A role or a database that sets `local_preload_libraries` for itself gets past the gate.
+A standby can still show a row that is later lost, as any read of a standby may be stale.

@@ -1,0 +1,326 @@
+//go:build linux && acceptance
+
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+)
+
+// idle is a whole database with no application, whose rows come from commit.
+func idle(t *testing.T, env ...string) (d *database, primary *postgres) {
+	d = newCluster(t).founded().database(env...)
+	return d, d.settled()
+}
+
+// settled waits until the database is whole and open, and no node is in doubt.
+func (d *database) settled() (primary *postgres) {
+	d.t.Helper()
+	d.whole()
+	primary = d.commit(d.nodes...)
+	eventually(d.t, "every node to have caught up", func() bool {
+		return !slices.ContainsFunc(d.nodes, func(n *postgres) bool { return d.has(n, "doubt") })
+	})
+	return primary
+}
+
+// commit waits until one of the nodes has committed a row for an application.
+func (d *database) commit(nodes ...*postgres) (at *postgres) {
+	d.t.Helper()
+	eventually(d.t, "a commit", func() bool {
+		return slices.ContainsFunc(nodes, func(n *postgres) bool {
+			ctx := within(d.t, patience/6)
+			conn, err := n.connectApplication(ctx)
+			if err != nil {
+				return false
+			}
+			defer conn.Close(ctx)
+			w := write{id: rowIDs.Add(1), node: n, replicated: true}
+			if _, err := conn.Exec(ctx, fmt.Sprintf("create table if not exists writes (id bigint primary key); insert into writes values (%d)", w.id)); err != nil {
+				return false
+			}
+			at, d.writes = n, append(d.writes, w)
+			return true
+		})
+	})
+	return at
+}
+
+var rowIDs atomic.Int64
+
+func (d *database) shell(n *postgres, script string) {
+	d.t.Helper()
+	succeeding(d.t, "sh", "-ec", `cd "$0"; `+script, d.path(n, ""))
+}
+
+func (d *database) appendSettings(settings string) {
+	for _, n := range d.nodes {
+		d.shell(n, fmt.Sprintf("echo %q >>data/postgresql.conf", settings))
+	}
+}
+
+func (n *postgres) leads() bool { return len(n.column("select 1 where not pg_is_in_recovery()")) == 1 }
+
+// The copy goes back into the same directory, as a snapshot does. witness_test.go has the other ways.
+func TestAcceptancePostgresDoesNotCountAnOldCopy(t *testing.T) {
+	d, primary := idle(t)
+	copied, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(copied)
+	d.shell(copied, "cp -a data old")
+	d.start(copied)
+	d.settled()
+	d.crash(behind)
+	d.commit(primary)
+	d.crash(primary)
+	d.crash(copied)
+	d.shell(copied, "find data -mindepth 1 -delete; cp -a old/. data")
+	d.start(copied)
+	d.start(behind)
+	eventually(t, "the two to give up, or to choose a primary", func() bool {
+		return copied.leads() || behind.leads() || strings.Contains(copied.stderr.String()+behind.stderr.String(), "the third node has not promised")
+	})
+	d.start(primary)
+	d.allAgree()
+}
+
+func TestAcceptancePostgresComesBackFromAPowerCut(t *testing.T) {
+	d, _ := idle(t)
+	powerCut := func() {
+		for _, n := range d.nodes {
+			d.crash(n)
+			os.Remove(d.witness(n))
+		}
+	}
+	t.Log("by itself, if all three do")
+	powerCut()
+	d.startAll()
+	primary := d.settled()
+	d.allAgree()
+
+	t.Log("and with two, on the operator's word")
+	powerCut()
+	for _, n := range d.others(primary) {
+		d.start(n)
+		eventually(t, "it to be in doubt", func() bool { return d.has(n, "doubt") })
+		check(t, os.Remove(d.path(n, "doubt")))
+	}
+	d.noRowIsLost(d.commit(d.others(primary)...).rows())
+}
+
+func TestAcceptancePostgresStopsAServerWhoseDataIsRenamed(t *testing.T) {
+	d, primary := idle(t)
+	for _, n := range []*postgres{d.others(primary)[0], primary} {
+		postmaster := n.column(postmasterID)[0]
+		d.shell(n, "mkdir aside; mv data aside")
+		if n == primary {
+			d.tenure("lease", "move", "postgres", d.others(primary)[1].name).succeeds()
+		}
+		n.prints("(?s)msg=cloning.*msg=following")
+		if _, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", postmaster)); err == nil {
+			t.Fatalf("%s has been cloned, and its old server runs on", n.name)
+		}
+		d.settled()
+	}
+	d.allAgree()
+}
+
+// Whatever it shows may be on its disk alone, and would be taken for committed.
+func TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign(t *testing.T) {
+	d, primary := idle(t)
+	next := d.others(primary)[0]
+	reader := must(next.connectApplication(t.Context()))
+	defer reader.Close(t.Context())
+	hba := must(os.ReadFile(d.path(next, "data/pg_hba.conf")))
+	lonely, _ := d.promoteAlone(primary)
+	equal(t, lonely.leads(), true)
+	if _, err := reader.Exec(t.Context(), "select from writes"); err == nil {
+		t.Error("a session from before the promotion can read")
+	}
+	_, err := lonely.connectApplication(t.Context())
+	matches(t, fmt.Sprint(err), "this primary is waiting for a standby")
+
+	check(t, os.WriteFile(d.path(lonely, "data/pg_hba.conf"), hba, 0o600))
+	d.run(lonely, "select pg_reload_conf()")
+	d.commit(d.nodes...)
+}
+
+func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		t.Log("tenure-postgres, its hooks, hold and the watchdog are all sent: ", signal)
+		var ours []int
+		for pid, command := range descendants(primary.cmd.Process.Pid) {
+			if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") {
+				ours = append(ours, pid)
+			}
+		}
+		for _, signal := range []syscall.Signal{syscall.SIGSTOP, signal} {
+			for _, pid := range append(ours, primary.cmd.Process.Pid) {
+				syscall.Kill(pid, signal)
+			}
+		}
+		d.commit(d.others(primary)...)
+		if primary.leads() {
+			t.Fatal("it answers beside its successor")
+		}
+
+		t.Log("nor can pg_ctl start it")
+		d.crash(primary)
+		host, port, _ := net.SplitHostPort(primary.address)
+		d.shell(primary, fmt.Sprintf(`rm -f data/postmaster.pid; ! setpriv --reuid=postgres %s/pg_ctl -D data -l by-hand.log -o '-h %s -p %s' start
+			grep 'postmaster.opts' by-hand.log`, postgresBin, host, port))
+		d.start(primary)
+		primary = d.settled()
+	}
+}
+
+func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
+	d, primary := idle(t)
+	outsider := must(net.Listen("tcp", d.subnet+"104:0"))
+	defer outsider.Close()
+	var visited atomic.Bool
+	go func() {
+		if conn, err := outsider.Accept(); err == nil {
+			visited.Store(true)
+			conn.Close()
+		}
+	}()
+	hold := d.tenure("hold", "postgres", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
+	hold.prints("standing")
+	d.tenure("lease", "move", "postgres", "outsider").succeeds()
+	for _, n := range d.nodes {
+		eventually(t, n.name+" to hear of it", func() bool {
+			return visited.Load() || strings.Contains(n.stderr.String(), "the holder is not a member")
+		})
+	}
+	d.tenure("lease", "move", "postgres", primary.name).succeeds()
+	d.commit(d.nodes...)
+	if visited.Load() {
+		t.Error("a member has connected to it")
+	}
+}
+
+func TestAcceptancePostgresFindsTenureByDiscovery(t *testing.T) {
+	c := newCluster(t).founded()
+	d := c.newDatabase("pg", 101)
+	check(t, os.WriteFile(d.dir+"/servers", []byte(strings.Join(addresses(c.servers[:3]), "\n")), 0o644))
+	d.env = []string{"TENURE_SERVERS=" + c.subnet + "99:7400", "TENURE_DISCOVERY=file:" + d.dir + "/servers"}
+	d.startAll()
+	d.whole()
+}
+
+func TestAcceptancePostgresURLPassesOverALostMachine(t *testing.T) {
+	d, primary := idle(t)
+	options := regexp.MustCompile("postgresql://pg1,pg2,pg3/app([^`]*)").FindSubmatch(must(os.ReadFile(root + "/examples/postgres/README.md")))[1]
+	matches(t, string(options), "tcp_user_timeout=", "keepalives_idle=", "keepalives_interval=") // For a connection that is kept.
+	silent := must(net.Listen("tcp", d.subnet+"104:0"))
+	defer silent.Close()
+	url := fmt.Sprintf("postgresql://postgres:secret@%s,%s/postgres%s", silent.Addr(), primary.address, options)
+	eventually(t, "psql to find the primary", func() bool {
+		return exec.CommandContext(within(t, patience), postgresBin+"/psql", "-X", url, "-c", "select").Run() == nil
+	})
+}
+
+// The second promotion renames the first one's segment to .partial.
+func TestAcceptancePostgresWithAnArchiveTakesBackAStandbyThatMissedTwoReigns(t *testing.T) {
+	d := newCluster(t).founded().newDatabase("pg", 101)
+	d.appendSettings("archive_mode = on")
+	d.appendSettings("archive_command = 'true'")
+	d.startAll()
+	primary := d.settled()
+	other, away := d.others(primary)[0], d.others(primary)[1]
+	d.crash(away)
+	d.commit(primary)
+	for range 2 {
+		check(t, syscall.Kill(int(primary.column(postmasterID)[0]), syscall.SIGKILL))
+		if d.commit(primary, other) == other {
+			primary, other = other, primary
+		}
+	}
+	d.start(away)
+	d.allAgree()
+}
+
+func TestAcceptancePostgresFailsOverInTheMiddleOfARewind(t *testing.T) {
+	d, first := idle(t, slowed(t, "pg_rewind"), "TENURE_TTL=4s")
+	d.diverge(first)
+	d.crash(first)
+	second := d.commit(d.others(first)...)
+	d.shell(first, "touch slow")
+	d.start(first)
+	eventually(t, "pg_rewind to have changed the data", func() bool { return d.has(first, "copied") })
+	d.commit(second)
+	d.crash(second)
+	d.shell(first, "touch cut; rm slow")
+	d.noRowIsLost(d.commit(d.others(second)...).rows())
+}
+
+func TestAcceptancePostgresDeposesAPrimaryThatCannotCommit(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	d.refuseStandbys(primary)
+	primary.prints("giving way")
+	d.noRowIsLost(d.commit(d.others(primary)...).rows())
+}
+
+func TestAcceptancePostgresLowersALimit(t *testing.T) {
+	d, _ := idle(t)
+	d.appendSettings("max_connections = 50")
+	for _, n := range d.nodes {
+		d.crash(n)
+	}
+	d.startAll()
+	equal(t, d.settled().column("select current_setting('max_connections')::int"), []int64{50})
+	d.allAgree()
+}
+
+func TestAcceptancePostgresFetchesFromADrainedStandbyThatIsAhead(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	ahead, behind := d.others(primary)[0], d.others(primary)[1]
+	d.tenure("node", "drain", ahead.name).succeeds()
+	receiver := int(behind.column("select pid from pg_stat_wal_receiver")[0])
+	check(t, syscall.Kill(receiver, syscall.SIGSTOP))
+	d.commit(primary)
+	d.crash(primary)
+	check(t, syscall.Kill(receiver, syscall.SIGKILL))
+	d.noRowIsLost(d.commit(behind).rows())
+}
+
+func TestAcceptancePostgresSealsWhateverApplicationsHaveSet(t *testing.T) {
+	d := newCluster(t).founded().newDatabase("pg", 101, "PROMOTE_TIME=1h")
+	d.appendSettings("max_standby_streaming_delay = -1")
+	d.startAll()
+	primary := d.settled()
+	d.allAgree()
+	paused, read := d.others(primary)[0], d.others(primary)[1]
+	d.run(paused, "select pg_wal_replay_pause()")
+	reader := must(read.connect(t.Context()))
+	defer reader.Close(t.Context())
+	must(reader.Exec(t.Context(), "begin; select from writes"))
+	d.run(primary, "alter table writes add note text", "alter role all set default_transaction_isolation = serializable")
+	d.crash(primary)
+	d.commit(paused, read)
+}
+
+// It is what PostgreSQL's own hint about wraparound says to do. The node then has more WAL than any other, and not the same.
+func TestAcceptancePostgresClonesAStandbyThatHasBeenWrittenTo(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	written := d.others(primary)[0]
+	written.signal(syscall.SIGTERM)
+	written.exitCode()
+	d.shell(written, "rm data/standby.signal; echo 'create table alone as select generate_series(1, 20000)' | setpriv --reuid=postgres "+
+		postgresBin+"/postgres --single -D data -c synchronous_commit=local postgres")
+	d.commit(primary)
+	d.crash(primary)
+	d.start(written)
+	written.prints("something has written to it")
+	d.start(primary)
+	d.allAgree()
+}

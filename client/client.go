@@ -52,6 +52,8 @@ var (
 	ErrNotFound error = pb.Refuse(pb.Reason_NOT_FOUND, "not found")
 	// ErrConflict means that a key was not at the revision that a write required.
 	ErrConflict error = pb.Refuse(pb.Reason_CONFLICT, "the revision does not match")
+	// ErrQuotaExceeded means that the servers' disks have no room for a put. The lease is unharmed, and deletes still work.
+	ErrQuotaExceeded error = pb.Refuse(pb.Reason_QUOTA_EXCEEDED, "the cluster has no room")
 	// ErrOverloaded means that the cluster, or the node itself, has too much to do.
 	ErrOverloaded error = pb.Refuse(pb.Reason_OVERLOADED, "overloaded")
 	// ErrRevisionGone means that the leader no longer has the changes after that revision: it is old, or

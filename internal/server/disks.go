@@ -9,10 +9,10 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/storage/raftlog"
@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	keptLogBytes = 256 << 20             // A server that is away for half a minute needs no snapshot.
+	tidyEvery    = time.Second
 	fetchBytes   = 2 << 20               // Read from the log at a time, for a follower that is behind.
 	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
 	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
@@ -64,6 +64,8 @@ func (h *host) startWorkers() {
 	h.updates = startQueue(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
 	h.queries = startQueue(h, queryWorkers, "read the state", h.query)
 	h.workers.Go(h.tidy)
+	h.workers.Go(h.watchRoom)
+	h.workers.Go(h.reclaim)
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.
@@ -109,6 +111,9 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 	for _, u := range updates[:len(answers)] {
 		h.feed.StartAt(u.Head.FirstRevision)
 		h.feed.Add(u.Head.Revision, u.Holders)
+		if slices.ContainsFunc(u.Writes, func(w state.Write) bool { return !w.NoRoom }) {
+			h.littered.Store(true)
+		}
 	}
 	h.post(func(r *replica.Replica, now mono.Instant) {
 		for _, a := range answers {
@@ -151,27 +156,21 @@ func (h *host) fetch(from uint64) {
 	h.post(func(r *replica.Replica, _ mono.Instant) { r.Fetched(from, entries) })
 }
 
-// tidy trims the log, and deletes data that was set aside once this server votes in a cluster that holds it.
+// tidy trims the log, and deletes data that was set aside once this server votes in a cluster that holds it. It does so
+// sooner if the log is growing fast: a second of large values would fill a small disk.
 func (h *host) tidy() {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-tick.C:
-		case <-h.ctx.Done():
-			return
+	tidiedAt, left := time.Now(), h.log.Size()
+	h.every(timing.Gossip, "tidy the directory", func() error {
+		if time.Since(tidiedAt) < tidyEvery && h.log.Size()-left < h.disk.Shares().KeptLog/4 {
+			return nil
 		}
-		status, limit := h.status.Load(), cmp.Or(h.LogLimit, DefaultLogLimit)
-		base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: status.Needed, Keep: min(keptLogBytes, limit), Limit: limit})
-		if d := status.Description; err == nil && d.Server.Role == pb.Voter && !d.Configuration.Joint {
+		err := h.trim()
+		if d := h.status.Load().Description; err == nil && d.Server.Role == pb.Voter && !d.Configuration.Joint {
 			err = h.dir.DropAsides()
 		}
-		if err != nil {
-			h.fail("tidy the directory", err)
-			return
-		}
-		h.post(func(r *replica.Replica, _ mono.Instant) { r.Trimmed(base) })
-	}
+		tidiedAt, left = time.Now(), h.log.Size()
+		return err
+	})
 }
 
 // A download is a snapshot on its way.

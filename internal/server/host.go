@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -58,6 +59,9 @@ type host struct {
 	identities *mailbox.Box[*wire.Identity]
 	download   *download
 
+	short    atomic.Bool // The disk has no room for puts.
+	littered atomic.Bool // Metadata may have been deleted or overwritten since the state was last compacted.
+
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
 }
@@ -94,6 +98,7 @@ func (s *server) nextHost() (*host, error) {
 		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger, LogCache: s.LogCache,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
 	}, image)
+	h.replica.Measured(h.room())
 	h.publish()
 	s.host.Store(h)
 	return h, nil

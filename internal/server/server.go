@@ -69,10 +69,7 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-const (
-	DefaultSnapshotRate = 500 << 20
-	DefaultLogLimit     = 2 << 30 // Five minutes of Harrowgate's writes.
-)
+const DefaultSnapshotRate = 500 << 20
 
 type server struct {
 	Options
@@ -116,6 +113,8 @@ func open(opts Options) (s *server, err error) {
 		s.disk = disk.Real(s.Log)
 	}
 	s.disk.Log = s.Log
+	size, _ := s.disk.Space(opts.DataDir)
+	s.disk.Budget = disk.BudgetFor(size)
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
 	s.dir, err = datadir.Open(s.disk, opts.DataDir)

@@ -42,6 +42,11 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%10 == 4 {
 		_, err = play(seed, stranded, trace, verbose)
 	}
+	if err == nil && seed%20 == 5 {
+		var again Tally
+		again, err = play(seed, cramped, trace, verbose)
+		tally.Checked[world.NoRoom] += again.Checked[world.NoRoom]
+	}
 	if err == nil && seed%10 == 3 {
 		var again Tally
 		again, err = play(seed, forgetful, trace, verbose)
@@ -60,6 +65,7 @@ const (
 	brief             // Leases are as short as they can be, and so are faults.
 	forgetful         // See forgetful.go.
 	stranded          // See stranded.go.
+	cramped           // See cramped.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -74,6 +80,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == stranded {
 		r.drawStranding()
+	}
+	if v == cramped {
+		r.drawCramping()
 	}
 	if v == forgetful {
 		r.drawForgetfulness()

@@ -25,6 +25,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	if renewed := tally.Checked[world.InInterim]; renewed < tally.Runs {
 		t.Errorf("only %d heartbeats were answered by a leader that was not in office", renewed)
 	}
+	if tally.Checked[world.NoRoom] == 0 {
+		t.Error("no put was ever refused for want of room")
+	}
 	for _, message := range backpressure.Messages {
 		if tally.Overloads[message] == 0 {
 			t.Errorf("no node was ever told that %s", message)

@@ -73,7 +73,7 @@ func (r Reason) code() codes.Code {
 	switch r {
 	case Reason_NOT_LEADER, Reason_NO_QUORUM:
 		return codes.Unavailable
-	case Reason_OVERLOADED:
+	case Reason_OVERLOADED, Reason_QUOTA_EXCEEDED:
 		return codes.ResourceExhausted
 	case Reason_OUTCOME_UNKNOWN:
 		return codes.DeadlineExceeded
@@ -91,6 +91,9 @@ func (r Reason) code() codes.Code {
 
 // HTTPStatus is the status of a refusal that is not a redirect.
 func (r Reason) HTTPStatus() int {
+	if r == Reason_QUOTA_EXCEEDED {
+		return http.StatusInsufficientStorage
+	}
 	switch r.code() {
 	case codes.Unavailable:
 		return http.StatusServiceUnavailable

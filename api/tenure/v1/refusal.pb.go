@@ -55,6 +55,9 @@ const (
 	Reason_FORBIDDEN       Reason = 16
 	// The call's tenure-cluster header names another cluster.
 	Reason_WRONG_CLUSTER Reason = 17
+	// The servers' disks are down to their reserves. Only puts are refused so, and every copy of one that has a
+	// request id is refused alike. Ask with a new id once there is room.
+	Reason_QUOTA_EXCEEDED Reason = 18
 )
 
 // Enum value maps for Reason.
@@ -78,6 +81,7 @@ var (
 		15: "UNAUTHENTICATED",
 		16: "FORBIDDEN",
 		17: "WRONG_CLUSTER",
+		18: "QUOTA_EXCEEDED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -98,6 +102,7 @@ var (
 		"UNAUTHENTICATED":    15,
 		"FORBIDDEN":          16,
 		"WRONG_CLUSTER":      17,
+		"QUOTA_EXCEEDED":     18,
 	}
 )
 
@@ -211,7 +216,7 @@ const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12:\n" +
 	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter*\xbb\x02\n" +
+	"retryAfter*\xcf\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -233,7 +238,8 @@ const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\aINVALID\x10\x0e\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\x0f\x12\r\n" +
 	"\tFORBIDDEN\x10\x10\x12\x11\n" +
-	"\rWRONG_CLUSTER\x10\x11B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
+	"\rWRONG_CLUSTER\x10\x11\x12\x12\n" +
+	"\x0eQUOTA_EXCEEDED\x10\x12B\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
 var (
 	file_tenure_v1_refusal_proto_rawDescOnce sync.Once

@@ -147,6 +147,11 @@ func (p *Policy) Costly() *pb.Refusal {
 	return p.refuse("the node has sent too many calls that go through all of its leases or candidacies")
 }
 
+// DisksFilling is the refusal of a call that would write more than disks which are nearly full can take for now.
+func (p *Policy) DisksFilling() *pb.Refusal {
+	return p.refuse("the servers' disks are nearly full")
+}
+
 // RetryHint draws how long a refused caller should wait.
 func (p *Policy) RetryHint() time.Duration {
 	return timing.MinRetryHint + time.Duration(p.Rand.Int64N(int64(timing.RetrySpread)+1))

@@ -81,6 +81,19 @@ func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Ref
 	return t.roomForShards(shards)
 }
 
+// Hoards reports whether a call would add to the table for a node that has more of it than one call can name.
+func (t *Table) Hoards(c *pb.Call) bool {
+	name, _ := c.Actor()
+	switch n := t.NodeNamed(name); {
+	case n == nil:
+		return false
+	case c.GetAcquire() != nil:
+		return len(n.Held) >= pb.MaxShards && t.Shard(t.ShardNamed(c.GetAcquire().Shard)).unused()
+	default:
+		return len(n.Stands) >= pb.MaxShards && len(c.GetStand().GetCandidacies()) > 0
+	}
+}
+
 func shardsOf(candidacies []*pb.Candidacy) []string {
 	names := make([]string, len(candidacies))
 	for i, c := range candidacies {

@@ -108,6 +108,8 @@ func (s *script) call(node string, c command) *pb.Call {
 			Shard: shard, Token: s.token, Node: node, Incarnation: incarnation, RequestId: s.number(c.options["id"]),
 			Key: args[0], Value: []byte(args[1] + strings.Repeat(" ", int(s.number(c.options["pad"])))),
 		}}}
+	case "delete": // KEY
+		return pb.CallOf(&pb.DeleteRequest{Shard: shard, Token: s.token, Node: node, Incarnation: incarnation, Key: args[0]})
 	case "get": // KEY
 		return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: shard, Key: args[0]}}}
 	case "reshape": // SERVER...; those not yet named start as spares.

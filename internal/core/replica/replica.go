@@ -264,6 +264,7 @@ func (r *Replica) reconfigure(before *pb.Configuration) {
 func (r *Replica) tell(p *peers.Peer, g *wire.Gossip) {
 	r.life.Tell(p, g)
 	r.disks.Tell(g)
+	g.Room = r.post.Room
 	if r.election != nil {
 		r.election.Tell(p, g)
 	}

@@ -168,6 +168,8 @@ func (s *script) befall(server *world.Server, c command) {
 		server.SlowSyncs(world.Range{Min: by, Max: by})
 	case "throttle": // runs=DURATION frozen=DURATION
 		server.Throttle(s.duration(c.options["runs"]), s.duration(c.options["frozen"]))
+	case "room": // is=BYTES [less=BYTES]: what its disk has left for puts.
+		server.Room = new(int64(s.number(c.options["is"])) - int64(s.number(c.options["less"])))
 	case "busy": // for=DURATION: its loop takes one turn of that length, and its links run on.
 		server.Busy(s.duration(c.options["for"]))
 	case "narrow": // to=BYTES: so many a second reach it from each server, and their heartbeats besides.

@@ -70,6 +70,7 @@ type Write struct {
 	Call     *pb.Call
 	Revision uint64
 	Refusal  *pb.Refusal
+	NoRoom   bool // See wire.Command.
 	// Whether somebody on this server waits for its answer.
 	Awaited bool
 }
@@ -138,7 +139,7 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		case cmd.GetStep().GetKind() == wire.Step_BARRIER:
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
-			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), awaited})
+			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
 		default:
 			answers[i] = answer
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
@@ -119,11 +120,13 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 			return 0, nil, err
 		}
 		if current != *ifRevision {
-			done.revision = 0
+			done.revision = conflicted
 		}
 	}
 	switch put := write.Call.GetPut(); {
-	case done.revision == 0:
+	case done.revision == conflicted:
+	case write.NoRoom:
+		done.revision = noRoom
 	case put != nil:
 		s.value = append(binary.BigEndian.AppendUint64(s.value[:0], write.Revision), put.Value...)
 		w.Set(s.key, s.value)
@@ -170,15 +173,20 @@ type receipts struct {
 	dirty       bool
 }
 
-// A receipt's revision is zero if the write's condition failed.
+// A write that was refused has one of these for a revision.
+const conflicted, noRoom lease.Revision = 0, math.MaxUint64
+
 type receipt struct {
 	id       uint64
 	revision lease.Revision
 }
 
 func (r receipt) outcome() (uint64, *pb.Refusal, error) {
-	if r.revision == 0 {
+	switch r.revision {
+	case conflicted:
 		return 0, pb.Refuse(pb.Reason_CONFLICT, "the key is not at the revision given; read it again"), nil
+	case noRoom:
+		return 0, pb.Refuse(pb.Reason_QUOTA_EXCEEDED, "the servers' disks are nearly full; delete metadata, or enlarge them"), nil
 	}
 	return uint64(r.revision), nil, nil
 }

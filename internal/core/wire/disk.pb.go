@@ -215,7 +215,10 @@ type Command struct {
 	//	*Command_RaiseRevision
 	//	*Command_Revoke
 	//	*Command_Warn
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
+	// have taken effect, or may be on its way.
+	NoRoom        bool `protobuf:"varint,30,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +339,13 @@ func (x *Command) GetWarn() *Warn {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 type isCommand_Kind interface {
@@ -1574,7 +1584,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xca\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe3\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1584,7 +1594,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
 	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
-	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warnB\x06\n" +
+	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12\x17\n" +
+	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
 	"\x06tokens\x18\x01 \x03(\x04R\x06tokens\x12\x12\n" +

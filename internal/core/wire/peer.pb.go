@@ -256,6 +256,8 @@ type Gossip struct {
 	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
 	// If it runs in slices, how long it is frozen between them.
 	PauseNanos int64 `protobuf:"varint,41,opt,name=pause_nanos,json=pauseNanos,proto3" json:"pause_nanos,omitempty"`
+	// How many more bytes its disk has for puts, if it can tell. It may be negative.
+	Room *int64 `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
 	// Where it stands in Raft, synced or not.
 	Term   uint64   `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
@@ -423,6 +425,13 @@ func (x *Gossip) GetSyncNanos() int64 {
 func (x *Gossip) GetPauseNanos() int64 {
 	if x != nil {
 		return x.PauseNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetRoom() int64 {
+	if x != nil && x.Room != nil {
+		return *x.Room
 	}
 	return 0
 }
@@ -841,7 +850,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xb9\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xdb\n" +
 	"\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
@@ -864,7 +873,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x1f\n" +
 	"\vpause_nanos\x18) \x01(\x03R\n" +
-	"pauseNanos\x12\x12\n" +
+	"pauseNanos\x12\x17\n" +
+	"\x04room\x18< \x01(\x12H\x00R\x04room\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1e\n" +
@@ -894,7 +904,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tELECTABLE\x10\x02\x12\r\n" +
 	"\tCANDIDATE\x10\x03\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x04J\x04\b\n" +
+	"\x06LEADER\x10\x04B\a\n" +
+	"\x05_roomJ\x04\b\n" +
 	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"\x92\x01\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
@@ -985,6 +996,7 @@ func file_wire_peer_proto_init() {
 		return
 	}
 	file_wire_disk_proto_init()
+	file_wire_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -185,6 +185,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Room != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.Room)<<1)^uint64((*m.Room>>63))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.WaitNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitNanos))
 		i--
@@ -961,6 +968,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.WaitNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitNanos))
+	}
+	if m.Room != nil {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Room))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2312,6 +2322,28 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.Room = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

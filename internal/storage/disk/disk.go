@@ -50,6 +50,8 @@ type Disk struct {
 	FlushEvery time.Duration
 	// BufferBytes, if set, is how much a store on it gathers before Pebble is given any.
 	BufferBytes int
+	// Budget, if set, is what the stores and logs on it keep to in place of UsualBudget.
+	Budget Budget
 }
 
 // Real is the operating system's file system.

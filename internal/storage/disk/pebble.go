@@ -15,6 +15,7 @@ import (
 // failures that all of ours share.
 func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 	o.FS = pebbleFS{d.FS, d}
+	o.MemTableSize = uint64(d.Shares().MemTable)
 	o.Logger = pebbleLogger{d}
 	o.FormatMajorVersion = pebble.FormatValueSeparation
 	o.BytesPerSync = WritebackBytes

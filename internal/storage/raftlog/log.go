@@ -25,13 +25,8 @@ import (
 	"tenure/internal/storage/disk"
 )
 
-const (
-	// memTableSize holds five seconds of ordinary traffic. Starting one costs two more syncs in a row, so with a smaller
-	// one a disk whose syncs take a second would fall behind. See journal/interim.md for what a larger one costs.
-	memTableSize = 32 << 20
-	// maxMemTables lets a flush lag by two seconds of the heaviest traffic before Append waits.
-	maxMemTables = 4
-)
+// maxMemTables lets a flush lag by two seconds of the heaviest traffic before Append waits.
+const maxMemTables = 4
 
 // A Log is the entries after a base. The base is the last entry that was cut, and is (0, 0) at first.
 type Log struct {
@@ -49,7 +44,6 @@ type Log struct {
 func options() *pebble.Options {
 	o := &pebble.Options{
 		CacheSize:                   1 << 20, // Entries are read once, in order.
-		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTables,
 		DisableAutomaticCompactions: true,
 		DisableTableStats:           true,
@@ -57,7 +51,7 @@ func options() *pebble.Options {
 		MaxManifestFileSize:         1 << 20,
 		FlushSplitBytes:             math.MaxInt32,
 	}
-	o.TargetFileSizes[0] = 2 * memTableSize
+	o.TargetFileSizes[0] = 2 * disk.UsualBudget.MemTable
 	o.Levels[0].BlockSize = 32 << 10
 	return o
 }

@@ -1,15 +1,14 @@
 package store
 
 import (
-	"time"
-
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"tenure/internal/storage/disk"
 )
 
 // The measurements behind these figures are in journal/store.md.
 const (
-	memTableSize = 32 << 20
 	maxMemTables = 3
 	// memoryBudget is shared by the memory tables and the cache of blocks. Without cgo both are on Go's
 	// heap, where the collector's headroom can double them.
@@ -19,11 +18,10 @@ const (
 	minSeparatedValue = 128
 )
 
-func options() *pebble.Options {
+func options(d disk.Disk) *pebble.Options {
 	o := &pebble.Options{
 		DisableWAL:                  true,
 		CacheSize:                   memoryBudget,
-		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200, // Slower reads are better than a stalled state.
@@ -38,7 +36,7 @@ func options() *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           minSeparatedValue,
 			MaxBlobReferenceDepth: 1000, // Rewrite values to reclaim space, but hardly ever to keep them in order.
-			RewriteMinimumAge:     30 * time.Second,
+			RewriteMinimumAge:     d.Shares().GarbageAge,
 			TargetGarbageRatio:    0.2,
 		}
 	}

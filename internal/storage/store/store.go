@@ -54,7 +54,7 @@ type Store struct {
 
 // Create makes an empty store in a new directory.
 func Create(d disk.Disk, dir string) (*Store, error) {
-	o := options()
+	o := options(d)
 	o.ErrorIfExists = true
 	return open(d, dir, o)
 }
@@ -69,14 +69,14 @@ func Open(d disk.Disk, dir string) (*Store, error) {
 	if err := s.Close(); err != nil {
 		return nil, err
 	}
-	o := options()
+	o := options(d)
 	o.ErrorIfNotExists = true
 	return open(d, dir, o)
 }
 
 // OpenReadOnly opens a store, and changes nothing in it.
 func OpenReadOnly(d disk.Disk, dir string) (*Store, error) {
-	o := options()
+	o := options(d)
 	o.ReadOnly = true
 	return open(d, dir, o)
 }

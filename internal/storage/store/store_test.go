@@ -152,7 +152,7 @@ func TestACheckpointHasEveryUpdateAndNoLaterOne(t *testing.T) {
 func TestACrashLeavesAWholeUpdateNoOlderThanSynced(t *testing.T) {
 	var synced []uint64
 	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
-		o := options()
+		o := options(disk.Disk{})
 		o.MemTableSize, o.MaxManifestFileSize = 32<<10, 1
 		d.BufferBytes = 8 << 10 // Two updates, so that memory tables fill and flush by themselves too.
 		s, err := open(d, "state", o)

@@ -2,6 +2,7 @@ package spec
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -67,11 +68,11 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
 	}
 	if call := cmd.GetCall(); call != nil {
-		s.commitCall(call, len(grants) > 0)
+		s.commitCall(call, len(grants) > 0, cmd.NoRoom)
 	}
 }
 
-func (s *Spec) commitCall(call *pb.Call, granted bool) {
+func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 	var o outcome
 	switch p := actor(call); r := call.Request.(type) {
 	case *pb.Call_Register:
@@ -89,9 +90,9 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	case *pb.Call_Release:
 		o = s.release(p, r.Release)
 	case *pb.Call_Put:
-		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision})
+		o = s.write(p, r.Put, r.Put.IfRevision, &value{string(r.Put.Value), s.latest().revision}, noRoom)
 	case *pb.Call_Delete:
-		o = s.write(p, r.Delete, r.Delete.IfRevision, nil)
+		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
 	case *pb.Call_Move:
 		o = s.move(r.Move)
 	case *pb.Call_Drain:
@@ -102,6 +103,7 @@ func (s *Spec) commitCall(call *pb.Call, granted bool) {
 	last := &s.steps[len(s.steps)-1]
 	last.request = identify(call)
 	last.allows = o.allows
+	last.noRoom = noRoom
 	if o.effect {
 		s.copiesOf(last.request).effects++
 		s.checkEffects(call, last.request)
@@ -325,7 +327,7 @@ type writeRequest interface {
 }
 
 // write puts a value, or deletes the key if there is none.
-func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) outcome {
+func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value, noRoom bool) outcome {
 	st, k, id := s.latest(), key{r.GetShard(), r.GetKey()}, r.GetRequestId()
 	first, repeated := s.receipts[numbered{p, id}]
 	forgotten := id != 0 && id < s.settledBelow[p]
@@ -347,6 +349,8 @@ func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) ou
 	switch {
 	case ifRevision != nil && *ifRevision != st.values[k].revision:
 		revision = 0
+	case noRoom:
+		revision = refusedForRoom
 	case v != nil:
 		st.values[k] = *v
 	default:
@@ -356,12 +360,18 @@ func (s *Spec) write(p process, r writeRequest, ifRevision *uint64, v *value) ou
 		s.receipts[numbered{p, id}] = revision
 		s.settledBelow[p] = max(s.settledBelow[p], min(r.GetSettledBelow(), id))
 	}
-	return outcome{revision != 0, written(revision)}
+	return outcome{revision != 0 && revision != refusedForRoom, written(revision)}
 }
 
+// refusedForRoom is the receipt of a put that found the disks full. Whether they were is the leader's to say.
+const refusedForRoom = math.MaxUint64
+
 func written(revision uint64) func(*pb.Answer) bool {
-	if revision == 0 {
+	switch revision {
+	case 0:
 		return refusedAs(pb.Reason_CONFLICT).allows
+	case refusedForRoom:
+		return refusedAs(pb.Reason_QUOTA_EXCEEDED).allows
 	}
 	return func(a *pb.Answer) bool { return a.GetWrite().GetRevision() == revision }
 }

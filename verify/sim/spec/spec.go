@@ -59,6 +59,7 @@ type step struct {
 	state
 	request string                // Of the command, if it was a call.
 	allows  func(*pb.Answer) bool // What that call may be answered because of it, if anything.
+	noRoom  bool                  // The command is a put that has lost its value.
 }
 
 // A tenure is the life of one token.
@@ -155,7 +156,7 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 		return true
 	}
 	for i, st := range s.steps[w.from:] {
-		logged := i > 0 && st.allows != nil && st.request == w.request
+		logged := i > 0 && st.allows != nil && (st.request == w.request || st.noRoom && st.request == withoutValue(w.call))
 		if logged && st.allows(a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
 			return true
 		}
@@ -272,6 +273,14 @@ func identify(call *pb.Call) string {
 		return fmt.Sprint("accept ", r.Node, " ", r.Incarnation, " ", r.RequestId)
 	}
 	return string(wire.Encode(&pb.Call{Request: call.Request}))
+}
+
+func withoutValue(call *pb.Call) string {
+	call = proto.CloneOf(call)
+	if put := call.GetPut(); put != nil {
+		put.Value = nil
+	}
+	return identify(call)
 }
 
 // Watched checks a message of a watch that had reached a revision. From zero it is the whole opening list.

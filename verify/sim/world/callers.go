@@ -24,6 +24,9 @@ var Requests = new(pb.Call).ProtoReflect().Descriptor().Oneofs().ByName("request
 // InInterim is the name under which Checked also counts the heartbeats that a leader answers before it takes office.
 const InInterim = "heartbeat, in an interim"
 
+// NoRoom is the name under which it also counts the puts for which the disks had no room.
+const NoRoom = "put, with no room"
+
 // follower keeps a spec level with the ledger.
 type follower struct {
 	spec     *spec.Spec // Nil unless answers are checked.
@@ -64,6 +67,9 @@ func (w *World) checked(call *pb.Call, then func(*pb.Answer)) func(*pb.Answer) {
 		}
 		if a.GetHeartbeat().GetInterim() {
 			w.Checked[InInterim]++
+		}
+		if a.GetRefusal().GetReason() == pb.Reason_QUOTA_EXCEEDED {
+			w.Checked[NoRoom]++
 		}
 		then(a)
 	}

@@ -71,7 +71,7 @@ func (n *Node) WriteOnce(s *Server, call *pb.Call, plain bool) {
 
 // wrote takes a write as it commits.
 func (w *World) wrote(write state.Write) {
-	if put := write.Call.GetPut(); put != nil && put.RequestId == 0 && write.Refusal == nil {
+	if put := write.Call.GetPut(); put != nil && put.RequestId == 0 && write.Refusal == nil && !write.NoRoom {
 		w.effects[history.Identify(put.Value)]++
 	}
 }

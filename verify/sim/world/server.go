@@ -17,6 +17,8 @@ type Server struct {
 	Machine
 	// Timeless stops the replica's ticks, so that it answers but starts nothing: no election, no heartbeat.
 	Timeless bool
+	// Room is how many bytes its disk says that it has for puts, or nil. Nothing that is written changes it.
+	Room *int64
 
 	cpu      cpu
 	disk     *Disk

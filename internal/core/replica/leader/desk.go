@@ -4,11 +4,14 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/placement"
 	"tenure/internal/core/replica/requests"
+	"tenure/internal/core/wire"
 )
 
 // A desk is where a leader in office decides calls.
@@ -24,6 +27,7 @@ type desk struct {
 	chooser *placement.Chooser
 	routes  map[lease.NodeID]route
 
+	room      room
 	enrolment enrolment
 	blocked   []*requests.Call // Confirmed, and waiting for a proposal.
 	unblock   bool
@@ -32,7 +36,7 @@ type desk struct {
 func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]route{},
+		routes: map[lease.NodeID]route{}, room: newRoom(t.Post),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -49,6 +53,7 @@ func (d *desk) tick(slowLog bool) {
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())
+	d.room.tick()
 	d.unblock = true
 }
 
@@ -120,11 +125,38 @@ func (d *desk) propose(c *requests.Call) {
 		d.Requests.Refuse(c, d.Requests.Policy.Costly())
 		return
 	}
+	if d.room.overdrawn && d.office.Hoards(c.Call) {
+		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
+		return
+	}
+	if c.GetPut() != nil {
+		d.proposePut(c)
+		return
+	}
 	logged := &pb.Call{Request: c.Request}
 	if accept := c.GetAccept(); accept != nil {
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
-	d.proposals.add(d.office, c, logged)
+	d.proposals.add(d.office, c, commandOf(logged))
+}
+
+func commandOf(c *pb.Call) *wire.Command { return &wire.Command{Kind: &wire.Command_Call{Call: c}} }
+
+// proposePut leaves even the refusal for want of room to the log. The put may be a copy of one that has taken effect, and its
+// caller would be told that it had not. Or an earlier copy may be on its way, and find room.
+func (d *desk) proposePut(c *requests.Call) {
+	switch {
+	case d.room.full:
+		put := proto.CloneOf(c.GetPut())
+		put.Value = nil
+		cmd := commandOf(&pb.Call{Request: &pb.Call_Put{Put: put}})
+		cmd.NoRoom = true
+		d.proposals.add(d.office, c, cmd)
+	case d.room.spend(c.GetPut().SizeVT()):
+		d.proposals.add(d.office, c, commandOf(&pb.Call{Request: c.Request}))
+	default:
+		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
+	}
 }
 
 // applied answers the calls behind an entry, and returns the writes among them.

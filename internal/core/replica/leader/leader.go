@@ -44,6 +44,8 @@ type Post struct {
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
 	Linger time.Duration
+	// How many more bytes this server's disk has for puts. Nil if it cannot tell.
+	Room *int64
 
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64

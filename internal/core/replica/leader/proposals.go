@@ -59,8 +59,7 @@ func (p *proposals) uncommittedFor() time.Duration {
 }
 
 // add queues a call for the log, in the form given.
-func (p *proposals) add(office *lease.Office, c *requests.Call, logged *pb.Call) {
-	cmd := &wire.Command{Kind: &wire.Command_Call{Call: logged}}
+func (p *proposals) add(office *lease.Office, c *requests.Call, cmd *wire.Command) {
 	p.waiting[cmd] = c
 	office.Propose(cmd)
 }

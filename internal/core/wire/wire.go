@@ -13,7 +13,7 @@ import (
 
 // Version is the version of what servers send each other. A peer's greeting carries it, and one that
 // differs is refused. A data directory and a backup have numbers of their own.
-const Version = 5
+const Version = 6
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.

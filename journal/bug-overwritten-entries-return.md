@@ -24,7 +24,7 @@ that lies wholly inside that run agrees with itself. Reading the whole log at ea
 
 ## The tests
 
-`TestNoLostRunOfWritesMakesTheLogLie` loses every run of writes from 40 random histories, and `TestNoDamagedFileBringsReplacedEntriesBack` damages the real files. The planted bugs are `replaced-entry-believed` and `old-tail-believed`.
+`TestNoLostRunOfWritesMakesTheLogLie` loses every run of writes from 16 random histories, and `TestNoDamagedFileBringsReplacedEntriesBack` damages the real files. The planted bugs are `replaced-entry-believed` and `old-tail-believed`.
 The first test found a hole in the first version of the fix: a base that a snapshot had made linked to nothing, so a forgotten reset passed if the old log began at 0. Such a base now links to itself.
 
 ## What it cost

@@ -19,8 +19,7 @@ result must be the right data or a verdict.
 2. **A damaged footer in a file of values** makes Pebble 2.1.7 panic ("unknown metadata type") while reporting it. In a compaction that
    would kill the server at every start, before it could set its data aside. The footer is now checked as Pebble opens the file.
 3. **A missing file of values** does the same. The first fix, in the same place, did nothing: Pebble knows its files from a listing, and
-   never tries to open that one. A store is now opened once for reading, and its files are counted. Leftovers of a crash can hide
-   the loss for one start.
+   never tries to open that one. A store is now opened once for reading, and its files are [looked for by name](bug-damaged-server-never-starts.md).
 
 ## What Pebble cannot tell apart
 
@@ -30,7 +29,7 @@ a clean stop, records how many were synced. A log with fewer is condemned. A sta
 reaches it, and is condemned if not.
 
 **What is left:** a crash, *and* rot in the log's last second of writes, looks like an unsynced tail. Only the other servers' testimony can
-catch that. Rot in a block that nobody reads goes unnoticed until a compaction, a backup or a snapshot reads it; nothing scrubs the disk.
+catch that. Rot in a block of the state that nobody reads is found by [a scrub](bug-swap-meets-old-rot.md). What Pebble forgets from the *middle* of a log is found by [its links](bug-overwritten-entries-return.md).
 
 Pebble does not mark every parse error as corruption, so the rule is the other way round: an error from reading is corruption unless the
 operating system returned it. `EIO` therefore stops the server and condemns nothing.

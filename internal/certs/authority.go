@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -107,7 +108,7 @@ func (r Request) template(now time.Time) *x509.Certificate {
 		return t
 	}
 	t.ExtKeyUsage = append(t.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, r.Hosts...) {
+	for _, host := range slices.Concat(loopback, r.Hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			t.IPAddresses = append(t.IPAddresses, ip)
 		} else {
@@ -115,6 +116,29 @@ func (r Request) template(now time.Time) *x509.Certificate {
 		}
 	}
 	return t
+}
+
+var loopback = []string{"localhost", "127.0.0.1", "::1"}
+
+// HostsIn returns the Hosts that the certificate in dir was issued for, even if it has expired.
+func HostsIn(dir string) ([]string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, CertFile))
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("there is no certificate in %s", dir)
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	hosts := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopback, host) }), nil
 }
 
 // sign makes a key and a certificate for it, both as PEM. With no signer, the key signs for itself.

@@ -13,7 +13,7 @@ import (
 
 type certsCommands struct {
 	Dir      string        `default:"certs" placeholder:"DIR" help:"Where the authority and the certificates are kept (default: ${default})."`
-	Hosts    []string      `placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify."`
+	Hosts    []string      `placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
 	Lifetime time.Duration `default:"8760h" help:"How long a certificate is good for."`
 
 	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers, an operator and a reader."`
@@ -74,10 +74,23 @@ func (c *certsCommands) place(role certs.Role, names []string) (wanted []issued)
 	return wanted
 }
 
+// hostsFor keeps a renewed server's hosts unless it is told others: those of its own certificate, or else of the one
+// that the servers were given to share. Tenure ignores hosts, so only its callers over HTTP would notice their loss.
+func (c *certsCommands) hostsFor(w issued) []string {
+	if len(c.Hosts) > 0 || w.Role != certs.Server {
+		return c.Hosts
+	}
+	if hosts, err := certs.HostsIn(w.Dir); err == nil {
+		return hosts
+	}
+	hosts, _ := certs.HostsIn(filepath.Join(c.Dir, string(certs.Server)))
+	return hosts
+}
+
 func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []issued) error {
 	t := newTable("ROLE", "NAME", "DIRECTORY")
 	for _, w := range wanted {
-		if err := authority.Issue(w.Dir, certs.Request{Role: w.Role, Name: w.Name, Hosts: c.Hosts, Lifetime: c.Lifetime}); err != nil {
+		if err := authority.Issue(w.Dir, certs.Request{Role: w.Role, Name: w.Name, Hosts: c.hostsFor(w), Lifetime: c.Lifetime}); err != nil {
 			return err
 		}
 		t.add(w.Role, w.Name, w.Dir)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"time"
 
@@ -66,6 +65,7 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.tidy)
 	h.workers.Go(h.watchRoom)
 	h.workers.Go(h.reclaim)
+	h.workers.Go(h.scrub)
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.
@@ -195,20 +195,13 @@ func (h *host) order(order *replica.SnapshotOrder) {
 		}
 		return
 	}
-	dial := func(ctx context.Context, address string) (net.Conn, error) {
-		return h.links.DialSnapshot(ctx, sourceAt(order.Sources, address).Id, address)
-	}
 	ctx, cancel := context.WithCancel(h.ctx)
-	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), dial, cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
+	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), h.dialer(order.Sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
 	h.download = d
-	var addresses []string
-	for _, s := range order.Sources {
-		addresses = append(addresses, s.RaftAddress)
-	}
 	h.Log.Info("fetching a snapshot", "from", order.Sources[0].Name)
 	h.workers.Go(func() {
 		defer cancel()
-		staged, err := d.fetcher.Fetch(ctx, addresses, order.MinIndex)
+		staged, err := d.fetcher.Fetch(ctx, raftAddresses(order.Sources), order.MinIndex)
 		if err != nil && ctx.Err() == nil {
 			h.fail("download a snapshot", err)
 			return

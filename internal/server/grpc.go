@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,8 +26,6 @@ import (
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// Callers may not have the open files that the disks and the other servers need.
-	reservedFiles = 2048
 	// Fixed windows and small buffers: sessions are many, and their messages small.
 	windowBytes = 1 << 20
 	bufferBytes = 4 << 10
@@ -106,13 +103,6 @@ func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
 func (s *server) ready() bool {
 	status := s.status.Load()
 	return status.View.Serving && status.Description.Stage == pb.Description_MEMBER && status.Description.Leader != ""
-}
-
-func maxConnections() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	files := int(min(limit.Cur, 1<<17))
-	return max(files/2, files-reservedFiles)
 }
 
 var errExpired = pb.Refuse(pb.Reason_UNAUTHENTICATED, "the caller's certificate has expired; renew it and connect again")

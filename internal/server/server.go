@@ -115,6 +115,7 @@ func open(opts Options) (s *server, err error) {
 	s.disk.Log = s.Log
 	size, _ := s.disk.Space(opts.DataDir)
 	s.disk.Budget = disk.BudgetFor(size)
+	s.disk.OpenFiles = stateFiles()
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
 	s.dir, err = datadir.Open(s.disk, opts.DataDir)

@@ -81,7 +81,7 @@ func (h *host) trim() error {
 			return err
 		}
 	}
-	base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: h.status.Load().Needed, Keep: min(budget.KeptLog, limit), Limit: limit})
+	base, err := h.log.Trim(hosting.Retention{Flushed: h.store.Synced(), Needed: h.needed(), Keep: min(budget.KeptLog, limit), Limit: limit})
 	if err == nil {
 		h.post(func(r *replica.Replica, _ mono.Instant) { r.Trimmed(base) })
 	}

@@ -9,11 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"tenure/internal/certs"
 	"tenure/internal/storage/datadir"
 )
 
@@ -88,4 +92,68 @@ func TestADirectoryOfAnUnknownFormatIsRefused(t *testing.T) {
 	format := func(version int) string { return filepath.Join(m.dir, fmt.Sprint("tenure-format-", version)) }
 	check(t, os.Rename(format(datadir.Format), format(datadir.Format+1)))
 	launch(t, nil, m.cmd.Args[1:]...).fails("format")
+}
+
+// rot flips a bit in the first of a stopped server's values that is filled with the mark, and reports whether it is still there.
+func (m *member) rot(mark byte) (remains func() bool) {
+	sound := bytes.Repeat([]byte{mark}, 1000)
+	rotten := slices.Concat(sound[:500], []byte{mark ^ 1}, sound[501:])
+	find := func(text []byte) (path string, data []byte) {
+		for _, path := range must(filepath.Glob(filepath.Join(m.dir, "data", "state", "*.blob"))) {
+			if data, _ := os.ReadFile(path); bytes.Contains(data, text) {
+				return path, data
+			}
+		}
+		return "", nil
+	}
+	path, data := find(sound)
+	check(m.t, os.WriteFile(path, bytes.Replace(data, sound, rotten, 1), 0o600))
+	return func() bool { path, _ := find(rotten); return path != "" }
+}
+
+// The follower is the newcomer's first choice for a snapshot, and its vote is needed for the swap.
+func TestRotInAFollowersStateCostsNeitherASwapNorItsID(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a scrub")
+	}
+	c := newCluster(t).steady().founded()
+	c.settles(c.servers...)
+	_, lease := c.holder("n", time.Minute)
+	for _, mark := range []byte("abc") {
+		must(lease.Put(within(t, patience), string(mark), bytes.Repeat([]byte{mark}, 100_000)))
+	}
+	leader, others := c.roles()
+	rotten, dead := others[0], others[1]
+	id, applied := rotten.describe().Server.Id, leader.describe().AppliedIndex
+	eventually(t, "the follower to have the values", func() bool { return rotten.describe().AppliedIndex >= applied })
+	rotten.signal(syscall.SIGTERM)
+	rotten.succeeds()
+	remains := rotten.rot('b')
+	rotten.start()
+	c.settles(c.servers...)
+
+	dead.kill()
+	newcomer := c.spares(1)[0]
+	c.tenure("cluster", "replace", dead.name, newcomer.address()).succeeds()
+	c.settles(leader, rotten, newcomer)
+	rotten.prints("state is damaged")
+	rotten.prints("installing a snapshot")
+	eventually(t, "the rot to be gone", func() bool { return !remains() })
+	c.settles(leader, rotten, newcomer)
+	equal(t, rotten.describe().Server.Id, id)
+	stillHeld(t, lease)
+}
+
+func TestARenewedServerCertificateKeepsItsHosts(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for _, step := range []struct{ command, holder, want string }{
+		{"init --hosts t1.internal,10.0.0.1", "server", "[t1.internal 10.0.0.1]"},
+		{"issue server s1", "server-s1", "[t1.internal 10.0.0.1]"},
+		{"issue server s1 --hosts t2.internal", "server-s1", "[t2.internal]"},
+		{"issue server s1", "server-s1", "[t2.internal]"},
+	} {
+		launch(t, nil, append(strings.Fields("certs "+step.command), "--dir", dir)...).succeeds()
+		equal(t, fmt.Sprint(must(certs.HostsIn(filepath.Join(dir, step.holder)))), step.want)
+	}
 }

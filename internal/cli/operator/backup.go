@@ -6,13 +6,17 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
 	pb "tenure/api/tenure/v1"
 )
 
 // Backup copies a backup from the leader. Only backup.Verify can tell that it is whole.
 func (o *Operator) Backup(ctx context.Context, w io.Writer) error {
 	// Unlike a stream, a call is retried until there is a leader.
-	if _, err := o.Cluster.Status(ctx, &pb.StatusRequest{}); err != nil {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -20,21 +24,44 @@ func (o *Operator) Backup(ctx context.Context, w io.Writer) error {
 	silence := time.AfterFunc(o.patience, func() { cancel(fmt.Errorf("%w after %v of silence", ErrGaveUp, o.patience)) })
 	defer silence.Stop()
 
-	stream, err := pb.NewClusterServiceClient(o.Conn).Backup(ctx, &pb.BackupRequest{})
+	ctx = metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, status.ClusterId)
+	stream, chunk, err := o.beginBackup(ctx)
 	for err == nil {
-		var chunk *pb.BackupChunk
-		if chunk, err = stream.Recv(); err == io.EOF {
-			return nil
-		} else if err == nil {
-			silence.Stop()
-			_, err = w.Write(chunk.Data)
-			silence.Reset(o.patience)
+		silence.Stop()
+		if _, err := w.Write(chunk.Data); err != nil {
+			return err
 		}
+		silence.Reset(o.patience)
+		chunk, err = stream.Recv()
 	}
-	if refusal := pb.RefusalOf(err); refusal != nil {
+	switch refusal := pb.RefusalOf(err); {
+	case err == io.EOF:
+		return nil
+	case refusal != nil:
 		return refusal
-	} else if ctx.Err() != nil {
+	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// beginBackup returns a stream and its first chunk. Until that has come, nothing is lost by asking again, and there is
+// need to: a stream goes to a follower if the leader is slow to say that it leads.
+func (o *Operator) beginBackup(ctx context.Context) (pb.ClusterService_BackupClient, *pb.BackupChunk, error) {
+	for server := grpc.ClientConnInterface(o.Conn); ; {
+		stream, err := pb.NewClusterServiceClient(server).Backup(ctx, &pb.BackupRequest{})
+		if err != nil {
+			return nil, nil, err
+		}
+		first, err := stream.Recv()
+		refusal := pb.RefusalOf(err)
+		if !refusal.GetReason().Transient() || Pause(ctx, pollEvery) != nil {
+			return stream, first, err
+		}
+		if refusal.Leader == "" {
+			server = o.Conn
+		} else if server, err = o.Conn.Server(refusal.Leader); err != nil {
+			return nil, nil, err
+		}
+	}
 }

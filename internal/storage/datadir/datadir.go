@@ -276,14 +276,9 @@ func (d *Dir) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 	return id.GetIndex(), err
 }
 
-// Verify checks a file of a checkpoint. It is a link to one of the state's, so damage quarantines both.
-func (d *Dir) Verify(path string) error {
-	err := d.disk.Verify(path)
-	if errors.Is(err, disk.ErrCorrupt) {
-		d.Quarantine(err.Error())
-	}
-	return err
-}
+// Verify checks a file of a checkpoint. Damage there is the state's too, but is left to Scrub: the server is being
+// asked for a snapshot, so this is when the cluster can least afford to lose its vote.
+func (d *Dir) Verify(path string) error { return d.disk.Verify(path) }
 
 // remove makes a directory vanish at once, if it is there, and then deletes its files.
 func (d *Dir) remove(path string) error {

@@ -52,6 +52,8 @@ type Disk struct {
 	BufferBytes int
 	// Budget, if set, is what the stores and logs on it keep to in place of UsualBudget.
 	Budget Budget
+	// OpenFiles, if set, is how many files a store on it may keep open, in place of store.DefaultOpenFiles.
+	OpenFiles int
 }
 
 // Real is the operating system's file system.

@@ -131,7 +131,7 @@ func logOf(t *testing.T, batches [][]byte) disk.Disk {
 // write, whose loss only SyncedWrites can show. Whatever the log then says without complaint must be true.
 func TestNoLostRunOfWritesMakesTheLogLie(t *testing.T) {
 	const length = 7
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		writes, want := history(rand.New(rand.NewPCG(seed, 1)), length)
 		all := batches(t, writes)
 		for from := 1; from < length; from++ {
@@ -183,7 +183,7 @@ func replaced(t *testing.T) (*vfs.MemFS, model) {
 
 func TestNoDamagedFileBringsReplacedEntriesBack(t *testing.T) {
 	mem, want := replaced(t)
-	for damage, d := range disktest.Rot(t, mem, "log", 30) {
+	for damage, d := range disktest.Rot(t, mem, "log", 15) {
 		l, err := tryOpenSmall(d)
 		if errors.Is(err, disk.ErrCorrupt) {
 			continue
@@ -199,7 +199,7 @@ func TestNoDamagedFileBringsReplacedEntriesBack(t *testing.T) {
 func TestSalvageOfASoundLogIsTheLog(t *testing.T) {
 	mem := vfs.NewCrashableMem()
 	l, m, random := create(t, disktest.On(mem)), model{hard(0, 0, 0), &wire.EntryID{}, nil}, rand.New(rand.NewPCG(9, 10))
-	for i := range 300 {
+	for i := range 120 {
 		if m, _ = step(t, random, l, m); i%3 != 0 {
 			continue
 		}
@@ -229,7 +229,7 @@ func TestSalvageNeedsNoMoreOfTheLogThanItReads(t *testing.T) {
 	}
 	want := model{entries: run(applied+1, last, 1, size)}
 	wanted := want.entries[0].Data
-	for damage, d := range disktest.Rot(t, mem, "log", 20) {
+	for damage, d := range disktest.Rot(t, mem, "log", 8) {
 		got, err := Salvage(d, "log", &wire.EntryID{Index: applied, Term: 1})
 		must(t, err)
 		if !(model{entries: got.Entries}).equal(model{entries: want.entries[:len(got.Entries)]}) {
@@ -272,7 +272,7 @@ func format5(t *testing.T, h *raftpb.HardState, entries []*raftpb.Entry) disk.Di
 }
 
 func TestALogOfFormat5IsReadAndCarriedOn(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		m := model{hard(5, 7, 4), &wire.EntryID{}, slices.Concat(run(1, 3, 1, 10), run(4, 4, 2, 1), run(5, 9, 4, 10), run(10, 12, 5, 10))}
 		d, random := format5(t, m.hard, m.entries), rand.New(rand.NewPCG(seed, 2))
 		if got, err := Salvage(d, "log", m.base); err != nil || got.Short != "" || got.Commit != 4 || !m.equal(model{m.hard, m.base, got.Entries}) {

@@ -49,6 +49,7 @@ func options() *pebble.Options {
 		DisableTableStats:           true,
 		L0StopWritesThreshold:       math.MaxInt32,
 		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                74, // The least that Pebble allows. Tables are read one after another.
 		FlushSplitBytes:             math.MaxInt32,
 	}
 	o.TargetFileSizes[0] = 2 * disk.UsualBudget.MemTable

@@ -84,8 +84,9 @@ func (f *Fetcher) Fetch(ctx context.Context, sources []string, minIndex uint64) 
 		return "", fmt.Errorf("resume a snapshot: %w", err)
 	}
 	f.report(t.download())
-	for i := max(0, slices.Index(sources, t.staged.checkpoint.GetSource())); !t.staged.done(); i++ {
-		if err := t.persist(ctx, sources[i%len(sources)]); err != nil {
+	t.choice = choice{sources: sources, current: max(0, slices.Index(sources, t.staged.checkpoint.GetSource())), rates: map[string]float64{}}
+	for !t.staged.done() {
+		if err := t.persist(ctx, t.choice.source()); err != nil {
 			return "", fmt.Errorf("fetch a snapshot: %w", err)
 		}
 	}
@@ -97,14 +98,16 @@ type transfer struct {
 	*Fetcher
 	staged   staging
 	minIndex uint64
+	choice   choice
 	heardAt  time.Time // When the current source was turned to, or last sent a good chunk.
 	failed   error     // Our own disk's failure, which no source can cure.
 }
 
 // persist uses one source until the checkpoint is whole, or the source is not worth waiting for.
 func (t *transfer) persist(ctx context.Context, source string) error {
-	for t.heardAt = time.Now(); time.Since(t.heardAt) < patience; {
-		trouble := t.ask(ctx, source)
+	var trouble error
+	for t.heardAt = time.Now(); time.Since(t.heardAt) < patience && !errors.Is(trouble, errOutpaced); {
+		trouble = t.ask(ctx, source)
 		if trouble == nil || t.failed != nil {
 			return t.failed
 		}
@@ -120,6 +123,7 @@ func (t *transfer) persist(ctx context.Context, source string) error {
 			break // It has nothing that we could resume.
 		}
 	}
+	t.choice.leave(trouble)
 	return nil
 }
 
@@ -133,16 +137,17 @@ func (t *transfer) ask(ctx context.Context, source string) error {
 	}
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	conn := impatientConn{raw, patience}
+	conn := impatientConn{raw, t.choice.silenceLimit()}
 
 	req := &wire.SnapshotRequest{MinIndex: t.minIndex, Checkpoint: t.staged.checkpoint.GetId(), Position: t.staged.position}
 	if err := frame.WriteMessage(conn, req); err != nil {
 		return err
 	}
-	c, err := awaitCheckpoint(conn, t.minIndex)
+	c, err := awaitCheckpoint(conn, t.minIndex, t.choice.preparationLimit())
 	if err != nil {
 		return err
 	}
+	t.choice.listed()
 	if c.Id != req.Checkpoint {
 		c.Source = source
 		t.failed = t.staged.begin(c)
@@ -154,8 +159,8 @@ func (t *transfer) ask(ctx context.Context, source string) error {
 	return t.receive(ctx, conn)
 }
 
-func awaitCheckpoint(r io.Reader, minIndex uint64) (*wire.Checkpoint, error) {
-	for start := time.Now(); time.Since(start) < maxPreparation; {
+func awaitCheckpoint(r io.Reader, minIndex uint64, limit time.Duration) (*wire.Checkpoint, error) {
+	for start := time.Now(); time.Since(start) < limit; {
 		reply := new(wire.SnapshotReply)
 		err := frame.ReadMessage(r, reply)
 		switch c := reply.Checkpoint; {
@@ -171,7 +176,7 @@ func awaitCheckpoint(r io.Reader, minIndex uint64) (*wire.Checkpoint, error) {
 			return c, check(c)
 		}
 	}
-	return nil, errors.New("it is taking too long to make a checkpoint")
+	return nil, errUnprepared
 }
 
 func (t *transfer) receive(ctx context.Context, r io.Reader) error {
@@ -179,7 +184,9 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 	progress := t.download()
 	buf := make([]byte, chunkSize)
 	for !t.staged.done() {
+		asked := time.Now()
 		chunk, err := frame.Read(r, buf)
+		waited := time.Since(asked)
 		if err != nil {
 			return err
 		} else if uint64(len(chunk)) != min(chunkSize, t.staged.missing) {
@@ -196,6 +203,9 @@ func (t *transfer) receive(ctx context.Context, r io.Reader) error {
 		at, total := t.staged.position, progress.TotalBytes
 		left := float64(t.heardAt.Sub(start)) * float64(total-at) / float64(at-from)
 		t.report(&pb.Download{Index: progress.Index, Bytes: at, TotalBytes: total, TimeLeft: durationpb.New(time.Duration(left))})
+		if err := t.choice.received(len(chunk), waited, at, total); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -23,10 +23,10 @@ const (
 	// chunkSize is all the file data that either side holds in memory.
 	chunkSize = 256 << 10
 
-	// patience is how long a fetcher bears a source that sends nothing, before it tries the next.
+	// patience is how long a fetcher bears a source that sends nothing, before it tries the next. A choice doubles it.
 	patience = 2 * time.Second
 	// maxPreparation is how long a source may take over a checkpoint. That is a flush and some hard
-	// links, well under a second, unless its disk has stalled.
+	// links, well under a second, unless its disk is slow. A choice doubles it too.
 	maxPreparation = 5 * time.Second
 	// keepFor is how long a source waits for a fetcher to read on, or to come back: time for a restart.
 	keepFor = time.Minute

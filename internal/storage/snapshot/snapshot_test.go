@@ -45,6 +45,7 @@ type server struct {
 	index  uint64
 	rotten bool
 	delay  time.Duration // Of making a checkpoint.
+	verify func(path string) error
 	made   atomic.Int64
 	sent   atomic.Int64
 	// tamper sees each write and how many bytes came before it, and may change it or fail.
@@ -77,6 +78,8 @@ func (s *server) Checkpoint(dir string, minIndex uint64) (uint64, error) {
 func (s *server) Verify(path string) error {
 	if s.rotten && strings.HasSuffix(path, "000003.sst") {
 		return disk.ErrCorrupt
+	} else if s.verify != nil {
+		return s.verify(path)
 	}
 	return nil
 }
@@ -183,6 +186,83 @@ func TestAFileThatHasRottedAtTheSourceIsNotSent(t *testing.T) {
 	})
 }
 
+func TestSourcesThatAreAllSlowStillGiveASnapshot(t *testing.T) {
+	for name, slow := range map[string]func(*server){
+		"to make a checkpoint": func(s *server) { s.delay = 12 * time.Second },
+		"to verify a file":     func(s *server) { s.verify = func(string) error { time.Sleep(5 * time.Second); return nil } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				servers := map[string]*server{"a": newServer(t, 7), "b": newServer(t, 7), "c": newServer(t, 7)}
+				for _, s := range servers {
+					slow(s)
+				}
+				fetches(t, fetcher(servers, 0), 7, "a", "b", "c")
+			})
+		})
+	}
+}
+
+func TestAReadThatFailsOnceAtTheOnlySourceIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, reads := newServer(t, 7), new(atomic.Int64)
+		a.verify = func(path string) error {
+			if strings.HasSuffix(path, "000003.sst") && reads.Add(1) <= 2 {
+				return syscall.EIO
+			}
+			return nil
+		}
+		fetches(t, fetcher(map[string]*server{"a": a}, 0), 7, "a")
+		if a.made.Load() != 1 {
+			t.Errorf("it made %d checkpoints", a.made.Load())
+		}
+	})
+}
+
+func TestACheckpointThatCannotBeReadIsNotKeptByBeingAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newServer(t, 7)
+		a.verify = func(path string) error {
+			if strings.HasSuffix(path, "000003.sst") && a.made.Load() == 1 {
+				return disk.ErrCorrupt
+			}
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*keepFor)
+		defer cancel()
+		_, err := fetcher(map[string]*server{"a": a}, 0).Fetch(ctx, []string{"a"}, 5)
+		must(t, err)
+	})
+}
+
+func TestASlowSourceIsLeftForAQuickerOne(t *testing.T) {
+	sizes["000005.blob"] = 20 * chunkSize
+	defer delete(sizes, "000005.blob")
+	const slow, slower = 900 * time.Millisecond, 1900 * time.Millisecond // For each chunk.
+	for _, c := range []struct {
+		a, b, limit time.Duration
+	}{
+		{slower, 0, 5 * time.Second},
+		{slow, slower, time.Minute},
+		{slow, slow, 30 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			servers := map[string]*server{"a": newServer(t, 8), "b": newServer(t, 8)}
+			for name, each := range map[string]time.Duration{"a": c.a, "b": c.b} {
+				servers[name].tamper = func(p []byte, _ int64) error {
+					time.Sleep(each * time.Duration(len(p)) / chunkSize)
+					return nil
+				}
+			}
+			start := time.Now()
+			fetches(t, fetcher(servers, 0), 8, "a", "gone", "b")
+			if took := time.Since(start); took > c.limit {
+				t.Errorf("with %v and %v for a chunk it took %v", c.a, c.b, took)
+			}
+		})
+	}
+}
+
 func TestFetchersShareAFreshCheckpointAndItIsDeletedAfterThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newServer(t, 7)
@@ -269,7 +349,7 @@ func FuzzReply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		var stream bytes.Buffer
 		must(t, frame.Write(&stream, reply))
-		c, err := awaitCheckpoint(&stream, 0)
+		c, err := awaitCheckpoint(&stream, 0, maxPreparation)
 		if err != nil {
 			return
 		}
@@ -287,7 +367,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(false, uint64(3), uint64(99))
 	f.Fuzz(func(t *testing.T, resume bool, position, minIndex uint64) {
 		a := newServer(t, 7)
-		k, err := a.acquire(&wire.SnapshotRequest{})
+		k, err := a.acquire(&wire.SnapshotRequest{}, nil)
 		must(t, err)
 		req := &wire.SnapshotRequest{Position: position, MinIndex: minIndex}
 		if resume {

@@ -89,8 +89,8 @@ func (s *Source) Serve(conn net.Conn) error {
 		return fmt.Errorf("read a request for a snapshot: %w", err)
 	}
 	w := impatientConn{conn, keepFor}
-	stop := reassure(w)
-	k, err := s.acquire(req)
+	gone, stop := reassure(w)
+	k, err := s.acquire(req, gone)
 	stop()
 	if err != nil {
 		return errors.Join(err, frame.WriteMessage(w, &wire.SnapshotReply{Refusal: err.Error()}))
@@ -115,11 +115,11 @@ func (s *Source) enter() error {
 	return nil
 }
 
-// reassure tells a fetcher that its source is alive, until stop is called.
-func reassure(w io.Writer) (stop func()) {
-	done := make(chan struct{})
-	var running sync.WaitGroup
-	running.Go(func() {
+// reassure tells a fetcher that its source is alive, until stop is called or the fetcher has gone.
+func reassure(w io.Writer) (gone <-chan struct{}, stop func()) {
+	done, ended := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
 		for {
 			select {
 			case <-done:
@@ -130,17 +130,17 @@ func reassure(w io.Writer) (stop func()) {
 				}
 			}
 		}
-	})
-	return func() { close(done); running.Wait() }
+	}()
+	return ended, func() { close(done); <-ended }
 }
 
 // acquire returns the checkpoint that the fetcher began on, or else a fresh one.
-func (s *Source) acquire(req *wire.SnapshotRequest) (*kept, error) {
+func (s *Source) acquire(req *wire.SnapshotRequest, gone <-chan struct{}) (*kept, error) {
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
-	case <-time.After(maxPreparation):
-		return nil, errors.New("the source's disk is too slow")
+	case <-gone:
+		return nil, errors.New("the fetcher gave up waiting for the source's disk")
 	}
 	k := s.find(req.MinIndex, func(k *kept) bool { return k.Id == req.Checkpoint })
 	if k == nil {
@@ -172,6 +172,13 @@ func (s *Source) release(k *kept) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	k.users--
+}
+
+// use records that a checkpoint has yielded a chunk. To be asked for is not enough to keep one: a fetcher
+// would ask for ever for one that cannot be read, and never be offered another.
+func (s *Source) use(k *kept) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	k.usedAt = time.Now()
 }
 
@@ -193,10 +200,27 @@ func (s *Source) make(minIndex uint64) (*kept, error) {
 		return nil, err
 	}
 	for _, f := range k.Files {
-		k.verified = append(k.verified, sync.OnceValue(func() error { return s.state.Verify(s.disk.FS.PathJoin(k.dir, f.Name)) }))
+		k.verified = append(k.verified, untilJudged(func() error { return s.state.Verify(s.disk.FS.PathJoin(k.dir, f.Name)) }))
 	}
 	k.madeAt = time.Now()
+	k.usedAt = k.madeAt
 	return k, nil
+}
+
+// untilJudged remembers a verdict on a file, and not a failure to reach one, which may pass.
+func untilJudged(verify func() error) func() error {
+	var mu sync.Mutex
+	var verdict error
+	judged := false
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if !judged {
+			verdict = verify()
+			judged = verdict == nil || errors.Is(verdict, disk.ErrCorrupt)
+		}
+		return verdict
+	}
 }
 
 func (s *Source) list(dir string) ([]*wire.Checkpoint_File, error) {
@@ -232,7 +256,7 @@ func (s *Source) send(w io.Writer, k *kept, position uint64) error {
 		if err := k.verified[i](); err != nil {
 			return err
 		}
-		if err := s.sendFile(w, s.disk.FS.PathJoin(k.dir, f.Name), position, f.Size, buf); err != nil {
+		if err := s.sendFile(w, k, f, position, buf); err != nil {
 			return fmt.Errorf("send %s: %w", f.Name, err)
 		}
 		position = 0
@@ -240,20 +264,21 @@ func (s *Source) send(w io.Writer, k *kept, position uint64) error {
 	return nil
 }
 
-func (s *Source) sendFile(w io.Writer, path string, from, size uint64, buf []byte) error {
-	f, err := s.disk.FS.Open(path)
+func (s *Source) sendFile(w io.Writer, k *kept, file *wire.Checkpoint_File, from uint64, buf []byte) error {
+	f, err := s.disk.FS.Open(s.disk.FS.PathJoin(k.dir, file.Name))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	for ; from < size; from += chunkSize {
-		chunk := buf[:min(chunkSize, size-from)]
+	for ; from < file.Size; from += chunkSize {
+		chunk := buf[:min(chunkSize, file.Size-from)]
 		if n, err := f.ReadAt(chunk, int64(from)); n < len(chunk) {
 			return err
 		}
 		if err := frame.Write(w, chunk); err != nil {
 			return err
 		}
+		s.use(k)
 	}
 	return nil
 }

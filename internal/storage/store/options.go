@@ -16,6 +16,9 @@ const (
 
 	// Values at least this long go to files of their own, which compactions refer to and do not copy.
 	minSeparatedValue = 128
+
+	// DefaultOpenFiles bounds those that are kept open. Each flush adds a file of values, so an aged state has thousands.
+	DefaultOpenFiles = 512
 )
 
 func options(d disk.Disk) *pebble.Options {
@@ -26,7 +29,6 @@ func options(d disk.Disk) *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200, // Slower reads are better than a stalled state.
 		MaxManifestFileSize:         4 << 20,
-		MaxOpenFiles:                4000,
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -89,6 +89,7 @@ func open(d disk.Disk, dir string, o *pebble.Options) (*Store, error) {
 		default:
 		}
 	}})
+	o.MaxOpenFiles = cmp.Or(d.OpenFiles, DefaultOpenFiles)
 	db, err := d.OpenPebble(dir, o)
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)

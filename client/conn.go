@@ -36,6 +36,7 @@ const (
 // A call is tried until it has a final answer or its context ends, so give it a deadline. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
+// A move or a drain is given an if_none_since, for the same reason.
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
@@ -109,6 +110,42 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 
 // Invoke makes a call for a generated client.
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if dated(request, 0) == nil {
+		return c.invoke(ctx, method, request, reply, options...)
+	}
+	for {
+		status, err := pb.NewClusterServiceClient(c).Status(ctx, &pb.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		err = c.invoke(ctx, method, dated(request, status.Revision), reply, options...)
+		if pb.RefusalOf(err).GetReason() != pb.Reason_TOO_OLD || errors.Is(err, ErrOutcomeUnknown) {
+			return err
+		}
+	}
+}
+
+// dated returns a copy of a move or a drain that has the revision as its if_none_since, or nil unless the request is one that
+// lacks it. These are repeated when an answer is lost, and the first copy, should it come after all, must undo nothing.
+func dated(request any, revision uint64) any {
+	switch r := request.(type) {
+	case *pb.MoveRequest:
+		if r != nil && r.IfNoneSince == nil {
+			r = proto.CloneOf(r)
+			r.IfNoneSince = &revision
+			return r
+		}
+	case *pb.DrainRequest:
+		if r != nil && r.IfNoneSince == nil {
+			r = proto.CloneOf(r)
+			r.IfNoneSince = &revision
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *Conn) invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	kind := kindOf(request)
 	unaccounted := false
 	timeout := timing.ClientAttempt
@@ -138,7 +175,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 // cancelIfDeposed ends an attempt once another server is known to lead. A leader whose machine is lost refuses nothing, and
 // its successor is serving long before the attempt's time is up.
 func (c *Conn) cancelIfDeposed(attempt context.Context, cancel context.CancelFunc, server grpc.ClientConnInterface) {
-	for ticks := time.Tick(leaderGrace / 3); ; {
+	for ticks := time.Tick(hurryEvery); ; {
 		c.mu.Lock()
 		deposed := c.leader != "" && !c.settled && c.channels[c.leader] != server
 		c.mu.Unlock()
@@ -213,10 +250,7 @@ func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.C
 		if time.Since(began) > timing.ClientAttempt {
 			failures = 0 // A stream that has lasted is not one of a series.
 		}
-		select {
-		case <-time.After(retryDelay(failures, pb.RefusalOf(err))):
-		case <-ctx.Done():
-		}
+		pause(ctx, retryDelay(failures, pb.RefusalOf(err)))
 		if ctx.Err() != nil {
 			return giveUp(context.Cause(ctx), trouble)
 		}

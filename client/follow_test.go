@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type stage struct {
 	beliefs   map[string]*pb.Description // Nil for a server that is down.
 	silent    string
 	failure   error // Of every call but Describe.
+	drains    []*pb.DrainRequest
 }
 
 func newStage(t *testing.T, names ...string) *stage {
@@ -111,6 +113,12 @@ func (s *stage) serve(name string, stream grpc.ServerStream) error {
 		return pb.Refuse(pb.Reason_NOT_LEADER, "no leader").After(100 * time.Millisecond)
 	case failure != nil:
 		return failure
+	case strings.HasSuffix(method, "Status"):
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return stream.SendMsg(&pb.StatusResponse{Revision: uint64(10 + len(s.drains))})
+	case strings.HasSuffix(method, "Drain"):
+		return s.drain(stream)
 	case strings.HasSuffix(method, "Watch"):
 		for !expired() && stream.SendMsg(&pb.WatchResponse{Revision: 1}) == nil {
 			time.Sleep(500 * time.Millisecond)
@@ -118,6 +126,23 @@ func (s *stage) serve(name string, stream grpc.ServerStream) error {
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "expired")
 	}
 	return stream.SendMsg(&pb.Lease{})
+}
+
+// drain finds the first overtaken, and loses the answer to the second.
+func (s *stage) drain(stream grpc.ServerStream) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	request := &pb.DrainRequest{}
+	s.drains = append(s.drains, request)
+	switch err := stream.RecvMsg(request); {
+	case err != nil:
+		return err
+	case len(s.drains) == 1:
+		return pb.Refuse(pb.Reason_TOO_OLD, "")
+	case len(s.drains) == 2:
+		return status.Error(codes.Unavailable, "lost")
+	}
+	return stream.SendMsg(&pb.DrainResponse{})
 }
 
 func (s *stage) dial(way client.Cluster) *client.Conn {
@@ -210,6 +235,24 @@ func TestAWriteWhoseStreamBreaksIsInDoubt(t *testing.T) {
 		_, err := pb.NewMetaServiceClient(s.dial(client.Cluster{Servers: []string{"a:1"}})).Put(t.Context(), &pb.PutRequest{})
 		if !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
+func TestTheCopiesOfADrainShareADate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.believe(1, "a", "a")
+		_, err := pb.NewNodeServiceClient(s.dial(client.Cluster{Servers: []string{"a:1"}})).Drain(t.Context(), &pb.DrainRequest{Node: "n"})
+		check(t, err)
+		var dates []uint64
+		s.change(func() {
+			for _, sent := range s.drains {
+				dates = append(dates, sent.GetIfNoneSince())
+			}
+		})
+		if !slices.Equal(dates, []uint64{10, 11, 11}) {
+			t.Errorf("the copies are dated %v", dates)
 		}
 	})
 }

@@ -35,6 +35,16 @@ func (c *Conn) locate(ctx context.Context) (address, id string, err error) {
 // refreshEvery is less than the seconds for which any reshape shows its newcomers as learners.
 const refreshEvery = time.Second
 
+// hurryEvery paces the searches for overdue calls, however many those are. The leader may merely be busy.
+const hurryEvery = 100 * time.Millisecond
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
 // follow keeps the configuration and the leader current. Answers do not carry the first, so a Conn could otherwise
 // talk to one leader, or be idle, while every other server that it knows is replaced.
 func (c *Conn) follow(ctx context.Context) {
@@ -54,6 +64,7 @@ func (c *Conn) follow(ctx context.Context) {
 		case !used:
 		case leader == "" || hurried:
 			_, _ = c.search(ctx, c.addresses()) // The next call will meet the same trouble, and tell of it.
+			pause(ctx, hurryEvery)
 		default:
 			_, _ = c.search(ctx, []string{leader})
 		}

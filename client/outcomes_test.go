@@ -1,16 +1,22 @@
 package client_test
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/frame"
 )
 
 // registrations is an Observer that passes on each registration as it starts.
@@ -54,6 +60,49 @@ func TestAJoinThatGivesUpSaysSoAndSupersedesNoLaterOne(t *testing.T) {
 	node := c.join(t, client.Config{Name: "db"})
 	_, err = c.Nodes.Register(patient(t), receive(t, sent))
 	wantError(t, err, pb.Refuse(pb.Reason_TOO_OLD, ""))
+	acquire(t, node, "s")
+}
+
+// An expiring connection has every call refused once its certificate has run out, as if by the server.
+type expiring struct {
+	net.Conn
+	frames  *bufio.Reader
+	expired func() bool
+	unread  []byte
+}
+
+func (e *expiring) Read(p []byte) (int, error) {
+	if len(e.unread) == 0 {
+		delivery := &pb.Delivery{}
+		payload, err := frame.Read(e.frames, nil)
+		if err = cmp.Or(err, proto.Unmarshal(payload, delivery)); err != nil {
+			return 0, err
+		}
+		for _, answer := range delivery.Answers {
+			if e.expired() {
+				answer.Response = pb.Refuse(pb.Reason_UNAUTHENTICATED, "expired").Answer().Response
+			}
+		}
+		if e.unread, err = frame.AppendMessage(nil, delivery); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, e.unread)
+	e.unread = e.unread[n:]
+	return n, nil
+}
+
+func TestANodeLeavesASessionWhoseCertificateHasExpired(t *testing.T) {
+	c := newCluster(t)
+	var renewals atomic.Int64
+	way := c.way()
+	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+		certificate := renewals.Load()
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return &expiring{Conn: conn, frames: bufio.NewReader(conn), expired: func() bool { return renewals.Load() > certificate }}, err
+	}
+	node := c.join(t, client.Config{Name: "n", Cluster: way, TTL: time.Minute})
+	renewals.Add(1)
 	acquire(t, node, "s")
 }
 

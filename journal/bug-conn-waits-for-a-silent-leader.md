@@ -7,4 +7,4 @@ A leader whose machine is lost refuses nothing, so a read, and with it every com
 A shorter attempt would have given up on leaders whose disks are merely slow. So the attempt stands until another server is known to lead. One goroutine searches for
 all of a `Conn`'s calls. A call that may not be repeated still waits, since its own answer is the only one that it can have.
 
-`TestAConnDoesNotWaitForALeaderThatHasBeenSucceeded` shows it. While calls are slow, it costs each server a description for each round of that search.
+`TestAConnDoesNotWaitForALeaderThatHasBeenSucceeded` shows it. While calls are slow, it costs each server up to ten descriptions a second for each `Conn`.

@@ -8,4 +8,4 @@ the connection, so every call failed from then on, and a `Router` ended and went
 The refusal is about the connection and not the request, so it is now treated as a broken connection is, also in the search for the leader. A `Node`'s session is ended by the
 server at the expiry, but by a timer: calls just before that, or after a step of the server's clock, were refused for good. The `Node` now ends such a session itself.
 
-`TestAConnAndARouterLeaveAConnectionWhoseCertificateHasExpired` shows it. It cost this: a caller whose certificate was not renewed is told so when its context ends, and not at once.
+`TestAConnAndARouterLeaveAConnectionWhoseCertificateHasExpired` and `TestANodeLeavesASessionWhoseCertificateHasExpired` show it. It cost this: a caller whose certificate was not renewed is told so when its context ends, and not at once.

@@ -65,9 +65,10 @@ func (r *run) startWatcher() {
 
 // steer makes an operator's call about leases, which a relay must not repeat.
 func (r *run) steer() {
-	call := pb.CallOf(&pb.MoveRequest{Shard: r.anyShard(), Node: r.anyNode()})
+	since := pick(r, nil, new(r.anyToken().Token)) // A token is a revision, and some are old.
+	call := pb.CallOf(&pb.MoveRequest{Shard: r.anyShard(), Node: r.anyNode(), IfNoneSince: since})
 	if r.Chance(0.4) {
-		call = pb.CallOf(&pb.DrainRequest{Node: r.anyNode(), Undo: r.Chance(0.8)})
+		call = pb.CallOf(&pb.DrainRequest{Node: r.anyNode(), Undo: r.Chance(0.8), IfNoneSince: since})
 	} else if r.Chance(0.3) {
 		call = r.revocation()
 	}

@@ -831,9 +831,12 @@ func (x *ListLeasesResponse) GetNext() string {
 }
 
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Optional, and the same in every copy: a revision from the status. If the shard has been moved since, or has come
+	// into use since, this changes nothing, and is TOO_OLD unless things already are as it asks. So a late copy undoes nothing.
+	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +883,13 @@ func (x *MoveRequest) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *MoveRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
+	}
+	return 0
 }
 
 type MoveResponse struct {
@@ -1288,10 +1298,12 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"R\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\x06leases\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"7\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"r\n" +
 	"\vMoveRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\tR\x04node\"\x0e\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12'\n" +
+	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"\x0e\n" +
 	"\fMoveResponse\";\n" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
@@ -1398,6 +1410,7 @@ func file_tenure_v1_lease_proto_init() {
 	if File_tenure_v1_lease_proto != nil {
 		return
 	}
+	file_tenure_v1_lease_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

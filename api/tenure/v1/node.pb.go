@@ -1024,7 +1024,9 @@ type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Let the node hold shards again.
-	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	// Optional, as in a MoveRequest: the node has not been drained or let back since.
+	IfNoneSince   *uint64 `protobuf:"varint,3,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (x *DrainRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *DrainRequest) GetIfNoneSince() uint64 {
+	if x != nil && x.IfNoneSince != nil {
+		return *x.IfNoneSince
+	}
+	return 0
 }
 
 type DrainResponse struct {
@@ -1444,10 +1453,12 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04live\x18\x05 \x01(\bR\x04live\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06leases\x18\a \x01(\rR\x06leases\x12 \n" +
-	"\vcandidacies\x18\b \x01(\rR\vcandidacies\"6\n" +
+	"\vcandidacies\x18\b \x01(\rR\vcandidacies\"q\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"C\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12'\n" +
+	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
+	"\x0e_if_none_since\"C\n" +
 	"\rDrainResponse\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
 	"\bstranded\x18\x02 \x01(\rR\bstranded2\xd6\x03\n" +
@@ -1537,6 +1548,7 @@ func file_tenure_v1_node_proto_init() {
 		(*DeregisterRequest_ReleaseToken)(nil),
 	}
 	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

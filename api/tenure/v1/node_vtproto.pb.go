@@ -1151,6 +1151,11 @@ func (m *DrainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfNoneSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNoneSince))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Undo {
 		i--
 		if m.Undo {
@@ -1656,6 +1661,9 @@ func (m *DrainRequest) SizeVT() (n int) {
 	}
 	if m.Undo {
 		n += 2
+	}
+	if m.IfNoneSince != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfNoneSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4368,6 +4376,26 @@ func (m *DrainRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Undo = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoneSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoneSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,12 +85,36 @@ func refused(r *pb.Refusal) *pb.Answer {
 	return r.Answer()
 }
 
+// useShard returns a shard that is about to have a holder or a candidate. One that had neither has forgotten its moves, so
+// any that is dated before now may be a copy.
+func (t *Table) useShard(name string) ShardID {
+	id := t.addShard(name)
+	if t.Shard(id).unused() {
+		t.editShard(id).movedAt = t.Revision()
+	}
+	return id
+}
+
+// overtaken is the rule that an operator's call which comes late undoes nothing that came after it, nor its own first copy's effect.
+func overtaken(ifNoneSince *uint64, last uint64) bool {
+	return ifNoneSince != nil && last > *ifNoneSince
+}
+
+func tooLate(of string, alreadySo bool) *pb.Refusal {
+	if alreadySo {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_TOO_OLD, "%s has changed since the revision given; ask again with a later one", of)
+}
+
 func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	id := t.ShardNamed(r.Shard)
 	n := t.NodeNamed(r.Node)
 	switch s := t.Shard(id); {
 	case s.unused():
 		return pb.Refuse(pb.Reason_NOT_FOUND, "shard %s has no holder and no candidates", r.Shard)
+	case overtaken(r.IfNoneSince, s.movedAt):
+		return tooLate("shard "+r.Shard, n != nil && (s.Successor == n.ID || s.Successor == 0 && s.heldBy(n)))
 	case n != nil && s.heldBy(n):
 		t.editShard(id).Successor = 0 // Which is how a move is called off.
 	case n == nil || s.Candidate(n.ID) == nil:
@@ -100,6 +124,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	default:
 		t.editShard(id).Successor = n.ID
 	}
+	t.editShard(id).movedAt = t.Revision()
 	return nil
 }
 
@@ -108,6 +133,10 @@ func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
 	if n == nil {
 		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has never registered", r.Node)
 	}
+	if overtaken(r.IfNoneSince, n.DrainedAt) {
+		return tooLate("the drain of node "+r.Node, n.Drained != r.Undo)
+	}
 	t.editNode(n).Drained = !r.Undo
+	t.editNode(n).DrainedAt = t.Revision()
 	return nil
 }

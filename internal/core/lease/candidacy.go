@@ -48,10 +48,8 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 		}
 	}
 	for _, c := range r.Candidacies {
-		id := t.addShard(c.Shard)
-		if t.touch(id).unused() {
-			t.editShard(id)
-		}
+		id := t.useShard(c.Shard)
+		t.touch(id)
 		t.editPage(n, t.enter(n, id, c))
 	}
 	return nil

@@ -59,7 +59,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	if s.heldBy(n) || n.suspected() {
 		return nil // The Office renews the lease, or clears the node and proposes this again.
 	}
-	return granted(t.grant(now, t.addShard(r.Shard), n, r))
+	return granted(t.grant(now, t.useShard(r.Shard), n, r))
 }
 
 // grant gives a vacant shard to a node, under the present revision.
@@ -170,7 +170,7 @@ func (t *Table) drop(id ShardID) {
 	n.Held[s.slot] = last
 	n.Held = n.Held[:len(n.Held)-1]
 	t.tokens.remove(s.Token)
-	*s = Shard{Name: s.Name, Successor: s.Successor, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
+	*s = Shard{Name: s.Name, Successor: s.Successor, movedAt: s.movedAt, Candidates: s.Candidates, dirty: s.dirty, touched: s.touched}
 }
 
 // enrol adds a lease that has just been granted or loaded to what its node knows of all its leases.

@@ -69,7 +69,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 
 	recent, retired := n.remembering(r, t.Revision())
 	t.editNode(n).Node = &wire.Node{
-		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained,
+		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained, DrainedAt: n.DrainedAt,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
 		Registrations:       recent,
 		RetiredRequestIds:   retired,

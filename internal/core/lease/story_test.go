@@ -115,13 +115,14 @@ func (s *story) play() {
 // command reads VERB NODE [SHARD]. A call is made by the newest incarnation unless it says as=N.
 func (s *story) command() *wire.Command {
 	node, id, c := s.words[1], s.number("id"), &pb.Call{}
+	var since *uint64
+	if s.option("since") != "" {
+		since = new(s.number("since"))
+	}
 	switch s.words[0] {
 	case "register":
 		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
-		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval}}
-		if s.option("since") != "" {
-			c.GetRegister().IfNoneSince = new(s.number("since"))
-		}
+		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval, IfNoneSince: since}}
 	case "deregister": // NODE [all | token=N]
 		r := &pb.DeregisterRequest{Node: node, Incarnation: s.incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: s.number("token")}}
 		if slices.Contains(s.words, "all") {
@@ -146,9 +147,9 @@ func (s *story) command() *wire.Command {
 	case "withdraw":
 		c.Request = &pb.Call_Stand{Stand: &pb.StandRequest{Node: node, Incarnation: s.incarnation(), RequestId: id, Withdrawn: s.words[2:3]}}
 	case "move":
-		c.Request = &pb.Call_Move{Move: &pb.MoveRequest{Node: node, Shard: s.words[2]}}
+		c.Request = &pb.Call_Move{Move: &pb.MoveRequest{Node: node, Shard: s.words[2], IfNoneSince: since}}
 	case "drain", "undrain":
-		c.Request = &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node, Undo: s.words[0] == "undrain"}}
+		c.Request = &pb.Call_Drain{Drain: &pb.DrainRequest{Node: node, Undo: s.words[0] == "undrain", IfNoneSince: since}}
 	default:
 		s.t.Fatalf("there is no command %q", s.words[0])
 	}

@@ -86,6 +86,7 @@ type Shard struct {
 	ttl         time.Duration
 	address     string
 	request     uint64
+	movedAt     uint64
 	revoked     bool
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
@@ -170,6 +171,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	id := t.addShard(record.Name)
 	s := t.Shard(id)
 	s.Successor = t.nodeIDs[record.Successor]
+	s.movedAt = record.MovedAt
 	if record.Token == 0 {
 		return true
 	}
@@ -302,5 +304,6 @@ func (t *Table) record(s *Shard) *wire.Shard {
 	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
+		MovedAt: s.movedAt,
 	}
 }

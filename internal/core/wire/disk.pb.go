@@ -1062,6 +1062,8 @@ type Node struct {
 	Zone                string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	HeartbeatIntervalNs int64                  `protobuf:"varint,5,opt,name=heartbeat_interval_ns,json=heartbeatIntervalNs,proto3" json:"heartbeat_interval_ns,omitempty"`
 	Drained             bool                   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The revision of the last drain, or of its undoing.
+	DrainedAt uint64 `protobuf:"varint,21,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	// Non-zero while the incarnation is suspected: the remaining_ns of that command.
 	SuspectRemainingNs int64                `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
 	Registrations      []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
@@ -1150,6 +1152,13 @@ func (x *Node) GetDrained() bool {
 	return false
 }
 
+func (x *Node) GetDrainedAt() uint64 {
+	if x != nil {
+		return x.DrainedAt
+	}
+	return 0
+}
+
 func (x *Node) GetSuspectRemainingNs() int64 {
 	if x != nil {
 		return x.SuspectRemainingNs
@@ -1201,16 +1210,18 @@ func (x *Node) GetWarned() bool {
 
 // A Shard is recorded while it has a holder or a candidate.
 type Shard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	TtlNs         int64                  `protobuf:"varint,5,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
-	Address       string                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Successor     string                 `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
-	Revoked       bool                   `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token       uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Holder      string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TtlNs       int64                  `protobuf:"varint,5,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	Address     string                 `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	RequestId   uint64                 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Successor   string                 `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	Revoked     bool                   `protobuf:"varint,9,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The revision of the last move, or else that at which the shard came into use.
+	MovedAt       uint64 `protobuf:"varint,20,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1317,13 @@ func (x *Shard) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Shard) GetMovedAt() uint64 {
+	if x != nil {
+		return x.MovedAt
+	}
+	return 0
 }
 
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
@@ -1646,14 +1664,16 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xc7\x04\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xe6\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x122\n" +
 	"\x15heartbeat_interval_ns\x18\x05 \x01(\x03R\x13heartbeatIntervalNs\x12\x18\n" +
-	"\adrained\x18\x06 \x01(\bR\adrained\x120\n" +
+	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1d\n" +
+	"\n" +
+	"drained_at\x18\x15 \x01(\x04R\tdrainedAt\x120\n" +
 	"\x14suspect_remaining_ns\x18\a \x01(\x03R\x12suspectRemainingNs\x12D\n" +
 	"\rregistrations\x18\b \x03(\v2\x1e.tenure.wire.Node.RegistrationR\rregistrations\x12.\n" +
 	"\x13retired_request_ids\x18\x14 \x03(\x06R\x11retiredRequestIds\x12#\n" +
@@ -1667,7 +1687,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05dated\x18\x03 \x01(\bR\x05dated\"\xf3\x01\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\"\x8e\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1678,7 +1698,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\a \x01(\x04R\trequestId\x12\x1c\n" +
 	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12\x18\n" +
-	"\arevoked\x18\t \x01(\bR\arevoked\"o\n" +
+	"\arevoked\x18\t \x01(\bR\arevoked\x12\x19\n" +
+	"\bmoved_at\x18\x14 \x01(\x04R\amovedAt\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +

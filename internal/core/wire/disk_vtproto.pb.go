@@ -1114,6 +1114,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DrainedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.RetiredRequestIds) > 0 {
 		for iNdEx := len(m.RetiredRequestIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1245,6 +1252,13 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MovedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Revoked {
 		i--
@@ -2014,6 +2028,9 @@ func (m *Node) SizeVT() (n int) {
 	if len(m.RetiredRequestIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredRequestIds)*8)) + len(m.RetiredRequestIds)*8
 	}
+	if m.DrainedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2054,6 +2071,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.MovedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4668,6 +4688,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetiredRequestIds", wireType)
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainedAt", wireType)
+			}
+			m.DrainedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4943,6 +4982,25 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAt", wireType)
+			}
+			m.MovedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MovedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -137,7 +137,7 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	if r.RequestId != 0 {
 		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
 	}
-	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained}
+	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained, drainedAt: st.nodes[r.Node].drainedAt}
 	st.withdrawAll(r.Node)
 	return outcome{true, told(st.revision)}
 }
@@ -174,6 +174,12 @@ func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {
 	return outcome{ends || revision > own, succeeded}
 }
 
+func (s *state) use(shard string) {
+	if _, leased := s.leases[shard]; !leased && !s.hasCandidates(shard) {
+		s.movedAt[shard] = s.revision
+	}
+}
+
 func (s *state) withdrawAll(node string) {
 	for c := range s.unfit {
 		if c.node == node {
@@ -206,6 +212,7 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 		st.withdraw(candidacy{shard, p.name})
 	}
 	for _, c := range r.Candidacies {
+		st.use(c.Shard)
 		st.unfit[candidacy{c.Shard, p.name}] = c.Unfit
 	}
 	return outcome{true, succeeded}
@@ -228,6 +235,7 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 	case id != 0 && id <= s.spent(p, shard):
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
+	st.use(shard)
 	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false}
 	delete(st.successors, shard)
 	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), grantedOn: id, toldTo: id}
@@ -380,16 +388,23 @@ func (s *Spec) move(r *pb.MoveRequest) outcome {
 	st := s.latest()
 	l, leased := st.leases[r.Shard]
 	unfit, stands := st.unfit[candidacy{r.Shard, r.Node}]
+	holds := l.by.name == r.Node && st.current(l.by) && !l.revoked
 	switch {
 	case !leased && !st.hasCandidates(r.Shard):
 		return refusedAs(pb.Reason_NOT_FOUND)
-	case l.by.name == r.Node && st.current(l.by) && !l.revoked:
+	case r.IfNoneSince != nil && st.movedAt[r.Shard] > *r.IfNoneSince:
+		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {
+			return outcome{allows: succeeded}
+		}
+		return refusedAs(pb.Reason_TOO_OLD)
+	case holds:
 		delete(st.successors, r.Shard)
 	case !stands || unfit || st.nodes[r.Node].drained:
 		return refusedAs(pb.Reason_INVALID)
 	default:
 		st.successors[r.Shard] = r.Node
 	}
+	st.movedAt[r.Shard] = st.revision
 	return outcome{true, succeeded}
 }
 
@@ -398,10 +413,17 @@ func (s *Spec) drain(r *pb.DrainRequest) outcome {
 	if !registered {
 		return refusedAs(pb.Reason_NOT_FOUND)
 	}
-	n.drained = !r.Undo
-	s.latest().nodes[r.Node] = n
+	late := r.IfNoneSince != nil && n.drainedAt > *r.IfNoneSince
+	if late && n.drained == r.Undo {
+		return refusedAs(pb.Reason_TOO_OLD)
+	}
+	if !late {
+		n.drained = !r.Undo
+		n.drainedAt = s.latest().revision
+		s.latest().nodes[r.Node] = n
+	}
 	from := len(s.steps) - 1
-	return outcome{true, func(a *pb.Answer) bool {
+	return outcome{!late, func(a *pb.Answer) bool {
 		told := a.GetDrain() // Its count may be from later in the same entry.
 		counts := func(st step) bool { return st.heldBy(r.Node) == told.Leases }
 		return told != nil && told.Stranded <= told.Leases && slices.ContainsFunc(s.steps[from:], counts)

@@ -19,6 +19,7 @@ type state struct {
 	nodes      map[string]node
 	leases     map[string]held    // By shard.
 	successors map[string]string  // By shard.
+	movedAt    map[string]uint64  // By shard: its last move, or when it came into use.
 	unfit      map[candidacy]bool // It has every candidacy.
 	values     map[key]value
 }
@@ -33,6 +34,7 @@ type node struct {
 	incarnation   uint64
 	address, zone string
 	drained       bool
+	drainedAt     uint64
 	deregistered  bool
 	lastStand     uint64
 	lastAcquire   uint64 // The highest id of an acquire or accept of this incarnation that has won or renewed a lease.
@@ -56,11 +58,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[candidacy]bool{}, map[key]value{}}
+	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.unfit), maps.Clone(s.values)}
+	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
 }
 
 func actor(call *pb.Call) process {

@@ -1,5 +1,7 @@
 # A forgotten promise that is still in somebody's hand
 
+The fence has given way to a census, and the two rounds are now of the same voters: see [two-old-disks](bug-two-old-disks.md).
+
 ## The problem
 
 [Recovery](recovery.md) rests on one sentence: whatever a server helped to decide, a majority decided with it, so servers that meet every majority can remind it.

@@ -1,5 +1,7 @@
 # What a restarted server may have forgotten
 
+This is now the rule of `--restart=majority`. For the default, see [old-disk-votes](bug-old-disk-votes.md).
+
 ## The problem
 
 [restarts.md](restarts.md) looks for evidence against a disk, and the evidence is saved twice a second. So a disk can forget a write that is newer than any

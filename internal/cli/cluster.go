@@ -13,16 +13,17 @@ import (
 )
 
 type clusterCommands struct {
-	Init     clusterInit     `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
-	Status   clusterStatus   `cmd:"" help:"Show the servers, the leader and any change in flight."`
-	Reshape  clusterReshape  `cmd:"" help:"Make these the voters, whichever they are now."`
-	Replace  clusterReplace  `cmd:"" help:"Reshape, with a spare in place of one voter."`
-	Add      clusterAdd      `cmd:"" help:"Reshape, with these spares as more voters."`
-	Remove   clusterRemove   `cmd:"" help:"Reshape, without these voters."`
-	Cancel   clusterCancel   `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
-	History  clusterHistory  `cmd:"" help:"List the latest changes."`
-	Transfer clusterTransfer `cmd:"" help:"Hand leadership to another voter."`
-	Publish  clusterPublish  `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
+	Init       clusterInit       `cmd:"" help:"Found a cluster on 3 to 7 spares, once in its life."`
+	Status     clusterStatus     `cmd:"" help:"Show the servers, the leader and any change in flight."`
+	Reshape    clusterReshape    `cmd:"" help:"Make these the voters, whichever they are now."`
+	Replace    clusterReplace    `cmd:"" help:"Reshape, with a spare in place of one voter."`
+	Add        clusterAdd        `cmd:"" help:"Reshape, with these spares as more voters."`
+	Remove     clusterRemove     `cmd:"" help:"Reshape, without these voters."`
+	Cancel     clusterCancel     `cmd:"" help:"End the change in flight, if its newcomers are still catching up."`
+	History    clusterHistory    `cmd:"" help:"List the latest changes."`
+	Transfer   clusterTransfer   `cmd:"" help:"Hand leadership to another voter."`
+	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
+	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 
 type clusterInit struct {
@@ -60,6 +61,9 @@ func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) 
 	}
 	found := o.Survey(ctx, surveyPatience)
 	p.say("No leader answers. This is what each server says of itself:\n\n%v\n", surveyTable(found))
+	if slices.ContainsFunc(found, awaitsOthers) {
+		p.say("%s", waitingAdvice)
+	}
 	switch {
 	case slices.ContainsFunc(found, hasAsides):
 		p.explainAsides(found, asidesWithNoLeader)
@@ -130,6 +134,8 @@ func stateOf(s *pb.StatusResponse, server *pb.Server) string {
 	switch {
 	case i < 0:
 		return ""
+	case s.Progress[i].Deaf:
+		return s.Progress[i].Reason
 	case !s.Progress[i].Live:
 		return "not heard from"
 	case server.Name == s.Leader:
@@ -167,6 +173,9 @@ func surveyTable(found []operator.Finding) *table {
 		state := words(f.Stage)
 		if f.Download != nil {
 			state += ", " + describeDownload(f.Download)
+		}
+		if awaitsOthers(f) {
+			state += ", waiting for " + strings.Join(f.Awaits, " ")
 		}
 		if hasAsides(f) {
 			state += ", with data set aside"

@@ -26,7 +26,8 @@ type serve struct {
 	RaftAdvertise string `placeholder:"ADDR" help:"How others reach --raft-listen."`
 	HTTPAdvertise string `placeholder:"ADDR" help:"How others reach --http-listen."`
 
-	Restart         string        `enum:"majority,strict" default:"majority" help:"After a restart, 'majority' takes part once a bare majority has nothing against this disk. 'strict' waits until it is confirmed."`
+	Restart         string        `enum:"strict,majority" default:"strict" help:"After a reboot, 'strict' votes once a leader or all the other voters have confirmed this disk. 'majority' settles for a bare majority, and loses data if the disk is old."`
+	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
 	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
 	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
@@ -53,7 +54,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Name: c.Name, Zone: c.Zone, DataDir: c.DataDir,
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
-		StrictRestart: c.Restart == "strict", ElectionTimeout: c.ElectionTimeout,
+		BareMajority: c.Restart == "majority", WitnessDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
 		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}

@@ -136,6 +136,14 @@ func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*p
 	return d, nil
 }
 
+func (s clusterService) AcceptRisk(ctx context.Context, _ *pb.AcceptRiskRequest) (*pb.AcceptRiskResponse, error) {
+	err := s.prepare(ctx, "accept-risk", func(h *host, replica *replica.Replica) *pb.Refusal {
+		replica.AcceptRisk(h.now())
+		return nil
+	}, func() bool { return true })
+	return &pb.AcceptRiskResponse{}, err
+}
+
 func (s clusterService) Reserve(ctx context.Context, r *pb.ReserveRequest) (*pb.ReserveResponse, error) {
 	err := s.prepare(ctx, "reserve", func(_ *host, replica *replica.Replica) *pb.Refusal {
 		if refusal := membership.RefuseFounder(s.description()); refusal != nil {
@@ -160,7 +168,7 @@ func (s clusterService) Found(ctx context.Context, r *pb.FoundRequest) (*pb.Foun
 	return &pb.FoundResponse{}, err
 }
 
-// prepare takes one of the steps of founding a cluster on the loop, and waits until it is on disk.
+// prepare takes a step that an operator asks of this server alone, as in founding a cluster, on the loop, and waits until it is on disk.
 func (s *server) prepare(ctx context.Context, step string, take func(*host, *replica.Replica) *pb.Refusal, durable func() bool) error {
 	who, err := s.require(ctx, certs.Caller.MayOperate)
 	if err != nil {

@@ -77,8 +77,17 @@ func (h *host) writeLog(appends []replica.Append) error {
 		}
 	}
 	h.metrics.Synced(time.Since(began))
+	if err := h.dir.Testify(); err != nil {
+		return err
+	}
 	h.post(func(r *replica.Replica, now mono.Instant) { r.Appended(now, len(appends)) })
 	return nil
+}
+
+func (h *host) beginTestimony() {
+	if err := h.dir.CaughtUp(); err != nil {
+		h.fail("tell the witness", err)
+	}
 }
 
 // writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.

@@ -14,6 +14,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -64,6 +65,7 @@ type host struct {
 
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
+	sure          bool // The directory knows that it is, or is being told.
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
 }
@@ -92,12 +94,17 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	if last := s.host.Load(); last != nil && last.ending.snapshot != "" {
+	if h.sure = s.dir.Sure(); h.sure {
+		image.Trust = lifecycle.Witnessed
+	} else if last := s.host.Load(); last != nil {
 		image.Trust = last.replica.Trust()
+	}
+	if err := s.dir.Testify(); err != nil { // A snapshot is acknowledged without another write.
+		return nil, err
 	}
 	h.ctx, h.end = context.WithCancel(context.Background())
 	h.replica = replica.New(s.now(), replica.Options{
-		Self: s.self, ElectionTimeout: s.ElectionTimeout, Strict: s.StrictRestart, Linger: s.Linger, LogCache: s.LogCache,
+		Self: s.self, ElectionTimeout: s.ElectionTimeout, BareMajority: s.BareMajority, Linger: s.Linger, LogCache: s.LogCache,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Wall: time.Now(),
 	}, image)
 	h.replica.Measured(h.room())
@@ -250,6 +257,10 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	h.replica.Downloading(h.download.progress())
 	h.links.TakePulses(h.replica.Pulsed)
 	h.replica.Tick(now)
+	if !h.sure && h.replica.Sure() {
+		h.sure = true
+		h.workers.Go(h.beginTestimony)
+	}
 	h.sessions.credit.Store(h.replica.Credit())
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()

@@ -34,6 +34,7 @@ import (
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/snapshot"
+	"tenure/internal/storage/witness"
 )
 
 // Options configure a server. Zero values mean the defaults.
@@ -46,7 +47,11 @@ type Options struct {
 	// Nil for plain text.
 	Certs *certs.Store
 
-	StrictRestart   bool
+	// After a restart, settle for a bare majority's word on the disk.
+	BareMajority bool
+	// Where the witness is kept, outside the data directory's volume.
+	WitnessDir string
+
 	ElectionTimeout time.Duration
 	// The most bytes a second at which to download a snapshot.
 	SnapshotRate int64
@@ -60,6 +65,7 @@ type Options struct {
 
 	// The machine that it runs on, if that is not the real one. The disk is given the server's Log.
 	Disk    disk.Disk
+	Witness datadir.Witness
 	Network Network
 }
 
@@ -93,11 +99,36 @@ func Run(ctx context.Context, opts Options) error {
 	log, closeLog := logqueue.New(cmp.Or(opts.Log, slog.Default()))
 	defer closeLog()
 	opts.Log = log
+	if opts.Disk.FS == nil {
+		folder, err := openWitness(opts)
+		if err != nil {
+			return err
+		} else if folder != nil {
+			defer folder.Close()
+			opts.Witness = folder
+		}
+	}
 	s, err := open(opts)
 	if err != nil {
 		return err
 	}
 	return errors.Join(s.serve(ctx), s.dir.Close())
+}
+
+// openWitness returns nil if none was asked for and the system has no place for one.
+func openWitness(opts Options) (*witness.Folder, error) {
+	if err := disk.Real(opts.Log).MakeDir(opts.DataDir); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	folder, err := witness.Open(opts.WitnessDir, opts.DataDir, opts.Log)
+	switch {
+	case err == nil:
+		return folder, nil
+	case opts.WitnessDir != "":
+		return nil, fmt.Errorf("--witness-dir: %w; name a folder in memory, such as one under /run", err)
+	}
+	opts.Log.Warn("there is no witness, so after a restart this server will wait for a leader or for all the others; see --witness-dir", "error", err)
+	return nil, nil
 }
 
 // open checks the options, and claims the data directory.
@@ -118,7 +149,7 @@ func open(opts Options) (s *server, err error) {
 	s.disk.OpenFiles = stateFiles()
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
-	s.dir, err = datadir.Open(s.disk, opts.DataDir)
+	s.dir, err = datadir.OpenWitnessed(s.disk, opts.DataDir, opts.Witness)
 	return s, err
 }
 
@@ -185,7 +216,7 @@ func (s *server) description() *pb.Description {
 	d := s.status.Load().Description
 	return &pb.Description{
 		Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term,
-		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download,
+		CommitIndex: d.CommitIndex, AppliedIndex: d.AppliedIndex, Revision: d.Revision, Download: d.Download, Awaits: d.Awaits,
 		Backup: s.dir.Backup(), Asides: s.dir.Asides(), Version: strconv.Itoa(wire.Version),
 	}
 }

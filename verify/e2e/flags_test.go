@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ import (
 
 func TestEveryFlagOfServeIsTested(t *testing.T) {
 	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise
-		restart election-timeout snapshot-rate log-limit log-format log-level data-dir`)
+		restart witness-dir election-timeout snapshot-rate log-limit log-format log-level data-dir`)
 	flagsOf := func(args ...string) []string {
 		return regexp.MustCompile(`(?m)^ {6}--[a-z-]+`).FindAllString(launch(t, nil, append(args, "--help")...).succeeds().stdout.String(), -1)
 	}
@@ -75,23 +76,61 @@ func TestAServerLogsAsItIsTold(t *testing.T) {
 	equal(t, quiet.succeeds().stderr.String(), "")
 }
 
+// reboot kills every server, and clears what their machines remember.
+func (c *cluster) reboot(env ...string) {
+	for _, m := range c.servers {
+		m.kill()
+	}
+	memory := must(os.MkdirTemp("/dev/shm", "tenure-test-"))
+	c.t.Cleanup(func() { os.RemoveAll(memory) })
+	c.env = append(env, "TENURE_WITNESS_DIR="+memory)
+}
+
 func TestOnlyAStrictServerWaitsForMoreThanABareMajority(t *testing.T) {
 	c := newCluster(t).founded()
 	restartTwo := func(env ...string) {
-		for _, m := range c.servers {
-			m.kill()
-		}
-		c.env = env
+		c.reboot(env...)
 		c.servers[0].start()
 		c.servers[1].start()
 	}
-	restartTwo()
+	restartTwo("TENURE_RESTART=majority")
 	c.status()
 
-	restartTwo("TENURE_RESTART=strict")
-	c.tenure("cluster", "status", "--timeout=3s").fails(`s1 .* verifying`, `s2 .* verifying`)
+	restartTwo()
+	c.tenure("cluster", "status", "--timeout=3s").fails(`s1 .* verifying, waiting for s3`, `s2 .* verifying, waiting for s3`, "accept-risk")
+	c.servers[0].prints(`waits for a leader or for these servers.*s3`)
 	c.servers[2].start()
 	c.status()
+}
+
+func TestARiskIsAcceptedForOneStartOnly(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	c.tenure("cluster", "accept-risk").fails("no server that answers is waiting")
+	for range 2 {
+		c.reboot()
+		c.servers[0].start()
+		c.servers[1].start()
+		c.tenure("cluster", "status", "--timeout=2s").fails("waiting for s3")
+		c.tenure("cluster", "accept-risk").succeeds()
+		c.status()
+	}
+}
+
+func TestARestartBesideADeadServerNeedsNoSetUp(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	for _, m := range c.servers {
+		m.kill()
+	}
+	c.servers[0].start()
+	c.servers[1].start()
+	c.status()
+}
+
+func TestAWitnessThatWouldBeRolledBackWithTheDataIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	launch(t, nil, "serve", "--name=s1", "--data-dir", dir, "--witness-dir", dir).fails("--witness-dir", "would be rolled back")
 }
 
 func TestFollowersWaitOutTheElectionTimeout(t *testing.T) {

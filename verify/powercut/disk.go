@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,8 @@ type volume struct {
 	born int64
 	// forgetful is the id under which it has lost what it had synced, or zero.
 	forgetful uint64
+	// mustWait is an id under which it has lost something, for as long as nobody who could tell it so is in reach.
+	mustWait atomic.Uint64
 
 	mu  sync.Mutex // Held for each change, so that a process dies between two of them.
 	mem *vfs.MemFS

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"tenure/internal/core/hosting"
 	"tenure/internal/server"
 	"tenure/internal/storage/disk"
 )
@@ -44,6 +45,7 @@ type machine struct {
 	slowBy atomic.Int64
 	lag    atomic.Pointer[lag]
 	hold   atomic.Pointer[hold]
+	memory memory
 
 	mu       sync.Mutex
 	tuning   *tuning // If nil, each process draws its own.
@@ -69,6 +71,8 @@ type process struct {
 	terminate, die   context.CancelFunc
 	// Its syncs fail, so it has reason to stop.
 	diskFailed atomic.Bool
+	// The ids that it has drawn, or for which its machine had a testimony.
+	mayBeSure sync.Map
 
 	speech
 }
@@ -114,7 +118,7 @@ func (p *process) serve(t tuning) {
 	files.before = p.beforeChange
 	files.dead = p.dead
 	err := server.Run(p.terminated, server.Options{
-		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint,
+		Name: m.name, DataDir: dataDir, Listen: m.address(), Network: p.endpoint, Witness: p,
 		Disk:     disk.Disk{FS: files, FlushEvery: t.flushEvery, BufferBytes: storeBuffer, Fatal: p.exit},
 		LogLimit: t.logLimit, LogCache: t.logCache, Linger: r.linger,
 		Log: slog.New(processLog{r.log.Handler(), p}).With("on", m.name),
@@ -188,7 +192,10 @@ func cutPower(percent int, machines ...*machine) {
 		m.running().die()
 	}
 	for _, m := range machines {
-		m.replaceVolume(func(v *volume) *volume { return v.afterPowerCut(percent) })
+		m.replaceVolume(func(v *volume) *volume {
+			m.memory.clear()
+			return v.afterPowerCut(percent)
+		})
 	}
 }
 
@@ -270,6 +277,7 @@ func (h processLog) WithAttrs(attrs []slog.Attr) slog.Handler {
 func (r *run) newMachine() *machine {
 	r.mu.Lock()
 	m := &machine{run: r, name: fmt.Sprint("s", len(r.everyMachine)+1), volume: newVolume()}
+	m.memory.testimonies = map[uint64]hosting.Testimony{}
 	m.start()
 	r.everyMachine = append(r.everyMachine, m)
 	r.mu.Unlock()

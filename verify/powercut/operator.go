@@ -14,7 +14,7 @@ import (
 // until that is whole again, so at most one disk is ever lost.
 type errand func(r *run, dice *rand.Rand, voters []*pb.Server)
 
-var errands = []errand{(*run).reshape, (*run).reshape, (*run).transfer, (*run).wipe, (*run).restoreFiles, (*run).rollBack, (*run).rot}
+var errands = []errand{(*run).reshape, (*run).reshape, (*run).transfer, (*run).wipe, (*run).restoreFiles, (*run).rollBack, (*run).rollBackApart, (*run).rot}
 
 // operate founds the cluster, and runs errands until the context ends. The last may need the storm to be over.
 func (r *run) operate(ctx context.Context) {
@@ -31,6 +31,7 @@ func (r *run) operate(ctx context.Context) {
 		if voters == nil || !first && ctx.Err() != nil {
 			return
 		}
+		r.emptied.Store(nil)
 		pick(dice, errands...)(r, fork(dice), voters)
 		sleep(ctx, upTo(dice, time.Second))
 	}
@@ -85,6 +86,7 @@ func (r *run) await(what string, done func() bool) bool {
 		if done() {
 			return true
 		}
+		r.acceptRisk()
 		if calm := r.calmSince.Load(); calm != nil && min(time.Since(*calm), time.Since(began)) > patience {
 			for _, m := range r.machines() {
 				r.logf("%s says %v", m, r.describe(m))
@@ -183,7 +185,9 @@ func (r *run) spoil(victim *pb.Server, forgetful *volume, how Event) {
 }
 
 func (r *run) wipe(dice *rand.Rand, voters []*pb.Server) {
-	r.spoil(pick(dice, voters...), newVolume(), DisksWiped)
+	victim := pick(dice, voters...)
+	r.emptied.Store(r.machine(victim.Name))
+	r.spoil(victim, newVolume(), DisksWiped)
 }
 
 // restoreFiles puts back a copy of a data directory, which only its seal gives away.
@@ -207,6 +211,7 @@ func (r *run) rot(dice *rand.Rand, voters []*pb.Server) {
 	m.replaceVolume(func(v *volume) *volume {
 		left := v.afterPowerCut(0)
 		if r.isInUse(m, left, victim.Id) {
+			r.emptied.Store(m)
 			return newVolume()
 		}
 		r.count(RotFound)

@@ -23,6 +23,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tenure/client"
@@ -109,7 +110,9 @@ type run struct {
 	wiretap
 	load
 	autopsyTurns    chan struct{}
-	excused, spoilt sync.Map // Sets of server ids.
+	excused, spoilt sync.Map                // Sets of server ids.
+	openedIDs       sync.Map                // Every id that a process has had.
+	emptied         atomic.Pointer[machine] // Whose disk the present errand has emptied.
 
 	mu           sync.Mutex
 	everyMachine []*machine

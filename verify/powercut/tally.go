@@ -26,6 +26,8 @@ const (
 	DisksWiped              Event = "disks wiped"
 	DisksCopied             Event = "disks copied"
 	DisksRolledBack         Event = "disks rolled back"
+	DisksRolledBackApart    Event = "disks rolled back, with the other holders away"
+	RisksAccepted           Event = "risks accepted"
 	Reshapes                Event = "reshapes"
 	Cancels                 Event = "reshapes cancelled"
 	Leaders                 Event = "leaders"

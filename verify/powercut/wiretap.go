@@ -85,12 +85,13 @@ func (r *run) overhear(from, to *process, e *wire.Envelope) {
 	}
 }
 
-// takesPart requires that a server has first shown its disk to another, and that the disk deserved to pass.
+// takesPart requires that a server has first shown its disk to another or to a witness, and that the disk deserved to pass.
 func (r *run) takesPart(p *process, id uint64) {
+	_, witnessed := p.mayBeSure.Load(id)
 	switch {
-	case p.volume.forgetful == id:
+	case p.volume.forgetful == id, p.volume.mustWait.Load() == id:
 		r.violate(diskChecked, "%s takes part as %x, on a disk that has forgotten", p, id)
-	case !p.answered.Load():
+	case !p.answered.Load() && !witnessed:
 		r.violate(diskChecked, "%s takes part before any other server has answered it", p)
 	}
 }

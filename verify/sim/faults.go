@@ -160,7 +160,7 @@ func (r *run) stall(s *world.Server) bool {
 func (r *run) wipe(s *world.Server) bool { return r.mayForget(s) && r.stop(s, s.Wipe) }
 
 func (r *run) restoreFiles(s *world.Server) bool {
-	return r.backups[s] != nil && r.mayForget(s) && r.stop(s, func() { s.RestoreFiles(r.backups[s]) })
+	return r.backups[s] != nil && r.mayGoBack(s, r.backups[s]) && r.stop(s, func() { s.RestoreFiles(r.backups[s]) })
 }
 
 func (r *run) restoreBlocks(s *world.Server) bool {
@@ -170,11 +170,29 @@ func (r *run) restoreBlocks(s *world.Server) bool {
 // mayRollBack does not bring back a server that has been replaced. Its address may be a newcomer's by now,
 // and a change that has lost a newcomer rightly waits for its operator.
 func (r *run) mayRollBack(s *world.Server, image *world.Disk) bool {
-	return image != nil && r.mayForget(s) && (image.Identity.Id == s.ID() || r.Config().Server(image.Identity.Id) != nil)
+	return image != nil && r.mayGoBack(s, image) && (image.Identity.Id == s.ID() || r.Config().Server(image.Identity.Id) != nil)
 }
 
+// mayGoBack keeps old disks to a minority of every configuration since an image's. Were a majority of an earlier one taken back
+// to it, nothing could tell that from a power cut in its own time (journal/bug-two-old-disks.md).
+func (r *run) mayGoBack(s *world.Server, image *world.Disk) bool {
+	old := func(listed *pb.Server) bool { return listed.Id == image.Identity.Id || r.EverOld(listed.Id) }
+	for _, c := range r.ConfigurationsSince(image.Identity.Configuration.GetNumber()) {
+		from, to := world.Voters(c)
+		for _, set := range [][]*pb.Server{from, to} {
+			if 2*len(slices.DeleteFunc(slices.Clone(set), old)) <= len(set) {
+				return false
+			}
+		}
+	}
+	return r.mayForget(s)
+}
+
+// rollBack leaves the witness in place as often as not, as when only the volume is put back.
 func (r *run) rollBack(s *world.Server, image *world.Disk) {
-	s.PowerOff()
+	if r.Chance(0.5) {
+		s.PowerOff()
+	}
 	s.RestoreBlocks(image)
 	r.tally.Rollbacks++
 }

@@ -23,7 +23,8 @@ func (r *run) drawForgetfulness() {
 	r.faultEvery = pick(r, 500*ms, 1500*ms)
 	r.turmoil = min(r.turmoil, 5000*ms)
 	r.sizes = []int{3, 4, 5, 5, 5, 7}
-	r.Replica.Strict = r.Chance(0.5)
+	r.Replica.BareMajority = r.Chance(0.4)
+	r.NoWitnesses = r.NoWitnesses && r.Replica.BareMajority
 }
 
 // forgetInFlight has a leader or a candidate be heard by one server alone. It is frozen with that one's acknowledgement

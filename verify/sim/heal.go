@@ -33,15 +33,13 @@ func (r *run) requireProgress() {
 	r.Logf("", "the turmoil is over, in the phase %q", r.Phase())
 	r.slowDown() // If the turmoil has ended early.
 	r.calm()
+	r.startsAll = r.Chance(0.5)
 	if r.Chance(0.1) {
 		r.switchOffRest() // Which is all of them, so far.
 	}
 	r.healNeeded()
 	if r.Chance(0.5) {
 		r.switchOffRest()
-	}
-	if r.strictlyStuck() {
-		return
 	}
 	healedAt := r.Now()
 	r.requireService()
@@ -63,7 +61,7 @@ func (r *run) requireProgress() {
 
 func (r *run) require(promise string, limit time.Duration, done func() bool) {
 	limit += limit / world.Promptly * r.allowance()
-	if !r.RunUntil(limit, done) && !r.strictlyStuck() {
+	if !r.RunUntil(limit, done) {
 		if leader := r.Leader(); leader != nil {
 			r.Logf(leader.Name, "reports %v", leader.Status().Cluster.Progress)
 		}
@@ -100,6 +98,7 @@ func (r *run) healNeeded() {
 			r.heal(r.Server(listed.Name))
 		}
 	}
+	r.endWaiting()
 }
 
 func (r *run) switchOffRest() {
@@ -130,15 +129,6 @@ func (r *run) heal(s *world.Server) {
 func (r *run) connect(a, b *world.Server) {
 	r.Mend(&a.Machine, &b.Machine)
 	r.Mend(&b.Machine, &a.Machine)
-}
-
-// strictlyStuck reports whether strict restarts may rightly be keeping the cluster down. If so many voters
-// have lost their data that the rest cannot vouch for each other, they are meant to.
-func (r *run) strictlyStuck() bool {
-	return r.Replica.Strict && slices.ContainsFunc(r.sets(), func(set []*pb.Server) bool {
-		vouching := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) })
-		return len(vouching)-1 <= (len(set)-1)/2
-	})
 }
 
 // requireService asks every healed server for a write, again and again, as a node with a session to each would.
@@ -179,15 +169,6 @@ func (r *run) healAll() {
 	for _, listed := range r.involved() {
 		r.heal(r.Server(listed.Name))
 	}
-	// A machine that was started on the disk of its former self has retired, and its operator empties it.
-	r.repeat(200*ms, func() {
-		for _, listed := range r.Config().Servers {
-			if s := r.Server(listed.Name); s.Up() && s.RolledBack() && s.ID() != listed.Id && s.Status().Description.Stage == pb.Description_RETIRED {
-				s.Wipe()
-				s.Start()
-			}
-		}
-	})
 	for _, n := range r.fleet {
 		n.Resume()
 		for _, s := range r.Servers {

@@ -28,6 +28,8 @@ type run struct {
 	operator
 	trouble
 	slowness
+	laggards
+	waiting
 }
 
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
@@ -47,9 +49,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 		again, err = play(seed, cramped, trace, verbose)
 		tally.Checked[world.NoRoom] += again.Checked[world.NoRoom]
 	}
-	if err == nil && seed%10 == 3 {
+	if v, twice := map[uint64]variant{3: forgetful, 8: lagging}[seed%10]; err == nil && twice {
 		var again Tally
-		again, err = play(seed, forgetful, trace, verbose)
+		again, err = play(seed, v, trace, verbose)
 		tally.Rollbacks += again.Rollbacks
 		tally.Excused += again.Excused
 	}
@@ -66,6 +68,7 @@ const (
 	forgetful         // See forgetful.go.
 	stranded          // See stranded.go.
 	cramped           // See cramped.go.
+	lagging           // See laggards.go.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
@@ -87,9 +90,12 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == forgetful {
 		r.drawForgetfulness()
 	}
+	if v == lagging {
+		r.drawLaggards()
+	}
 	r.Logf("", "seed %d: %d nodes, %d shards; a fault every %v, of %v", seed, r.nodes, r.shards, r.faultEvery, r.faults)
 	r.Logf("", "%+v", r.Physics)
-	r.Logf("", "strict restarts %t, log cache %d, lingering %v", r.Replica.Strict, r.Replica.LogCache, r.Replica.Linger)
+	r.Logf("", "strict restarts %t, log cache %d, lingering %v", !r.Replica.BareMajority, r.Replica.LogCache, r.Replica.Linger)
 	r.drawBounds()
 
 	var founders []string
@@ -126,6 +132,9 @@ func (r *run) newServer() *world.Server {
 
 // entered hears that a reshape has entered a phase at the given server, or that it has won an election.
 func (r *run) entered(phase world.Phase, at *world.Server) {
+	if phase == world.Beginning {
+		r.beginning(at)
+	}
 	r.After(0, func() {
 		if phase == world.Settled {
 			r.switchOffOld()

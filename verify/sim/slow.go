@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -60,7 +61,6 @@ func (r *run) slowDown() {
 		r.Latency = world.Range{Min: pick(r, r.latency, r.latency/2), Max: r.latency}
 		r.Logf("", "the latency is now %v", r.Latency)
 	}
-	// Unless all are slow alike, newcomers are quick. Nobody swaps in a server that is worse than the rest.
 	for _, s := range r.Servers {
 		r.slowServer(s, r.slowDisks, r.throttled)
 	}
@@ -75,9 +75,21 @@ func (r *run) slowServer(s *world.Server, slowDisk, throttled float64) {
 	}
 }
 
+// slowNewcomer gives some a disk that is worse than the rest. One is throttled only if all are.
 func (r *run) slowNewcomer(s *world.Server) {
 	if r.begun {
-		r.slowServer(s, math.Floor(r.slowDisks), math.Floor(r.throttled))
+		r.slowServer(s, r.slowDisks, math.Floor(r.throttled))
+	}
+}
+
+// mendNewcomers is the operator's answer to a learner that cannot keep up with voters whose disks are quicker, and so gets no vote.
+func (r *run) mendNewcomers() {
+	voters, _ := world.Voters(r.Config())
+	quick := slices.DeleteFunc(slices.Clone(voters), func(v *pb.Server) bool { return r.Server(v.Name).Slowed() })
+	for _, listed := range r.Config().Servers {
+		if s := r.Server(listed.Name); listed.Role == pb.Learner && s.Slowed() && 2*len(quick) > len(voters) {
+			s.SlowSyncs(world.Range{})
+		}
 	}
 }
 
@@ -89,6 +101,7 @@ func (r *run) allowance() time.Duration { return 16*r.sync.Max + 60*r.frozen + 3
 func (r *run) requireSlowProgress() {
 	// A newcomer that is frozen for long, where the cluster is not, has not kept up and gets no vote.
 	promotable := r.frozen < 150*ms || r.throttled == 1
+	r.every(2*time.Second+r.allowance(), r.mendNewcomers)
 	if promotable {
 		r.requireEnd()
 	}

@@ -51,7 +51,7 @@ func (r *run) watchExpiries() (lastDue world.Time) {
 		}
 		lastDue = max(lastDue, r.Now()+ttl+vacancySlack)
 		r.After(ttl+vacancySlack, func() {
-			if r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck() {
+			if r.Spec().Lease(shard).Token == lease.Token {
 				r.Violate(expires, "{%v} has lasted for %v since the cluster was whole", lease, ttl+vacancySlack)
 			}
 		})
@@ -69,7 +69,7 @@ func (r *run) watchOrphans() (lastDue world.Time) {
 			continue
 		}
 		orphaned := func() bool {
-			return !r.actedOn(lease.Token) && r.Spec().Lease(shard).Token == lease.Token && !r.strictlyStuck()
+			return !r.actedOn(lease.Token) && r.Spec().Lease(shard).Token == lease.Token
 		}
 		due := r.Now() + ttl + vacancySlack
 		var look func()

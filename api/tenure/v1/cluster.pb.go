@@ -441,7 +441,9 @@ type Progress struct {
 	// It has kept up for long enough to be counted on.
 	Ready bool `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	// If it is not ready, why.
-	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It is heard, but hears nothing from the leader, and so is not live.
+	Deaf          bool `protobuf:"varint,9,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *Progress) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Progress) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
 }
 
 // A Download is a snapshot on its way to a server.
@@ -1406,7 +1415,9 @@ type Description struct {
 	Backup  string `protobuf:"bytes,11,opt,name=backup,proto3" json:"backup,omitempty"`
 	Version string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	// Oldest first.
-	Asides        []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
+	Asides []*Aside `protobuf:"bytes,13,rep,name=asides,proto3" json:"asides,omitempty"`
+	// It has restarted, and nothing vouches for its disk. It casts no vote until it has heard from a leader, or from these servers.
+	Awaits        []string `protobuf:"bytes,14,rep,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1543,13 @@ func (x *Description) GetAsides() []*Aside {
 	return nil
 }
 
+func (x *Description) GetAwaits() []string {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
 // An Aside is data that a server had under an earlier id, and has set aside. It is kept until the server
 // votes in a cluster that is known to hold all of it.
 type Aside struct {
@@ -1540,9 +1558,12 @@ type Aside struct {
 	Directory string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Reason    string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Whose data it is, and the last entry that it has. Damage may hide either.
-	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Term      uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index     uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The id that it was kept under, and the number of the newest configuration that it had heard of.
+	ServerId      uint64 `protobuf:"fixed64,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	Config        uint64 `protobuf:"varint,7,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1633,92 @@ func (x *Aside) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Aside) GetServerId() uint64 {
+	if x != nil {
+		return x.ServerId
+	}
+	return 0
+}
+
+func (x *Aside) GetConfig() uint64 {
+	if x != nil {
+		return x.Config
+	}
+	return 0
+}
+
+type AcceptRiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRiskRequest) Reset() {
+	*x = AcceptRiskRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRiskRequest) ProtoMessage() {}
+
+func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+type AcceptRiskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRiskResponse) Reset() {
+	*x = AcceptRiskResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRiskResponse) ProtoMessage() {}
+
+func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
+func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Configuration *Configuration         `protobuf:"bytes,1,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -1621,7 +1728,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1740,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1753,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1664,7 +1771,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1783,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1796,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type FoundRequest struct {
@@ -1701,7 +1808,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1820,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1833,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1744,7 +1851,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1863,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1876,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 // What a set of voters can lose, given those that are down now.
@@ -1784,7 +1891,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1903,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1969,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fHANDING_OVER\x10\x03\x12\v\n" +
 	"\aLEAVING\x10\x04\x12\b\n" +
 	"\x04DONE\x10\x05\x12\r\n" +
-	"\tCANCELLED\x10\x06\"\xef\x01\n" +
+	"\tCANCELLED\x10\x06\"\x83\x02\n" +
 	"\bProgress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1872,7 +1979,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"lagEntries\x12/\n" +
 	"\bdownload\x18\x06 \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12\x14\n" +
 	"\x05ready\x18\a \x01(\bR\x05ready\x12\x16\n" +
-	"\x06reason\x18\b \x01(\tR\x06reason\"\xa9\x01\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\x12\n" +
+	"\x04deaf\x18\t \x01(\bR\x04deaf\"\xa9\x01\n" +
 	"\bDownload\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1f\n" +
@@ -1930,7 +2038,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xdd\x04\n" +
+	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xf5\x04\n" +
 	"\vDescription\x12)\n" +
 	"\x06server\x18\x01 \x01(\v2\x11.tenure.v1.ServerR\x06server\x122\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12>\n" +
@@ -1945,7 +2053,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	" \x03(\v2\x18.tenure.v1.ConfigurationR\ahistory\x12\x16\n" +
 	"\x06backup\x18\v \x01(\tR\x06backup\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
-	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\"^\n" +
+	"\x06asides\x18\r \x03(\v2\x10.tenure.v1.AsideR\x06asides\x12\x16\n" +
+	"\x06awaits\x18\x0e \x03(\tR\x06awaits\"^\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05SPARE\x10\x01\x12\v\n" +
@@ -1953,21 +2062,25 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"\x86\x01\n" +
+	"\aRETIRED\x10\x05\"\xbb\x01\n" +
 	"\x05Aside\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\x04R\x05index\"P\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tserver_id\x18\x06 \x01(\x06R\bserverId\x12\x16\n" +
+	"\x06config\x18\a \x01(\x04R\x06config\"\x13\n" +
+	"\x11AcceptRiskRequest\"\x14\n" +
+	"\x12AcceptRiskResponse\"P\n" +
 	"\x0eReserveRequest\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\"\x11\n" +
 	"\x0fReserveResponse\"-\n" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\xd3\x04\n" +
+	"\rFoundResponse2\x9e\x05\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
@@ -1975,7 +2088,9 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\aHistory\x12\x19.tenure.v1.HistoryRequest\x1a\x1a.tenure.v1.HistoryResponse\x12C\n" +
 	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x12>\n" +
-	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12@\n" +
+	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12I\n" +
+	"\n" +
+	"AcceptRisk\x12\x1c.tenure.v1.AcceptRiskRequest\x1a\x1d.tenure.v1.AcceptRiskResponse\x12@\n" +
 	"\aReserve\x12\x19.tenure.v1.ReserveRequest\x1a\x1a.tenure.v1.ReserveResponse\x12:\n" +
 	"\x05Found\x12\x17.tenure.v1.FoundRequest\x1a\x18.tenure.v1.FoundResponseB\x1fZ\x1dtenure/api/tenure/v1;tenurev1b\x06proto3"
 
@@ -1992,7 +2107,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -2017,30 +2132,32 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*DescribeRequest)(nil),           // 20: tenure.v1.DescribeRequest
 	(*Description)(nil),               // 21: tenure.v1.Description
 	(*Aside)(nil),                     // 22: tenure.v1.Aside
-	(*ReserveRequest)(nil),            // 23: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 24: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 25: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 26: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 27: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
+	(*AcceptRiskRequest)(nil),         // 23: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 24: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 25: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 26: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 27: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 28: tenure.v1.FoundResponse
+	(*ReshapeResponse_Tolerance)(nil), // 29: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	28, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	30, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	28, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	30, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
 	9,  // 10: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	28, // 11: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	30, // 11: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
 	4,  // 12: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	27, // 13: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	27, // 14: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	27, // 15: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	29, // 13: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	29, // 14: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	29, // 15: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 16: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 17: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 18: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
@@ -2058,19 +2175,21 @@ var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	16, // 30: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
 	18, // 31: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
 	20, // 32: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	23, // 33: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	25, // 34: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 35: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	11, // 36: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	13, // 37: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	15, // 38: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	17, // 39: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	19, // 40: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	21, // 41: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	24, // 42: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	26, // 43: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
+	23, // 33: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	25, // 34: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	27, // 35: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 36: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	11, // 37: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	13, // 38: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	15, // 39: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	17, // 40: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	19, // 41: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	21, // 42: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	24, // 43: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	26, // 44: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	28, // 45: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	36, // [36:46] is the sub-list for method output_type
+	26, // [26:36] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -2087,7 +2206,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

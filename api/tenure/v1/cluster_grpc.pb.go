@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_Status_FullMethodName   = "/tenure.v1.ClusterService/Status"
-	ClusterService_Reshape_FullMethodName  = "/tenure.v1.ClusterService/Reshape"
-	ClusterService_Cancel_FullMethodName   = "/tenure.v1.ClusterService/Cancel"
-	ClusterService_History_FullMethodName  = "/tenure.v1.ClusterService/History"
-	ClusterService_Transfer_FullMethodName = "/tenure.v1.ClusterService/Transfer"
-	ClusterService_Backup_FullMethodName   = "/tenure.v1.ClusterService/Backup"
-	ClusterService_Describe_FullMethodName = "/tenure.v1.ClusterService/Describe"
-	ClusterService_Reserve_FullMethodName  = "/tenure.v1.ClusterService/Reserve"
-	ClusterService_Found_FullMethodName    = "/tenure.v1.ClusterService/Found"
+	ClusterService_Status_FullMethodName     = "/tenure.v1.ClusterService/Status"
+	ClusterService_Reshape_FullMethodName    = "/tenure.v1.ClusterService/Reshape"
+	ClusterService_Cancel_FullMethodName     = "/tenure.v1.ClusterService/Cancel"
+	ClusterService_History_FullMethodName    = "/tenure.v1.ClusterService/History"
+	ClusterService_Transfer_FullMethodName   = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
+	ClusterService_Describe_FullMethodName   = "/tenure.v1.ClusterService/Describe"
+	ClusterService_AcceptRisk_FullMethodName = "/tenure.v1.ClusterService/AcceptRisk"
+	ClusterService_Reserve_FullMethodName    = "/tenure.v1.ClusterService/Reserve"
+	ClusterService_Found_FullMethodName      = "/tenure.v1.ClusterService/Found"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -49,6 +50,9 @@ type ClusterServiceClient interface {
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
+	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
+	// writes are lost if that disk is old. It holds until the server's process ends.
+	AcceptRisk(ctx context.Context, in *AcceptRiskRequest, opts ...grpc.CallOption) (*AcceptRiskResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,
 	// starts it. Both may be repeated.
@@ -143,6 +147,16 @@ func (c *clusterServiceClient) Describe(ctx context.Context, in *DescribeRequest
 	return out, nil
 }
 
+func (c *clusterServiceClient) AcceptRisk(ctx context.Context, in *AcceptRiskRequest, opts ...grpc.CallOption) (*AcceptRiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptRiskResponse)
+	err := c.cc.Invoke(ctx, ClusterService_AcceptRisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReserveResponse)
@@ -182,6 +196,9 @@ type ClusterServiceServer interface {
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
+	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
+	// writes are lost if that disk is old. It holds until the server's process ends.
+	AcceptRisk(context.Context, *AcceptRiskRequest) (*AcceptRiskResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,
 	// starts it. Both may be repeated.
@@ -217,6 +234,9 @@ func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStrea
 }
 func (UnimplementedClusterServiceServer) Describe(context.Context, *DescribeRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedClusterServiceServer) AcceptRisk(context.Context, *AcceptRiskRequest) (*AcceptRiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptRisk not implemented")
 }
 func (UnimplementedClusterServiceServer) Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reserve not implemented")
@@ -364,6 +384,24 @@ func _ClusterService_Describe_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_AcceptRisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptRiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).AcceptRisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_AcceptRisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).AcceptRisk(ctx, req.(*AcceptRiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_Reserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReserveRequest)
 	if err := dec(in); err != nil {
@@ -430,6 +468,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Describe",
 			Handler:    _ClusterService_Describe_Handler,
+		},
+		{
+			MethodName: "AcceptRisk",
+			Handler:    _ClusterService_AcceptRisk_Handler,
 		},
 		{
 			MethodName: "Reserve",

@@ -119,6 +119,12 @@ func (o *Operator) SurveyLive(ctx context.Context, status *pb.StatusResponse, wi
 	return o.describe(ctx, Addresses(live), within)
 }
 
+// AcceptRisk has one server stop waiting for others to confirm its disk.
+func (o *Operator) AcceptRisk(ctx context.Context, address string) error {
+	_, err := callAt(ctx, o, address, pb.ClusterServiceClient.AcceptRisk, &pb.AcceptRiskRequest{})
+	return err
+}
+
 // describe asks side by side, and waits for servers that are still starting.
 func (o *Operator) describe(ctx context.Context, addresses []string, within time.Duration) []Finding {
 	ctx, cancel := context.WithTimeout(ctx, within)

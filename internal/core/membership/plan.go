@@ -101,7 +101,7 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 		return config.Server(id), nil
 	case !validID(id) || pb.ValidName("server", found.Server.Name) != nil:
 		return nil, pb.Refuse(pb.Reason_INVALID, "what answers at %s has no valid id and name", seen.Address)
-	case slices.ContainsFunc(found.Asides, func(a *pb.Aside) bool { return a.ClusterId != "" && a.ClusterId != config.ClusterId }):
+	case KeepsAnothersData(found, config.ClusterId):
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s has set aside data of another cluster, which may need it back; "+
 			"`tenure cluster status --servers %[1]s` says more", seen.Address)
 	case found.Stage == pb.Description_SPARE:
@@ -112,6 +112,12 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s was removed from this cluster; restart it on an empty directory to add it again", seen.Address)
 	}
 	return nil, pb.Refuse(pb.Reason_OVERLOADED, "%s is still leaving a cancelled change", seen.Address).After(retrySoon)
+}
+
+// KeepsAnothersData reports whether a server has set aside data of another cluster than the given one. That cluster may need it
+// back, which `tenure vouch` can do only for as long as the server stays a spare. So neither a reshape nor a repair takes it.
+func KeepsAnothersData(d *pb.Description, cluster string) bool {
+	return slices.ContainsFunc(d.Asides, func(a *pb.Aside) bool { return a.ClusterId != "" && a.ClusterId != cluster })
 }
 
 func warnings(to []*pb.Server, up func(id uint64) bool) (warnings []string) {

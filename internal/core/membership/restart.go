@@ -32,13 +32,25 @@ func Merge(a, b *wire.HighWater) *wire.HighWater {
 	return &wire.HighWater{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex())}
 }
 
-// Verified reports whether a restarted server may take part, given which other servers have looked
+// Unheard returns the voters from which a restarted server must still hear, before it can know what it may have forgotten.
+//
+// That is all of them. A decision is on a majority of disks, and all but one of those may be old, so any voter that is away may
+// have the only copy. Four voters are the exception: three decide and one may be old, which leaves two copies.
+func Unheard(c *pb.Configuration, heard func(*pb.Server) bool) (unheard []*pb.Server) {
+	for _, set := range Deciders(c) {
+		if away := filter(set, func(s *pb.Server) bool { return !heard(s) }); len(set) != 4 || len(away) > 1 {
+			unheard = append(unheard, without(away, unheard)...)
+		}
+	}
+	return unheard
+}
+
+// Verified reports whether a restarted server that is not strict may take part, given which other servers have looked
 // at its disk and found nothing forgotten.
 //
-// Whatever it helped to decide, some majority decided with it, so confirmations that meet every
-// majority include a server that would know. Short of that, a bare majority after a power cut looks just
-// like one with a rolled-back disk, and an honest one must serve; strict would rather wait.
-func Verified(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration, strict bool) bool {
+// Whatever it helped to decide, some majority decided with it, so confirmations that meet every majority include a server that
+// would know. Short of that, a bare majority after a power cut looks just like one with a rolled-back disk, and it takes the risk.
+func Verified(c *pb.Configuration, self uint64, confirmed func(id uint64) bool, waited time.Duration) bool {
 	up := func(id uint64) bool { return id == self || confirmed(id) }
-	return MeetEveryMajority(c, confirmed) || !strict && waited >= timing.RestartGrace && Margin(up, Deciders(c)...) >= 0
+	return MeetEveryMajority(c, confirmed) || waited >= timing.RestartGrace && Margin(up, Deciders(c)...) >= 0
 }

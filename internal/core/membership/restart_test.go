@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"math/bits"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestMergeKeepsAVoteWithItsTerm(t *testing.T) {
 func TestVerified(t *testing.T) {
 	three, five, seven := founded(1, 2, 3), founded(1, 2, 3, 4, 5), founded(1, 2, 3, 4, 5, 6, 7)
 	swap := three.reshaped(4, 5, 6)[joint]
-	const atOnce, afterGrace, never = "at once", "after the grace time, unless strict", "never"
+	const atOnce, afterGrace, never = "at once", "after the grace time", "never"
 	for _, c := range []struct {
 		config    *pb.Configuration
 		confirmed []uint64
@@ -62,12 +63,28 @@ func TestVerified(t *testing.T) {
 		{swap.Config(), []uint64{2, 4, 5}, afterGrace},
 		{swap.Config(), []uint64{2, 3, 4, 5}, atOnce},
 	} {
-		verdict := func(waited time.Duration, strict bool) bool {
-			return Verified(c.config, 1, among(c.confirmed...), waited, strict)
-		}
-		got := [...]bool{verdict(0, true), verdict(timing.RestartGrace-1, false), verdict(time.Hour, true), verdict(timing.RestartGrace, false)}
-		if now := c.want == atOnce; got != [...]bool{now, now, now, c.want != never} {
+		verdict := func(waited time.Duration) bool { return Verified(c.config, 1, among(c.confirmed...), waited) }
+		got := [...]bool{verdict(0), verdict(timing.RestartGrace - 1), verdict(timing.RestartGrace)}
+		if now := c.want == atOnce; got != [...]bool{now, now, c.want != never} {
 			t.Errorf("s1 of %v, confirmed by %v, should take part %s: %v", ids(c.config.Servers), c.confirmed, c.want, got)
+		}
+	}
+}
+
+// Whichever majority has decided, and whichever minority of disks is old, a sound disk of that majority is among those heard.
+func TestThoseHeardIncludeASoundDiskOfEveryMajority(t *testing.T) {
+	for size := pb.MinVoters; size <= pb.MaxVoters; size++ {
+		config := founded([]uint64{1, 2, 3, 4, 5, 6, 7}[:size]...).Config()
+		for heard := range uint(1) << size {
+			enough := len(Unheard(config, func(s *pb.Server) bool { return heard>>(s.Id-1)&1 == 1 })) == 0
+			if all := heard == 1<<size-1; all && !enough {
+				t.Errorf("all %d voters are not enough", size)
+			}
+			for decided := range uint(1) << size {
+				if enough && 2*bits.OnesCount(decided) > size && bits.OnesCount(decided&heard) <= (size-1)/2 {
+					t.Fatalf("of %d voters, %b are enough, though all that they share with %b may be old", size, heard, decided)
+				}
+			}
 		}
 	}
 }

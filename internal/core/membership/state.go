@@ -12,7 +12,8 @@
 //
 // The barriers are there because the Raft library puts a configuration in force when a server applies
 // it, and a server applies only what it knows to be committed. A barrier is proposed after the step
-// before it was applied, so whoever stores the barrier stores a commit index that covers that step.
+// before it was applied, so whoever stores the barrier stores a commit index that covers that step
+// (consensus/steps.go holds every log to that).
 // Without the last one, new voters could be left asking switched-off servers for votes, for ever.
 package membership
 

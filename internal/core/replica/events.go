@@ -183,6 +183,15 @@ func (r *Replica) Wants(now mono.Instant, index uint64) bool {
 // Trust is for the replica that starts from that snapshot.
 func (r *Replica) Trust() lifecycle.Trust { return r.life.Trust() }
 
+// Sure reports whether the disk holds all that has been promised under its id, so that a witness may vouch for it from now on.
+func (r *Replica) Sure() bool { return r.life.Sure() }
+
+// AcceptRisk has a restarted server that awaits others settle for a bare majority.
+func (r *Replica) AcceptRisk(now mono.Instant) {
+	r.env.Now = now
+	r.life.AcceptRisk()
+}
+
 // Stop begins a graceful stop: sessions are sent elsewhere, and a leader hands over.
 func (r *Replica) Stop() {
 	r.disks.Stop()

@@ -19,8 +19,8 @@ type Options struct {
 	Self *pb.Server
 	// How long followers wait for a silent leader, while the servers run smoothly. Zero means the default.
 	ElectionTimeout time.Duration
-	// Never settle for a bare majority's word after a restart.
-	Strict bool
+	// Settle for a bare majority's word after a restart, and so lose data if one of its disks is old. The default is strict.
+	BareMajority bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
@@ -40,7 +40,7 @@ type Disk struct {
 	consensus.Log
 	// How long the disk took over a sync just now.
 	SyncTime time.Duration
-	// From the replica before, if that gave way to a snapshot in this same process.
+	// From a witness, or from the replica before in this same process.
 	Trust lifecycle.Trust
 }
 

@@ -78,7 +78,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.state = applier.New(env, disk.State)
 	}
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
-	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: opts.Strict, Trust: disk.Trust})
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: !opts.BareMajority, Trust: disk.Trust})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
 	if r.raft != nil {
 		r.election = election.New(env, r.peers, r.raft, r.life, r.disks)
@@ -116,9 +116,7 @@ func (r *Replica) Tick(now mono.Instant) {
 func (r *Replica) tickRaft(gap time.Duration) {
 	r.disks.Tick(gap, r.lead.Wait())
 	r.reconsider = true
-	if !r.life.Member() {
-		r.life.Verify()
-	}
+	r.life.Verify()
 	if r.stillLeads() {
 		r.raft.Tick()
 		r.lead.Tick()

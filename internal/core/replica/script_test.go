@@ -3,6 +3,8 @@ package replica_test
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,23 +23,35 @@ import (
 // The commands are in play (time, faults), network_test.go and calls_test.go. "leader" stands for the
 // server in office. A story that fails prints the world's trace.
 //
+// A story in which a server starts is played twice: by default, and under --restart=majority with no witnesses. It must show the
+// same both times, unless it is founded as "strict" or as "majority". One for "majority" has the default for its twin, in which
+// servers may wait where the story has them serve, and every promise must hold all the same.
+//
 // `make mutants` takes out, one at a time, the guard that each story is about, and requires it to fail.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		s := &script{t: t}
 		t.Cleanup(func() {
 			if t.Failed() {
-				t.Logf("the trace:\n%s", &s.trace)
+				t.Logf("the trace (of the twin: %t):\n%s", s.twin, &s.trace)
 			}
 		})
 		datadriven.RunTest(t, path, s.playBlock)
+		if story, _ := os.ReadFile(path); !t.Failed() && hasTwin.Match(story) {
+			*s = script{t: t, twin: true}
+			datadriven.RunTest(t, path, s.playBlock)
+		}
 	})
 }
+
+var hasTwin = regexp.MustCompile(`(?m)^start |^found .* majority`)
 
 type script struct {
 	*world.World
 	t          testing.TB
 	out, trace strings.Builder
+	// It is being played in the other mode, and in that only the world's promises are asked of it.
+	twin, onlyPromises bool
 
 	backups map[string]*world.Disk
 	network
@@ -77,12 +91,18 @@ func (s *script) playBlock(_ *testing.T, d *datadriven.TestData) string {
 		}
 	}
 	defer s.out.Reset()
+	if s.onlyPromises {
+		return d.Expected
+	}
 	return s.out.String()
 }
 
 func (s *script) play(c command) {
+	if s.onlyPromises && c.verb != "until" && c.has("leader") && s.Leader() == nil {
+		return
+	}
 	switch c.verb {
-	case "found": // SERVER... [strict] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
+	case "found": // SERVER... [strict|majority] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
@@ -95,6 +115,10 @@ func (s *script) play(c command) {
 		}
 	case "status": // [SERVER...]
 		s.status(c.words)
+	case "awaits": // SERVER...
+		for _, name := range c.words {
+			s.say("%s awaits %v", name, s.Server(name).Status().Description.Awaits)
+		}
 	case "history":
 		for _, change := range s.Changes() {
 			s.say("%s", describeChange(change))
@@ -127,8 +151,11 @@ func (s *script) play(c command) {
 }
 
 func (s *script) found(c command) {
-	*s = script{World: world.New(1), t: s.t, backups: map[string]*world.Disk{}, network: newNetwork(), callers: newCallers()}
-	s.Trace, s.Intercept, s.Replica.Strict = &s.trace, s.intercept, c.has("strict")
+	*s = script{World: world.New(1), t: s.t, twin: s.twin, backups: map[string]*world.Disk{}, network: newNetwork(), callers: newCallers()}
+	s.Trace, s.Intercept = &s.trace, s.intercept
+	s.Replica.BareMajority = !c.has("strict") && c.has("majority") != s.twin
+	s.NoWitnesses = s.Replica.BareMajority
+	s.onlyPromises = s.twin && c.has("majority")
 	if keep := s.number(c.options["keep"]); keep != 0 {
 		s.KeepEntries, s.LimitEntries = keep, keep
 	}
@@ -137,7 +164,7 @@ func (s *script) found(c command) {
 	if every := c.options["flush"]; every != "" {
 		s.FlushEvery = s.duration(every)
 	}
-	s.Found(slices.DeleteFunc(c.words, func(word string) bool { return word == "strict" })...)
+	s.Found(slices.DeleteFunc(c.words, func(word string) bool { return word == "strict" || word == "majority" })...)
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() == s.Servers[0] }) {
 		s.t.Fatalf("%s has not come to lead", s.Servers[0])
 	}
@@ -155,6 +182,8 @@ func (s *script) befall(server *world.Server, c command) {
 		server.Terminate()
 	case "start":
 		server.Start()
+	case "accept-risk":
+		server.AcceptRisk()
 	case "pause":
 		server.Pause()
 	case "resume":

@@ -30,7 +30,9 @@ type IdentityFile struct {
 	Inode  uint64 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	BornNs int64  `protobuf:"varint,3,opt,name=born_ns,json=bornNs,proto3" json:"born_ns,omitempty"`
 	// How many writes the log had synced. A log that knows of fewer has lost its end.
-	LogWrites     uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
+	LogWrites uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
+	// Drawn anew by each process that opens the directory, so that a witness can tell whether any has since its own.
+	Run           uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *IdentityFile) GetBornNs() int64 {
 func (x *IdentityFile) GetLogWrites() uint64 {
 	if x != nil {
 		return x.LogWrites
+	}
+	return 0
+}
+
+func (x *IdentityFile) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -452,13 +461,15 @@ var File_wire_files_proto protoreflect.FileDescriptor
 
 const file_wire_files_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\x8f\x01\n" +
+	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xa1\x01\n" +
 	"\fIdentityFile\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.tenure.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
 	"\aborn_ns\x18\x03 \x01(\x03R\x06bornNs\x12\x1d\n" +
 	"\n" +
-	"log_writes\x18\x04 \x01(\x04R\tlogWrites\"D\n" +
+	"log_writes\x18\x04 \x01(\x04R\tlogWrites\x12\x10\n" +
+	"\x03run\x18\n" +
+	" \x01(\x06R\x03run\"D\n" +
 	"\tAsideNote\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vonly_copied\x18\x02 \x01(\bR\n" +

@@ -49,6 +49,12 @@ func (m *IdentityFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.LogWrites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogWrites))
 		i--
@@ -403,6 +409,9 @@ func (m *IdentityFile) SizeVT() (n int) {
 	if m.LogWrites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogWrites))
 	}
+	if m.Run != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -646,6 +655,16 @@ func (m *IdentityFile) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,7 +96,7 @@ type Envelope struct {
 	Gossip  *Gossip         `protobuf:"bytes,7,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	Calls   []*RelayedCall  `protobuf:"bytes,8,rep,name=calls,proto3" json:"calls,omitempty"`
 	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
-	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that is recovering.
+	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that has restarted.
 	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
 	Lane uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
 	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
@@ -265,6 +265,11 @@ type Gossip struct {
 	Refuses bool `protobuf:"varint,25,opt,name=refuses,proto3" json:"refuses,omitempty"`
 	// It has restarted, and not yet caught up with a leader.
 	Recovering bool `protobuf:"varint,32,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The number of the question that it is putting to the others about that, and of the receiver's that this answers.
+	Question uint64 `protobuf:"varint,45,opt,name=question,proto3" json:"question,omitempty"`
+	Answers  uint64 `protobuf:"varint,46,opt,name=answers,proto3" json:"answers,omitempty"`
+	// It has started and has had no leader since, so it would take the rest of the receiver's log, recovering or not.
+	TakesTail bool `protobuf:"varint,47,opt,name=takes_tail,json=takesTail,proto3" json:"takes_tail,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
 	OutOfReach bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
 	Claim      Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
@@ -460,6 +465,27 @@ func (x *Gossip) GetRefuses() bool {
 func (x *Gossip) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *Gossip) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
+func (x *Gossip) GetAnswers() uint64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
+}
+
+func (x *Gossip) GetTakesTail() bool {
+	if x != nil {
+		return x.TakesTail
 	}
 	return false
 }
@@ -850,8 +876,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xdb\n" +
-	"\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xb0\v\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -880,7 +905,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1e\n" +
 	"\n" +
 	"recovering\x18  \x01(\bR\n" +
-	"recovering\x12 \n" +
+	"recovering\x12\x1a\n" +
+	"\bquestion\x18- \x01(\x04R\bquestion\x12\x18\n" +
+	"\aanswers\x18. \x01(\x04R\aanswers\x12\x1d\n" +
+	"\n" +
+	"takes_tail\x18/ \x01(\bR\ttakesTail\x12 \n" +
 	"\fout_of_reach\x18\x1a \x01(\bR\n" +
 	"outOfReach\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +

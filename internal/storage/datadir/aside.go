@@ -172,6 +172,8 @@ func (d *Dir) survey(name string) aside {
 	a := aside{Aside: &pb.Aside{Directory: name, Reason: d.readNote(name).Reason}}
 	if file, err := d.readIdentity(name); err == nil {
 		a.ClusterId = file.Identity.Configuration.GetClusterId()
+		a.ServerId = file.Identity.Id
+		a.Config = file.Identity.Configuration.GetNumber()
 	}
 	stateErr := d.surveyState(&a)
 	applied := &wire.EntryID{Index: a.Index, Term: a.Term}

@@ -17,6 +17,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -64,6 +65,8 @@ type Dir struct {
 	seed     atomic.Pointer[string]
 	asides   atomic.Pointer[[]aside]
 
+	watch watch
+
 	quarantining sync.Mutex
 	verdict      atomic.Pointer[string]
 	onlyCopied   bool // The verdict is that of the seal.
@@ -72,7 +75,10 @@ type Dir struct {
 
 // Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
 // trusted Open still succeeds, and Quarantined says why. An error leaves the data as it was.
-func Open(d disk.Disk, path string) (*Dir, error) {
+func Open(d disk.Disk, path string) (*Dir, error) { return OpenWitnessed(d, path, nil) }
+
+// OpenWitnessed is Open, with a witness that may vouch for the data, or nil.
+func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	dir, err := claim(d, path)
 	if err != nil {
 		return nil, err
@@ -80,6 +86,7 @@ func Open(d disk.Disk, path string) (*Dir, error) {
 	if err := dir.upgrade(); err != nil {
 		return nil, errors.Join(err, dir.lock.Close())
 	}
+	dir.watch.witness = cmp.Or[Witness](witness, noWitness{})
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) {
 		// Only in memory: a directory that is a copy can still be vouched for.
@@ -154,6 +161,7 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.log.Store(log)
+	synced := log.SyncedWrites() // Before we add any, which could make up for some that were lost.
 	if err := checkWrites(log, file); err != nil {
 		return err
 	}
@@ -163,7 +171,13 @@ func (d *Dir) openData() error {
 	if err := d.openState(); err != nil {
 		return err
 	}
-	return d.saveIdentity(file.Identity)
+	if err := d.watch.begin(file, synced); err != nil {
+		return err
+	}
+	if err := d.saveIdentity(file.Identity); err != nil {
+		return err
+	}
+	return d.Testify()
 }
 
 func (d *Dir) openState() error {

@@ -80,7 +80,7 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 }
 
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
-	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites()}
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}
@@ -130,7 +130,10 @@ func (d *Dir) becomeSpare() error {
 	if err := d.disk.Move(fresh, d.path(dataDir)); err != nil {
 		return err
 	}
-	return d.openData()
+	if err := d.openData(); err != nil {
+		return err
+	}
+	return d.CaughtUp() // A new id has promised nothing.
 }
 
 // claimExisting is claim, for commands that must not make a data directory out of a mistyped path.

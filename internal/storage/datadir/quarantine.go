@@ -51,6 +51,9 @@ func (d *Dir) startAfresh(dispose func() error) error {
 	defer d.mu.Unlock()
 	// The data is being given up, perhaps for the very error that closing it would repeat.
 	_ = d.closeData()
+	if err := d.watch.end(d.identity.Load().Id); err != nil {
+		return err
+	}
 	if err := dispose(); err != nil {
 		return fmt.Errorf("give up the data: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
@@ -20,6 +21,9 @@ type Disk struct {
 	Hard     *raftpb.HardState
 	Base     *wire.EntryID // The last entry cut from the log.
 	Entries  []*raftpb.Entry
+
+	run, writes uint64 // For the witness.
+	asides      []*pb.Aside
 
 	state *store // As last flushed; nil until one is installed.
 	// It came from a backup. The directory's seal gives away a copy of the files, but not of the blocks.
@@ -53,6 +57,7 @@ func (d *Disk) term(index uint64) uint64 {
 }
 
 func (d *Disk) append(a replica.Append) {
+	d.writes++
 	d.Hard = cmp.Or(a.Hard, d.Hard)
 	if len(a.Entries) > 0 {
 		d.Entries = append(d.Entries[:a.Entries[0].GetIndex()-d.Base.GetIndex()-1], a.Entries...)
@@ -66,6 +71,7 @@ func (d *Disk) trim(through uint64) {
 
 // install replaces the state, and the log too unless it holds the state's last entry.
 func (d *Disk) install(s *store) {
+	d.writes++
 	d.state = s
 	if d.term(s.applied.Index) == s.applied.Term {
 		return

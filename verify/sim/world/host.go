@@ -50,6 +50,7 @@ type host struct {
 	reminders
 
 	stirred, ticking    bool
+	sure                bool
 	bootedAt            Time
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
@@ -71,6 +72,7 @@ func (s *Server) boot(disk replica.Disk) {
 	}
 	h.latestTerm = s.disk.Hard.GetTerm()
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
+	h.testify()
 	if s.disk.state != nil {
 		h.store = s.disk.state.clone()
 		h.feed = watch.NewFeed(disk.State.Leases.Revision())
@@ -139,6 +141,9 @@ func (h *host) flush() {
 
 func (h *host) tick() {
 	h.watchPresence()
+	if !h.sure {
+		h.testify()
+	}
 	if gap := h.w.now - h.tickedAt; gap > 2*timing.Tick || h.Timeless {
 		h.lostTime += gap
 	}
@@ -217,6 +222,7 @@ func (h *host) write() {
 		h.appending = true
 		h.onDisk(Log, h.syncTime(), func() {
 			h.land(n)
+			h.testify()
 			h.post(func() { h.appending = false; h.replica.Appended(h.Clock(), n) })
 		})
 	}
@@ -292,7 +298,7 @@ func (h *host) close() {
 	if len(h.calls) > 0 {
 		h.w.Violate(answered, "%s closed its replica with %v unanswered", h, h.calls[0].call)
 	}
-	if h.stalled != 0 {
+	if h.stalled != 0 || h.host != h {
 		return
 	}
 	h.land(len(h.appends))
@@ -308,8 +314,13 @@ func (h *host) end(end *replica.End) {
 	h.w.ended(h.Server, end)
 	stopping := h.stopAskedAt != 0
 	h.halt()
-	if h.format(); !stopping {
-		h.boot(h.disk.load())
+	if end.Quarantined {
+		h.setAside()
+	} else {
+		h.format()
+	}
+	if !stopping {
+		h.startSpare()
 	}
 }
 

@@ -102,6 +102,16 @@ func (l *Ledger) Committed() uint64 { return uint64(len(l.committed) - 1) }
 // Config is the last configuration committed.
 func (l *Ledger) Config() *pb.Configuration { return l.configurations[len(l.configurations)-1] }
 
+// ConfigurationsSince returns those committed, from a number on.
+func (l *Ledger) ConfigurationsSince(number uint64) []*pb.Configuration {
+	return l.configurations[max(number, 1):]
+}
+
+// EverOld reports whether an earlier disk has ever been put back under an id.
+func (l *Ledger) EverOld(id uint64) bool {
+	return slices.ContainsFunc(l.disks[id], func(d *Disk) bool { return d.rolledBack || d.copied })
+}
+
 // Changes returns the recent changes as last committed, oldest first.
 func (l *Ledger) Changes() []*pb.Change { return l.changes }
 
@@ -217,13 +227,22 @@ func (l *Ledger) proposed(h *host, e *raftpb.Entry) {
 
 func (l *Ledger) checkNewcomers(leader *host, term uint64) {
 	// The leader cannot have watched while it was paused, nor can it know what a later one has committed.
-	since := leader.runningTime() - maxNewcomerLag - 12*(l.world.slowest+l.world.frozen)
+	since := leader.runningTime() - maxNewcomerLag - 4*(l.slowestVoter()+l.world.frozen)
 	due := sort.Search(len(l.committed), func(i int) bool { return l.committed[i].at > since || l.committed[i].term > term })
 	for _, s := range l.Config().Servers {
 		if s.Joining && l.stores[s.Id] < uint64(max(due-1, 1)) {
 			l.world.Violate(caughtUp, "%s proposes a vote for %s, which has stored %d of %d entries", leader, s.Name, l.stores[s.Id], l.Committed())
 		}
 	}
+}
+
+// slowestVoter leaves out the newcomers, whose own disks must earn them nothing.
+func (l *Ledger) slowestVoter() (slowest time.Duration) {
+	old, _ := Voters(l.Config())
+	for _, s := range old {
+		slowest = max(slowest, l.world.serverAt(s.Address).slowest)
+	}
+	return slowest
 }
 
 func (l *Ledger) applied(h *host, u *state.Update) {

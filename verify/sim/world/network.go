@@ -173,6 +173,7 @@ func (w *World) meetStranger(m *Message) {
 	if h != nil && w.now >= h.dialAt[m.Envelope.To] && m.From.reaches(&m.To.Machine) {
 		h.dialAt[m.Envelope.To] = w.now + redialEvery
 		found := m.To.Status().Description
+		found.Asides = m.To.disk.asides
 		h.after(w.Draw(w.Latency), func() { h.replica.Stranger(m.From.Clock(), m.Envelope.To, found) })
 	}
 }

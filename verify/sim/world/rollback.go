@@ -12,7 +12,8 @@ import (
 	"tenure/verify/sim/spec"
 )
 
-// A disk may be rolled back at any moment, and docs/guarantees.md excuses one consequence: the server acts
+// A disk may be rolled back at any moment. Nothing is excused a strict server, which is the default. Under --restart=majority
+// docs/guarantees.md excuses one consequence: the server acts
 // against something that it has forgotten, while every server that could remind it is away. This file says
 // when that has happened. It goes by the true state of the world, and knows nothing of how servers find out.
 //
@@ -95,9 +96,6 @@ func (s *Server) promised() (most promises) {
 	}
 	return most
 }
-
-// RolledBack reports whether the server runs on a disk that has ever been rolled back.
-func (s *Server) RolledBack() bool { return s.disk.rolledBack }
 
 // Forgetful reports whether the server's disk has been rolled back, and has not yet got as far again.
 func (s *Server) Forgetful() bool {
@@ -243,15 +241,13 @@ func (h *host) othersHaveHeldMore(end position) bool {
 	return false
 }
 
-// judge goes by the first time that the server does a thing: what that leads to cannot excuse it. Nothing excuses
-// strict servers while only one disk has forgotten.
+// judge goes by the first time that the server does a thing: what that leads to cannot excuse it.
 func (h *host) judge(a act, unreminded bool) {
 	if h.judged[a] {
 		return
 	}
 	h.judged[a] = true
-	alone := !slices.ContainsFunc(h.w.Servers, func(other *Server) bool { return other != h.Server && other.disk.rolledBack })
-	if !unreminded || h.w.Replica.Strict && alone {
+	if !unreminded || !h.w.Replica.BareMajority {
 		return
 	}
 	h.logf("has %s in term %d against what it has forgotten, while all who could remind it are away", a.verb, a.term)

@@ -20,14 +20,16 @@ type Server struct {
 	// Room is how many bytes its disk says that it has for puts, or nil. Nothing that is written changes it.
 	Room *int64
 
-	cpu      cpu
-	disk     *Disk
-	ids      uint64 // How many it has had.
-	host     *host  // Nil while it is down.
-	sessions []*session
-	off      bool // The machine is down too, so nothing refuses a connection.
+	cpu       cpu
+	disk      *Disk
+	witness   witness
+	ids, runs uint64 // How many it has had.
+	host      *host  // Nil while it is down.
+	sessions  []*session
+	off       bool // The machine is down too, so nothing refuses a connection.
 
-	slowness Range // Added to each sync.
+	slowness Range         // Added to each sync.
+	slowest  time.Duration // The most that has ever been.
 	stalled  Part
 	blocked  []func() // Disk work that waits for the stall to end.
 }
@@ -132,17 +134,24 @@ func (s *Server) Start() {
 	}
 	if s.disk.copied {
 		s.logf("finds that its directory is a copy")
-		s.format()
+		s.setAside()
 	}
-	s.logf("starts as %x, with a log to %d", s.ID(), s.disk.Last())
+	s.logf("starts as %x, with a log to %d; witnessed: %t", s.ID(), s.disk.Last(), s.Witnessed())
 	s.off = false
-	s.boot(s.disk.load())
+	if s.disk.run == 0 && !s.disk.rolledBack {
+		s.startSpare()
+		return
+	}
+	disk := s.disk.load()
+	disk.Trust = s.beginRun()
+	s.boot(disk)
 }
 
 // PowerOff stops the machine without a word to anyone. All that was not synced is lost.
 func (s *Server) PowerOff() {
 	s.logf("loses power")
 	s.off = true
+	s.witness = witness{}
 	s.halt()
 }
 
@@ -215,6 +224,21 @@ func (s *Server) format() {
 	s.mount(&Disk{Identity: &wire.Identity{Id: uint64(s.index+1)<<16 | s.ids}})
 }
 
+// setAside is format, for a server that keeps what it had.
+func (s *Server) setAside() {
+	old := s.disk
+	s.format()
+	s.disk.asides = old.asides
+	if c := old.Identity.Configuration; old.state != nil {
+		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: c.GetNumber()})
+	}
+}
+
+// HasSetAside reports whether the server is a spare that keeps the data of that id.
+func (s *Server) HasSetAside(id uint64) bool {
+	return s.disk.Identity.Configuration == nil && slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id })
+}
+
 func (s *Server) mount(d *Disk) {
 	s.disk = d
 	s.w.disks[s.ID()] = append(s.w.disks[s.ID()], d)
@@ -258,7 +282,10 @@ func (s *Server) Busy(lasts time.Duration) {
 func (s *Server) SlowSyncs(by Range) {
 	s.logf("has its syncs slowed by %v", by)
 	s.slowness = by
+	s.slowest = max(s.slowest, by.Max)
 	s.w.slowest = max(s.w.slowest, by.Max)
 }
+
+func (s *Server) Slowed() bool { return s.slowness.Max > 0 }
 
 func (s *Server) syncTime() Range { return s.w.Sync.plus(s.slowness) }

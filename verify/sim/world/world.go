@@ -84,7 +84,9 @@ type World struct {
 	Hardware *Hardware
 	// Replica has the options of every replica started from now on, apart from Self and Rand.
 	Replica replica.Options
-	Rand    *rand.Rand
+	// NoWitnesses makes every start like one after a reboot, even the first.
+	NoWitnesses bool
+	Rand        *rand.Rand
 
 	// Trace, if set, is told all that happens. With Verbose that includes every envelope.
 	Trace   io.Writer

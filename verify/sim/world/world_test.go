@@ -112,7 +112,6 @@ func TestAVoterThatANewLeaderWaitsForTakesPartStraightAfterItsSnapshot(t *testin
 	s.Cut(&leader.Machine, &behind.Machine)
 	s.write(leader)
 	s.Run(time.Second)
-	s.Replica.Strict = true // So that it would wait for ever, if a snapshot made it doubt its own disk.
 	leader.Kill()
 	s.write(other)
 }

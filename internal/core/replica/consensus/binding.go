@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"maps"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -9,72 +12,112 @@ import (
 
 // A restarted server learns what terms it may have voted in from servers that meet every majority (see package
 // lifecycle). They could not tell it of a term that only a frozen candidate has reached, and that candidate could
-// later complete a majority with the forgotten vote. So a vote counts only if it is binding:
+// later complete a majority with the forgotten vote. A majority that is gathered over time may never have existed. So:
 //
-//	when it was sent, the voter and the servers that had already stored the term made a majority.
+//	votes count only once a majority is known to have held them at one moment.
 //
-// With three voters that is true of every vote. With more, the first round of votes only shows who has stored the term.
-// Once a majority has, the candidate asks again. That costs a round trip, and no sync.
+// With three voters the candidate and one voter are that majority. With more, the candidate asks again whenever a vote
+// comes that may complete one. Those that had voted before a round began, and vote in it without having restarted, all
+// held the vote when it began. That costs a round trip, and no sync.
 //
-// A binding request or vote names the candidate in the field Vote, which the library ignores in those messages.
+// A request or a vote that may count has its round in the field Vote, which the library ignores in those messages.
 type binding struct {
-	term   uint64          // Our latest as a candidate...
-	stored map[uint64]bool // ...and the servers that have voted for us in it.
+	term  uint64 // Our latest as a candidate...
+	round uint64
+	votes map[uint64]*vote // ...and the servers that have voted for us in it.
 
-	askedBy Role // The last candidate to have sent us a binding request, and its term.
+	askedBy    Role // The last candidate to have sent us a round's request, and its term.
+	askedRound uint64
 }
 
-// Binding reports whether a vote counts, or a request is for one that will.
-func Binding(m *raftpb.Message) bool { return m.GetVote() != raft.None }
+// A vote was held by one replica from before the round first began until after the round last did.
+type vote struct {
+	message     *raftpb.Message
+	boot        uint64
+	first, last uint64
+}
+
+// Binding reports whether a vote may count, or a request is for one that may.
+func Binding(m *raftpb.Message) bool { return m.GetVote() != 0 }
 
 func grantsVote(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgVoteResp && !m.GetReject() }
 
-// counts takes a message for Raft, and reports whether to pass it on.
+// counts takes a message for Raft, and reports whether to pass it on now.
 func (n *Node) counts(m *raftpb.Message) bool {
 	switch {
 	case m.GetType() == raftpb.MsgVote && Binding(m):
 		n.binding.askedBy = Role{Leader: m.GetFrom(), Term: m.GetTerm()}
+		n.binding.askedRound = m.GetVote()
 	case grantsVote(m) && m.GetFrom() != n.env.ID:
-		n.noteStored(m.GetFrom(), m.GetTerm())
-		return Binding(m)
+		if status := n.Status(); status.RaftState == raft.StateCandidate && m.GetTerm() == status.GetTerm() {
+			n.noteVote(m)
+			n.countVotes(m.GetFrom())
+		}
+		return false
 	}
 	return true
 }
 
-// noteStored takes another server's vote, and begins the second round if that makes a majority.
-func (n *Node) noteStored(voter, term uint64) {
-	if status := n.Status(); status.RaftState != raft.StateCandidate || term != status.GetTerm() {
+// candidacy returns what we have gathered in a term.
+func (n *Node) candidacy(term uint64) *binding {
+	b := &n.binding
+	if b.term != term {
+		b.term = term
+		b.round = 1
+		b.votes = map[uint64]*vote{}
+	}
+	return b
+}
+
+func (n *Node) noteVote(m *raftpb.Message) {
+	b, boot := n.candidacy(m.GetTerm()), n.peers.Get(m.GetFrom()).Boot
+	if v := b.votes[m.GetFrom()]; v != nil && v.boot == boot {
+		v.last = max(v.last, m.GetVote())
 		return
 	}
-	if n.binding.term != term {
-		n.binding.term = term
-		n.binding.stored = map[uint64]bool{}
+	b.round++
+	b.votes[m.GetFrom()] = &vote{message: m, boot: boot, first: b.round, last: min(m.GetVote(), b.round-1)}
+	if n.wouldBind(raft.None, b.term) && !n.decidesWith(m.GetFrom()) {
+		n.RepeatBallots()
 	}
-	n.binding.stored[voter] = true
-	if !n.wouldBind(raft.None, term) {
-		return
+}
+
+// countVotes gives the library the votes of a majority that has held them together, if one with that voter has.
+func (n *Node) countVotes(voter uint64) {
+	votes := n.binding.votes
+	heldTogether := func(id uint64) bool {
+		v, round := votes[id], votes[voter].last
+		return id == n.env.ID || v != nil && v.first <= round && round <= v.last
 	}
-	for _, ballot := range n.ballots {
-		if !Binding(ballot) {
-			n.deliver(ballot)
+	switch {
+	case n.decidesWith(voter):
+		_ = n.raft.Step(votes[voter].message)
+	case membership.IsQuorum(n.peers.Applied(), heldTogether):
+		for _, id := range slices.Sorted(maps.Keys(votes)) {
+			if heldTogether(id) {
+				_ = n.raft.Step(votes[id].message)
+			}
 		}
 	}
 }
 
-// wouldBind reports whether a server's vote for us would be binding. We ask for none before we have stored the term.
+// decidesWith reports whether one voter and we are a majority. We have held our own vote since before we asked for theirs.
+func (n *Node) decidesWith(voter uint64) bool {
+	return membership.IsQuorum(n.peers.Applied(), func(id uint64) bool { return id == n.env.ID || id == voter })
+}
+
+// wouldBind reports whether a server's vote for us would be one of a majority.
 func (n *Node) wouldBind(voter, term uint64) bool {
-	return membership.IsQuorum(n.peers.Applied(), func(id uint64) bool {
-		stored := n.binding.term == term && n.binding.stored[id]
-		return stored || id == n.env.ID || id == voter
-	})
+	votes := n.candidacy(term).votes
+	return membership.IsQuorum(n.peers.Applied(), func(id uint64) bool { return votes[id] != nil || id == n.env.ID || id == voter })
 }
 
 // markBinding takes a message that is about to be sent.
 func (n *Node) markBinding(m *raftpb.Message) {
 	switch {
-	case m.GetType() == raftpb.MsgVote && n.wouldBind(m.GetTo(), m.GetTerm()):
-		m.Vote = new(n.env.ID)
+	case m.GetType() == raftpb.MsgVote && m.GetTerm() == n.Status().GetTerm() && n.wouldBind(m.GetTo(), m.GetTerm()):
+		m.Vote = new(n.binding.round)
 	case grantsVote(m) && n.binding.askedBy == Role{Leader: m.GetTo(), Term: m.GetTerm()}:
-		m.Vote = new(m.GetTo())
+		m.Vote = new(n.binding.askedRound)
 	}
 }

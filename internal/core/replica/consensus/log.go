@@ -28,6 +28,7 @@ type memoryLog struct {
 	initial *raftpb.ConfState
 	base    *wire.EntryID   // The last entry cut from the disk.
 	terms   []*wire.EntryID // Where each term starts.
+	steps   []uint64        // Where the configuration entries are.
 	last    uint64
 
 	tail      []*raftpb.Entry // Ends at last.
@@ -42,29 +43,15 @@ func newMemoryLog(disk Log, applied *wire.EntryID, config *pb.Configuration) *me
 		initial: membership.ConfState(config),
 		base:    disk.Base, terms: slices.Clone(disk.Terms), last: applied.Index,
 	}
-	l.append(disk.Entries)
 	term, vote := disk.Hard.GetTerm(), disk.Hard.GetVote()
 	if term < applied.Term { // A snapshot came from a term that we had not seen.
 		term = applied.Term
 		vote = raft.None
 	}
-	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(committedAtStart(disk, applied.Index))}
+	commit := max(disk.Hard.GetCommit(), applied.Index, l.provenBy(disk.Entries))
+	l.hard = &raftpb.HardState{Term: new(term), Vote: new(vote), Commit: new(commit)}
+	l.append(disk.Entries)
 	return l
-}
-
-// committedAtStart is the highest index that a disk proves committed. A leader proposes a configuration
-// entry only after applying the one before, so all but the last in a log are committed. A server that
-// started from less could count votes by a configuration two changes old.
-func committedAtStart(disk Log, applied uint64) uint64 {
-	commit := max(disk.Hard.GetCommit(), applied)
-	var newest uint64
-	for _, e := range disk.Entries {
-		if e.GetType() == raftpb.EntryConfChangeV2 {
-			commit = max(commit, newest)
-			newest = e.GetIndex()
-		}
-	}
-	return commit
 }
 
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -154,6 +141,7 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	if first > l.last+1 {
 		panic(fmt.Sprintf("entry %d appended after %d", first, l.last))
 	}
+	l.noteSteps(entries)
 	if first <= l.last {
 		keep := len(l.tail) - int(l.last+1-first)
 		l.tailBytes -= SizeOf(l.tail[keep:]...)

@@ -56,13 +56,26 @@ func (n *Node) answersReadIndex(m *raftpb.Message) bool {
 
 // AcknowledgesUnsent reports whether a message tells this leader of entries that it does not have.
 func (n *Node) AcknowledgesUnsent(m *raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() > n.log.last && n.Leads() && m.GetTerm() == n.role.Term
+	return acknowledges(m) && m.GetIndex() > n.log.last && n.Leads() && m.GetTerm() == n.role.Term
 }
 
 // Takes reports whether Raft can be given a message. If not it is treated as lost, which is always safe.
 func (n *Node) Takes(m *raftpb.Message) bool {
-	return !n.AcknowledgesUnsent(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.backlogged())
+	return !n.AcknowledgesUnsent(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.backlogged())
 }
+
+// acknowledgesOther reports whether a follower has another entry than ours at the index that it acknowledges. The library answers
+// any append from before its commit index with that index, and compares nothing. A leader that lacked those entries would take
+// that for a match, commit its own on the strength of it, and then have the follower quarantined for not holding them.
+func (n *Node) acknowledgesOther(m *raftpb.Message) bool {
+	if !acknowledges(m) || m.GetLogTerm() == 0 {
+		return false
+	}
+	ours, err := n.log.Term(m.GetIndex())
+	return err == nil && ours != m.GetLogTerm()
+}
+
+func acknowledges(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 
 // backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to
 // commit must go on taking entries, or it could neither commit nor be replaced.
@@ -109,6 +122,8 @@ func (n *Node) send(m *raftpb.Message) {
 			return
 		}
 		lane = wire.Entries
+	case acknowledges(m):
+		m.LogTerm = new(n.log.idAt(m.GetIndex()).Term) // The library reads this only in a rejection.
 	case t == raftpb.MsgVote && m.GetTerm() == n.role.Term:
 		if !slices.Contains(n.ballots, m) {
 			n.ballots = append(n.ballots, m)

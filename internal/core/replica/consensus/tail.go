@@ -56,5 +56,8 @@ func (n *Node) TakeTail(from uint64, encoded []byte) {
 	if end := n.End(); m.GetIndex() != end.Index || m.GetLogTerm() != end.Term {
 		return
 	}
-	n.Step(&raftpb.Message{Type: m.Type, To: m.To, Term: new(max(m.GetTerm(), status.GetTerm())), Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries})
+	n.Step(&raftpb.Message{
+		Type: m.Type, To: m.To, Term: new(max(m.GetTerm(), status.GetTerm())), Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries,
+		Commit: new(n.log.provenBy(m.Entries)), // Without it we could be elected by a configuration that these entries have ended.
+	})
 }

@@ -28,6 +28,7 @@ type followers struct {
 	*Post
 	commits   []commitAt // The last lagWindow of them, to turn a position into a time.
 	keepingUp map[uint64]mono.Instant
+	deafSince map[uint64]mono.Instant
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
 }
@@ -48,6 +49,12 @@ func (f *followers) track() {
 			delete(f.keepingUp, s.Id)
 		case !f.keepsUp(s.Id):
 			f.keepingUp[s.Id] = f.Env.Now
+		}
+		switch _, was := f.deafSince[s.Id]; {
+		case !f.Peers.Live(s.Id) || f.Peers.Linked(f.Env.ID, s.Id):
+			delete(f.deafSince, s.Id)
+		case !was:
+			f.deafSince[s.Id] = f.Env.Now
 		}
 	}
 }
@@ -83,9 +90,13 @@ func (f *followers) keepsUp(id uint64) bool {
 }
 
 // maxLag asks of a server that it does not fall behind, and not that it is quick. One that is being
-// probed takes an entry in about four syncs.
+// probed takes an entry in about four syncs. A learner's own disk earns it nothing: commits would wait for all that it
+// lacked, from the moment that its vote was needed.
 func (f *followers) maxLag(id uint64) time.Duration {
-	sync := max(f.Disks.UsualCommit(), f.Disks.UsualSync(id))
+	sync := f.Disks.UsualCommit()
+	if f.State.Members.Config().Server(id).GetRole() == pb.Voter {
+		sync = max(sync, f.Disks.UsualSync(id))
+	}
 	return max(membership.MaxLag, 6*sync)
 }
 
@@ -155,6 +166,12 @@ func (f *followers) tolerated() int {
 	return max(0, membership.Margin(sound, membership.Deciders(f.State.Members.Config())...))
 }
 
+// deaf reports whether we hear a server that does not hear us. While nothing is written, its lag would not show that.
+func (f *followers) deaf(id uint64) bool {
+	since, is := f.deafSince[id]
+	return is && f.Env.Since(since) > timing.Live
+}
+
 func (f *followers) progress(s *pb.Server) *pb.Progress {
 	g, health := f.Peers.Get(s.Id).Gossip, f.health(s.Id)
 	stored := g.GetStored()
@@ -164,11 +181,14 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	commit := f.Raft.Hard().GetCommit()
 	lag, _ := f.lag(stored)
 	p := &pb.Progress{
-		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id), Download: g.GetDownload(),
+		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id) && !f.deaf(s.Id), Deaf: f.deaf(s.Id), Download: g.GetDownload(),
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
 	switch missing := f.missingLinks(s.Id); {
+	case p.Deaf:
+		p.Ready = false
+		p.Reason = "it runs, but takes no part, since nothing from the leader reaches it at " + s.RaftAddress
 	case p.Ready && f.walledIn(s, health):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)
@@ -186,6 +206,8 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		p.Reason = "the log has outrun its download and passed the size limit; it needs a faster link, fewer writes, or a higher limit"
 	case p.Download != nil || g.GetStage() == pb.Description_JOINING:
 		p.Reason = "it is downloading a snapshot"
+	case g.GetStage() == pb.Description_VERIFYING:
+		p.Reason = "it has restarted, and takes no part until its disk is confirmed"
 	case f.Disks.Delay(s.Id) > timing.Stall:
 		p.Reason = "its disk is slow or has stalled, or it is stopping"
 	case !health.KeepingUp():

@@ -16,6 +16,7 @@ import (
 func (l *Life) tellLog(p *peers.Peer, g *wire.Gossip) {
 	g.Term = l.raft.Hard().GetTerm()
 	g.LogEnd = l.raft.End()
+	g.TakesTail = !l.led
 	// A stuck log would promise a vote that it cannot store.
 	theirs := p.Gossip.GetLogEnd()
 	g.Refuses = l.disks.Stuck() || theirs != nil && !l.MayVoteFor(theirs)
@@ -26,7 +27,7 @@ func (l *Life) tellLog(p *peers.Peer, g *wire.Gossip) {
 // passOnLog gives a recovering server what it would otherwise wait for us to be elected with, if it can.
 func (l *Life) passOnLog(p *peers.Peer) (can bool) {
 	g := p.Gossip
-	can = g.GetRecovering() && l.peers.Live(p.ID) && l.raft.MayExtend(g.LogEnd)
+	can = (g.GetRecovering() || g.GetTakesTail()) && g.LogEnd != nil && l.peers.Live(p.ID) && l.raft.MayExtend(g.LogEnd)
 	if can && g.Claim != wire.Gossip_FOLLOWER {
 		l.raft.SendTail(p.ID, g.LogEnd)
 	}

@@ -6,7 +6,9 @@
 //	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
 //
 // A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
-// is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go).
+// is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go). What it
+// must catch up with it learns from a leader, or from all the other voters (census.go). Only a disk that a witness outside it
+// has watched throughout (package hosting) is spared that.
 package lifecycle
 
 import (
@@ -46,6 +48,7 @@ type Life struct {
 
 	stage    pb.Description_Stage
 	ended    bool
+	led      bool // It has known a leader.
 	bootedAt mono.Instant
 
 	// The most that each other server's disk has been known to hold.
@@ -53,6 +56,7 @@ type Life struct {
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
 	confirmers map[uint64]*confirmation
 	recovery   recovery
+	census     census
 	snapshots  snapshots
 	// When we last could have been elected, or had reason to think again.
 	electableAt mono.Instant
@@ -61,12 +65,21 @@ type Life struct {
 	savedAt     mono.Instant
 }
 
-// Trust is what a replica passes on to the next, when it gives way to a snapshot. Its disk is never out of
-// its process's hands, so it need not be confirmed again, which a leader that waits for it could not do.
-type Trust struct{ verified, caughtUp bool }
+// Trust is what is known of a disk, beside what is on it. A replica passes it on to the next in the same process, as when it gives
+// way to a snapshot. The disk is never out of that process's hands, so it need not be confirmed again, which a leader that waits
+// for it could not do. The zero Trust is for a disk that may be of any age.
+type Trust struct {
+	verified, riskAccepted bool
+	recovery               recovery
+}
 
-// Trust is nothing at a server that had no state, whose first must be verified like any other.
-func (l *Life) Trust() Trust { return Trust{verified: l.raft != nil, caughtUp: l.recovery.caughtUp} }
+// Witnessed is for a disk that is known to hold all that has ever been promised under its id.
+var Witnessed = Trust{verified: true, recovery: recovery{caughtUp: true}}
+
+// Trust is nothing at a server that had no state and no witness. It may be from before a state that has since been forgotten.
+func (l *Life) Trust() Trust {
+	return Trust{verified: l.stage == pb.Description_MEMBER || l.recovery.caughtUp, riskAccepted: !l.strict, recovery: l.recovery}
+}
 
 type Options struct {
 	Self   *pb.Server
@@ -76,8 +89,8 @@ type Options struct {
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
 	l := &Life{
-		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict, bootedAt: env.Now,
-		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: recovery{caughtUp: opts.Trust.caughtUp},
+		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict && !opts.Trust.riskAccepted, bootedAt: env.Now,
+		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: opts.Trust.recovery, census: newCensus(),
 		savedConfig: identity.Configuration, electableAt: env.Now,
 	}
 	for _, mark := range identity.HighWater {
@@ -174,10 +187,12 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	l.raiseMark(p.ID, g.Own)
 	l.saveNews()
 	known := l.peers.Known()
+	removed := g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil // Stale news must not undo a later invitation.
 	switch reason := l.forgotten(g); {
+	case removed && l.superseded():
+		l.quarantine(p.ID, "this is an earlier disk of a server that is a member under another id")
 	case l.stage == pb.Description_RETIRED:
-	// Stale news must not undo a later invitation.
-	case g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil:
+	case removed:
 		l.leave()
 	case reason != "":
 		l.quarantine(p.ID, reason)
@@ -194,6 +209,7 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 		l.recoverFrom(p)
 		l.confirm(p)
 	}
+	l.takeAnswer(p)
 	switch {
 	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil:
 		l.takePart()
@@ -204,10 +220,11 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 
 // Verify lets a restarted server take part, once enough others have confirmed its disk.
 func (l *Life) Verify() {
+	l.closeCensus()
 	enough := func(c *pb.Configuration) bool {
-		return membership.Verified(c, l.env.ID, l.confirmed, l.env.Since(l.bootedAt), l.strict)
+		return !l.strict && membership.Verified(c, l.env.ID, l.confirmed, l.env.Since(l.bootedAt))
 	}
-	if enough(l.peers.Applied()) || enough(l.peers.Known()) {
+	if !l.Member() && (l.recovery.bar != nil || enough(l.peers.Applied()) || enough(l.peers.Known())) {
 		l.takePart()
 	}
 }
@@ -221,8 +238,10 @@ func (l *Life) takePart() {
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
 }
 
+func (l *Life) everVoted() bool { return l.state != nil && l.state.Members.EverVoted(l.env.ID) }
+
 func (l *Life) leave() {
-	if l.state == nil || !l.state.Members.EverVoted(l.env.ID) {
+	if !l.everVoted() {
 		l.end(&effects.End{Reason: "the change that it joined for has ended without it"})
 		return
 	}
@@ -230,6 +249,13 @@ func (l *Life) leave() {
 	l.raft.Retire()
 	l.save()
 	l.env.Note(slog.LevelInfo, "retired: this server has been removed, and may be switched off", "config", l.peers.Known().Number)
+}
+
+// superseded reports whether a member has the address of this server, which has been removed. To retire, or stay retired, would
+// leave that member missing for good, since a leader repairs only with a spare.
+func (l *Life) superseded() bool {
+	address := cmp.Or(l.peers.Server(l.env.ID), l.self).Address
+	return (l.stage == pb.Description_RETIRED || l.everVoted()) && slices.ContainsFunc(l.peers.Known().Servers, func(s *pb.Server) bool { return s.Address == address })
 }
 
 func (l *Life) end(end *effects.End) {
@@ -264,6 +290,7 @@ func (l *Life) Tick() {
 		}
 	}
 	l.save()
+	l.noteAwaited()
 }
 
 func (l *Life) save() {
@@ -283,6 +310,14 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Stage = l.stage
 	g.Download = l.snapshots.download
 	g.Yours = l.marks[p.ID]
+	g.Recovering = !l.recovery.caughtUp
+	if l.asking() {
+		g.Question = l.census.question
+	}
+	// The asker must learn from us of any voters that it has forgotten, and we pass on only configurations that are applied.
+	if l.raft == nil || !l.raft.Reconfiguring() {
+		g.Answers = p.Gossip.GetQuestion()
+	}
 	if l.raft == nil {
 		return
 	}
@@ -291,7 +326,6 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
 	l.tellLog(p, g)
 	g.Applied = l.state.Applied
-	g.Recovering = !l.recovery.caughtUp
 	g.Stored = l.state.StoredIndex()
 	g.AppliedConfig = l.state.Members.Config().Number
 	if own := cmp.Or(l.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > g.CommitHint.GetIndex() {

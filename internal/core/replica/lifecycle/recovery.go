@@ -2,15 +2,11 @@ package lifecycle
 
 import (
 	"log/slog"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
-	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -23,13 +19,35 @@ import (
 //   - it enters the latest term that any of them has reached, and casts no new vote in that one;
 //   - it votes for no candidate whose log ends before one of theirs.
 //
-// Whatever it did help to decide, a majority decided with it. So if any of those is present, nothing is lost.
-// A vote or an acknowledgement that has decided nothing yet is the concern of consensus.Binding and of cleared.
+// Whatever it did help to decide, a majority decided with it. A strict server, which is the default, votes for nobody until it has
+// heard from enough others to be sure of that: a leader that a majority has confirmed since, or all the voters (census.go). One
+// that is not strict goes by whoever is there, and so loses data if its disk is old and the other holders are away.
+// A vote that has decided nothing yet is the concern of consensus.Binding.
 type recovery struct {
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
+	bar       *bar          // Nil until a leader or a census has set one.
 	committed *wire.EntryID // The newest entry that another server has applied. No honest election lacks it.
 	spentTerm uint64        // The last in which we may have voted before the restart.
+}
+
+// A bar is the end of a log that has all that we may have acknowledged, and that could ever be committed.
+type bar struct {
+	end    *wire.EntryID
+	holder uint64
+}
+
+// lower takes another bar. Each is enough by itself, and a lower one lets more candidates through.
+func (r *recovery) lower(b bar) {
+	if r.bar == nil || b.end.Before(r.bar.end) {
+		r.bar = &b
+	}
+}
+
+// spend enters a term in which we may have voted.
+func (l *Life) spend(term uint64) {
+	l.recovery.spentTerm = max(l.recovery.spentTerm, term)
+	l.raft.EnterTerm(l.recovery.spentTerm)
 }
 
 // recoverFrom takes gossip that was sent after its sender heard of this start.
@@ -39,30 +57,38 @@ func (l *Life) recoverFrom(p *peers.Peer) {
 		return
 	}
 	if !l.confirmed(p.ID) {
-		r.spentTerm = max(r.spentTerm, g.Term)
+		l.spend(g.Term)
 	}
 	if r.committed.Before(g.Applied) {
 		r.committed = g.Applied
 	}
-	l.raft.EnterTerm(r.spentTerm)
-	if g.Vouches && g.LeaderTerm >= l.raft.Status().GetTerm() && r.goal == nil {
+	// If our own term is later than that leader's, no vote of ours in it can count: a majority has not been there.
+	if g.Vouches && r.goal == nil {
 		r.goal = g.LogEnd
+		r.lower(bar{g.LogEnd, p.ID})
+		l.spend(g.LeaderTerm)
 	}
 }
 
 // CheckCaughtUp ends the recovery, once our log has all that we could have acknowledged before we started.
 func (l *Life) CheckCaughtUp(inOffice bool) {
 	r := &l.recovery
+	l.led = l.led || l.raft.Role().Leader != raft.None
 	if !r.caughtUp && (inOffice || r.goal != nil && !l.raft.End().Before(r.goal)) {
 		r.caughtUp = true
+		r.goal = l.raft.End()
 		l.env.Note(slog.LevelInfo, "caught up", "last", l.raft.Last())
 	}
 }
 
+// Sure reports whether the disk itself has caught up, so that a witness may vouch for it from now on.
+func (l *Life) Sure() bool {
+	return l.recovery.caughtUp && (l.raft == nil || !l.raft.SyncedEnd().Before(l.recovery.goal))
+}
+
 // MayVoteFor reports whether a candidate, perhaps ourselves, has all that we may have acknowledged.
 //
-// An honest majority must serve, so a server with a longer log is waited for only while it is there, and
-// can be elected or else pass its log on to us. A strict server also needs the word of enough others to meet every majority.
+// A server that is not strict waits for one with a longer log only while it is there, and can be elected or else pass its log on to us.
 func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 	if l.recovery.caughtUp {
 		return true
@@ -75,42 +101,21 @@ func (l *Life) MayVoteFor(end *wire.EntryID) bool {
 			return false
 		}
 	}
+	if l.strict {
+		return l.recovery.bar != nil && !end.Before(l.recovery.bar.end)
+	}
 	for id := range l.confirmers {
-		if l.Awaits(id, end) {
+		if l.awaits(id, end) {
 			return false
 		}
 	}
-	return l.cleared(end, 0)
+	return true
 }
 
-// cleared reports whether a strict server has the word of others that a log which ends so lacks nothing that its
-// forgotten acknowledgements could commit. That of all the voters is enough. Otherwise one that is away may be a
-// leader with our acknowledgement in hand, which can still make a majority of servers that lack the entry now. So
-// servers that meet every majority must have stored the candidate's term, and can take nothing more from that leader.
-//
-// They learn the term from the first round of votes, which binds nobody, and for which it is given as zero.
-func (l *Life) cleared(end *wire.EntryID, term uint64) bool {
-	if !l.strict || l.recovery.caughtUp {
-		return true
-	}
-	mayHoldMore := func(s *pb.Server) bool {
-		return s.Role == pb.Voter && s.Id != l.env.ID && (!l.confirmed(s.Id) || l.holdsMore(s.Id, end))
-	}
-	fenced := func(id uint64) bool {
-		g := l.peers.Get(id).Gossip
-		there := l.confirmed(id) && l.peers.Live(id) && g.GetStage() == pb.Description_MEMBER
-		return there && g.Own.GetTerm() >= term && !end.Before(g.LogEnd)
-	}
-	enough := func(c *pb.Configuration) bool {
-		return !slices.ContainsFunc(c.Servers, mayHoldMore) || membership.MeetEveryMajority(c, fenced)
-	}
-	return enough(l.peers.Applied()) || enough(l.peers.Known())
-}
-
-// Awaits reports whether a server is there to give us what a log that ends so may lack.
-func (l *Life) Awaits(id uint64, end *wire.EntryID) bool {
+// awaits reports whether a server is there to give us what a log that ends so may lack.
+func (l *Life) awaits(id uint64, end *wire.EntryID) bool {
 	g := l.peers.Get(id).Gossip
-	return !l.recovery.caughtUp && l.confirmed(id) && l.peers.Live(id) && g != nil && !g.OutOfReach && l.holdsMore(id, end)
+	return l.peers.Live(id) && g != nil && !g.OutOfReach && l.holdsMore(id, end)
 }
 
 func (l *Life) holdsMore(id uint64, end *wire.EntryID) bool {
@@ -137,9 +142,10 @@ func (l *Life) confirm(p *peers.Peer) {
 	}
 }
 
-// TakeTail takes entries from such a server.
+// TakeTail takes entries from a server with a longer log. One that was witnessed takes them too until it has had a leader, so
+// that it is not left behind beside a server that cannot be elected.
 func (l *Life) TakeTail(from uint64, encoded []byte) {
-	if l.Member() && !l.recovery.caughtUp {
+	if l.Member() && (!l.recovery.caughtUp || !l.led) {
 		l.raft.TakeTail(from, encoded)
 	}
 }
@@ -160,16 +166,14 @@ func (l *Life) Vote() uint64 {
 // Screen reports whether Raft may act on a message without going against something that we have forgotten.
 // It may take out the part that would.
 func (l *Life) Screen(m *raftpb.Message) (safe bool) {
-	mayBind := func(end *wire.EntryID) bool { return !consensus.Binding(m) || l.cleared(end, m.GetTerm()) }
 	switch m.GetType() {
 	case raftpb.MsgVote:
 		if m.GetTerm() <= l.recovery.spentTerm && l.Vote() != m.GetFrom() {
 			return false
 		}
-		end := &wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()}
-		return l.MayVoteFor(end) && mayBind(end)
+		return l.MayVoteFor(&wire.EntryID{Index: m.GetIndex(), Term: m.GetLogTerm()})
 	case raftpb.MsgVoteResp:
-		return m.GetReject() || l.MayStand() && mayBind(l.raft.End())
+		return m.GetReject() || l.MayStand()
 	case raftpb.MsgTimeoutNow:
 		return l.MayStand()
 	case raftpb.MsgHeartbeat:

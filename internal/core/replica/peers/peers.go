@@ -63,7 +63,7 @@ type Peer struct {
 	hungUp      bool   // It has closed its connection since it was last heard.
 	owed        bool   // It is owed gossip, whether or not it is a member.
 
-	stranger   *pb.Server
+	stranger   *pb.Description
 	strangerAt mono.Instant
 
 	envelopes [wire.Lanes]*wire.Envelope
@@ -152,6 +152,9 @@ func (t *Table) meet(p *Peer, boot uint64) {
 }
 
 func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
+	if g.Question != p.Gossip.GetQuestion() && g.Question != 0 {
+		t.GossipNow() // It is waiting for the answer.
+	}
 	p.Gossip = g
 	p.GossipAt = t.env.Now
 	p.address = g.RaftAddress
@@ -178,8 +181,11 @@ func (t *Table) Stranger(now mono.Instant, wanted uint64, found *pb.Description)
 	if found.GetStage() != pb.Description_SPARE || pb.ValidName("server", found.Server.GetName()) != nil || found.Backup != "" {
 		return
 	}
+	if membership.KeepsAnothersData(found, t.known.GetClusterId()) {
+		return
+	}
 	p := t.Get(wanted)
-	p.stranger = found.Server
+	p.stranger = found
 	p.strangerAt = now
 }
 
@@ -189,7 +195,13 @@ func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory {
 		return nil
 	}
-	return p.stranger
+	return p.stranger.GetServer()
+}
+
+// SetAside reports whether that spare has set aside the server's data, and knew of no configuration that we do not.
+func (t *Table) SetAside(id uint64) bool {
+	theirs := func(a *pb.Aside) bool { return a.ServerId == id && a.Config <= t.known.Number }
+	return t.SpareInPlaceOf(id) != nil && slices.ContainsFunc(t.Get(id).stranger.Asides, theirs)
 }
 
 // Needed returns the last entry that no server is waiting for, given our own. Every server keeps the log after

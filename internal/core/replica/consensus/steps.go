@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A server counts votes by the configuration that it has applied, and campaigns only once it has applied all that it knows to
+// be committed. That is safe only while it cannot be two configurations behind its own log, which one invariant sees to:
+//
+//	in every log, nothing but empty entries follows a configuration entry that the commit index does not cover.
+//
+// A leader proposes nothing after such an entry until it has applied it. So a later entry is itself the proof that the
+// earlier is committed, and entries that come without a leader's commit index (a tail, or the disk) are read for that proof.
+
+// provenBy returns the last configuration entry that the given entries would prove committed, were they put in the log, or zero.
+func (l *memoryLog) provenBy(entries []*raftpb.Entry) (proven uint64) {
+	if len(entries) == 0 {
+		return 0
+	}
+	last := l.lastStepThrough(entries[0].GetIndex() - 1)
+	for _, e := range entries {
+		if len(e.Data) > 0 {
+			proven = last
+		}
+		if isStep(e) {
+			last = e.GetIndex()
+		}
+	}
+	return proven
+}
+
+func isStep(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 }
+
+// lastStepThrough returns the last configuration entry up to an index, or zero if that was applied before we started.
+func (l *memoryLog) lastStepThrough(index uint64) uint64 {
+	for _, step := range slices.Backward(l.steps) {
+		if step <= index {
+			return step
+		}
+	}
+	return 0
+}
+
+// noteSteps takes entries that are entering the log, by whatever way, once the commit index that came with them is in l.hard.
+func (l *memoryLog) noteSteps(entries []*raftpb.Entry) {
+	if proven := l.provenBy(entries); proven > l.hard.GetCommit() {
+		panic(fmt.Sprintf("entries follow the configuration entry %d, and the commit index is %d", proven, l.hard.GetCommit()))
+	}
+	l.steps = slices.DeleteFunc(l.steps, func(step uint64) bool { return step >= entries[0].GetIndex() || step <= l.base.Index })
+	for _, e := range entries {
+		if isStep(e) {
+			l.steps = append(l.steps, e.GetIndex())
+		}
+	}
+}
+
+// Reconfiguring reports whether a configuration entry is known to be committed, and has not yet been applied.
+func (n *Node) Reconfiguring() bool { return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied }

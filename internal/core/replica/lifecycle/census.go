@@ -1,0 +1,142 @@
+package lifecycle
+
+import (
+	"log/slog"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// A census is how a strict server learns what it may have promised, when there is no leader to tell it: it asks every other
+// voter for its term and the end of its log. Whatever it helped to decide is on a majority of disks, only a minority are old,
+// and so one of the answers has it. Whatever it has promised that is not yet decided, the leader or candidate that
+// holds the promise is among those asked, and shows it too.
+//
+// Fewer answers will not do. Those that are away could be all the sound disks of that majority (membership.Unheard).
+//
+// The answers must be true of one moment. A leader could otherwise commit with a voter that had already answered, and
+// then itself answer from an old disk. So the question is put again whenever another restart or loss comes to light,
+// and all that are bad among the answers were bad together, before it was put.
+type census struct {
+	question uint64
+	doubted  map[uint64]uint64        // The boot of each voter that has been found recovering, or lostBoot.
+	answers  map[uint64]*wire.EntryID // To the present question. A server with no state answers nil.
+	told     []string                 // Whom the log last named as awaited.
+}
+
+const lostBoot = 2 // A replica's is odd.
+
+func newCensus() census {
+	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.EntryID{}}
+}
+
+func (l *Life) doubt(id, boot uint64) {
+	if c := &l.census; c.doubted[id] != boot {
+		c.doubted[id] = boot
+		c.question++
+		clear(c.answers)
+		l.peers.GossipNow()
+	}
+}
+
+// takeAnswer takes any gossip that has found nothing against our disk.
+func (l *Life) takeAnswer(p *peers.Peer) {
+	c, g := &l.census, p.Gossip
+	if !l.asking() || l.peers.Known().Server(p.ID).GetRole() != pb.Voter {
+		return
+	}
+	if g.Recovering {
+		l.doubt(p.ID, p.Boot)
+	}
+	if g.HeardBoot != l.env.Boot || g.Answers != c.question {
+		return
+	}
+	// Each answer is true by itself, so we keep the one that asks least of a candidate.
+	earlier, answered := c.answers[p.ID]
+	if !answered || g.LogEnd.Before(earlier) {
+		c.answers[p.ID] = g.LogEnd
+	}
+	if !answered && l.recovery.bar == nil {
+		l.spend(g.Term)
+	}
+}
+
+func (l *Life) asking() bool { return l.strict && !l.recovery.caughtUp }
+
+// closeCensus sets the bar, if everybody has answered.
+func (l *Life) closeCensus() {
+	if !l.asking() {
+		return
+	}
+	for _, s := range l.peers.Known().Servers {
+		if s.Role == pb.Voter && l.lost(s) {
+			l.doubt(s.Id, lostBoot)
+		}
+	}
+	if l.raft.Reconfiguring() || len(l.unheard()) > 0 {
+		return
+	}
+	var longest bar
+	for _, s := range l.peers.Known().Servers {
+		if end := l.census.answers[s.Id]; longest.end.Before(end) {
+			longest = bar{end, s.Id}
+		}
+	}
+	l.recovery.lower(longest)
+}
+
+func (l *Life) unheard() []*pb.Server {
+	return membership.Unheard(l.peers.Known(), func(s *pb.Server) bool {
+		_, answered := l.census.answers[s.Id]
+		return s.Id == l.env.ID || answered || l.lost(s)
+	})
+}
+
+// lost reports whether a voter is known to have lost its data while it was one. It is then among the minority of bad disks, and
+// need not be waited for. That a spare answers at its address is not enough. A server that has been removed is emptied as a
+// matter of course, and it may have been the only one to know of that removal beside us, before our disk was rolled back.
+func (l *Life) lost(voter *pb.Server) bool {
+	standsIn := func(s *pb.Server) bool {
+		return s.Id != voter.Id && s.Address == voter.Address && (s.Id == l.env.ID || l.peers.Live(s.Id))
+	}
+	return !l.peers.Live(voter.Id) && (l.peers.SetAside(voter.Id) || slices.ContainsFunc(l.peers.Known().Servers, standsIn))
+}
+
+// Awaited returns the names of the servers without which this one cannot vote, unless the others elect a leader.
+func (l *Life) Awaited() (names []string) {
+	switch b := l.recovery.bar; {
+	case !l.asking() || !l.Applying():
+	case b == nil:
+		for _, s := range l.unheard() {
+			names = append(names, s.Name)
+		}
+	case l.raft.End().Before(b.end):
+		names = append(names, l.peers.Name(b.holder))
+	}
+	return names
+}
+
+// noteAwaited logs a wait that is longer than an answer takes.
+func (l *Life) noteAwaited() {
+	names := l.Awaited()
+	if l.env.Since(l.bootedAt) < 2*timing.RestartGrace || slices.Equal(names, l.census.told) {
+		return
+	}
+	l.census.told = names
+	if len(names) > 0 {
+		l.env.Note(slog.LevelWarn, "nothing vouches for this disk since the restart, so it waits for a leader or for these servers; "+
+			"if they will not return, see `tenure cluster accept-risk`", "servers", names)
+	}
+}
+
+// AcceptRisk has a server that is waiting settle for a bare majority, until its process ends.
+func (l *Life) AcceptRisk() {
+	if len(l.Awaited()) > 0 {
+		l.env.Note(slog.LevelWarn, "an operator has accepted the risk that this disk is old; no longer waiting", "servers", l.Awaited())
+		l.strict = false
+	}
+}

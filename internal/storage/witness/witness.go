@@ -1,0 +1,175 @@
+// Package witness keeps a server's testimony (see package hosting) in a file outside its volume, as a rule in a file system in memory.
+//
+//	FOLDER/tenure-UID/ID:  run | next run | writes | SHA-256 of those, of the id, and of the setting
+//
+// The setting is the kernel's boot and the data directory's device. So a file is worth nothing after a reboot, wherever it was kept,
+// nor once the volume has been detached, and could have been elsewhere. Nothing is ever synced.
+package witness
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"tenure/internal/core/hosting"
+)
+
+const numberBytes = 3 * 8
+
+// A Folder is a datadir.Witness. It is for one goroutine at a time.
+type Folder struct {
+	root    *os.Root
+	setting string
+	log     *slog.Logger
+
+	file    *os.File // Of the id last recorded.
+	id      uint64
+	failing bool
+}
+
+// Open takes a folder, or "" for the system's usual one. The data directory must exist.
+func Open(folder, dataDir string, log *slog.Logger) (*Folder, error) {
+	if folder == "" {
+		folder = usualFolder()
+	}
+	setting, err := settingOf(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := outsideTheVolume(folder, dataDir); err != nil {
+		return nil, err
+	}
+	root, err := openOwn(filepath.Join(folder, fmt.Sprint("tenure-", os.Geteuid())))
+	if err != nil {
+		return nil, err
+	}
+	return &Folder{root: root, setting: setting, log: log}, nil
+}
+
+// openOwn makes or opens a folder in which no other user can have put anything.
+func openOwn(path string) (*os.Root, error) {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	root, err := os.OpenRoot(path)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := root.Stat(".")
+	named, nameErr := os.Lstat(path)
+	if err != nil || nameErr != nil || !os.SameFile(opened, named) || int(statOf(opened).Uid) != os.Geteuid() || opened.Mode().Perm()&0o022 != 0 {
+		return nil, errors.Join(fmt.Errorf("%s is a link, or another user's, or others may write in it", path), root.Close())
+	}
+	return root, nil
+}
+
+func statOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
+
+// outsideTheVolume refuses a folder that would be rolled back with the data. The root file system cannot be without a reboot.
+func outsideTheVolume(folder, dataDir string) error {
+	own, err := os.Stat(folder)
+	data, dataErr := os.Stat(dataDir)
+	root, rootErr := os.Stat("/")
+	if err := errors.Join(err, dataErr, rootErr); err != nil {
+		return err
+	}
+	shared := statOf(own).Dev == statOf(data).Dev && statOf(data).Dev != statOf(root).Dev && !alwaysThere(folder)
+	if shared || within(folder, data) {
+		return fmt.Errorf("%s is on the data directory's volume, and would be rolled back with it", folder)
+	}
+	return nil
+}
+
+func within(path string, ancestor fs.FileInfo) bool {
+	var last fs.FileInfo
+	for ; ; path += "/.." {
+		info, err := os.Stat(path)
+		if err != nil || os.SameFile(info, last) {
+			return false
+		} else if os.SameFile(info, ancestor) {
+			return true
+		}
+		last = info
+	}
+}
+
+func name(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func (f *Folder) encode(id uint64, t hosting.Testimony) []byte {
+	var numbers []byte
+	for _, n := range []uint64{t.Run, t.NextRun, t.Writes} {
+		numbers = binary.BigEndian.AppendUint64(numbers, n)
+	}
+	sum := sha256.Sum256(fmt.Append(nil, string(numbers), name(id), f.setting))
+	return append(numbers, sum[:]...)
+}
+
+// Recall takes a file that is damaged, or from another setting, for none.
+func (f *Folder) Recall(id uint64) hosting.Testimony {
+	data, err := f.root.ReadFile(name(id))
+	if err != nil || len(data) < numberBytes {
+		return hosting.Testimony{}
+	}
+	number := binary.BigEndian.Uint64
+	t := hosting.Testimony{Run: number(data), NextRun: number(data[8:]), Writes: number(data[16:])}
+	if !bytes.Equal(data, f.encode(id, t)) {
+		return hosting.Testimony{}
+	}
+	return t
+}
+
+// Record erases a testimony that it cannot replace. That costs a wait at the next start, and nothing now.
+func (f *Folder) Record(id uint64, t hosting.Testimony) error {
+	if t == (hosting.Testimony{}) {
+		return f.erase(id)
+	}
+	err := f.write(id, t)
+	if err != nil && !f.failing {
+		f.log.Warn("cannot write the witness, so after a restart this server will wait for a leader or for all the others", "error", err)
+	}
+	f.failing = err != nil
+	if f.failing {
+		return f.erase(id)
+	}
+	return nil
+}
+
+func (f *Folder) write(id uint64, t hosting.Testimony) (err error) {
+	if f.file == nil || f.id != id {
+		f.closeFile()
+		if f.file, err = f.root.OpenFile(name(id), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		f.id = id
+	}
+	_, err = f.file.WriteAt(f.encode(id, t), 0)
+	return err
+}
+
+func (f *Folder) erase(id uint64) error {
+	f.closeFile()
+	if err := f.root.Remove(name(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("erase a witness that is out of date: %w", err)
+	}
+	return nil
+}
+
+func (f *Folder) closeFile() {
+	if f.file != nil {
+		_ = f.file.Close() // Nothing is buffered.
+		f.file = nil
+	}
+}
+
+// Close leaves the testimony for the next process.
+func (f *Folder) Close() error {
+	f.closeFile()
+	return f.root.Close()
+}

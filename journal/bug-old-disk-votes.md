@@ -1,0 +1,54 @@
+# old-disk-votes: by default one rolled-back disk lost writes while the other holder was away
+
+**Fixed.** `--restart=strict` is the default, and has a new rule. Two cases are beyond any rule: [a machine resumed from a memory image](bug-resumed-memory-image.md), and
+[old disks that are a majority of an earlier configuration](bug-old-majority-of-an-earlier-configuration.md).
+
+## How it showed
+
+c is down. a and b commit a grant and a write. a is down, frozen or cut off, and b returns on an image from before. b and c elected, and granted the shard again under the same token.
+
+## The cause
+
+It was a choice ([restarts.md](restarts.md)): that pair looks just like an honest one after a power cut, and the default let an honest one serve. But time may be lost, and a right answer may not.
+
+## The fix
+
+A restarted server votes for nobody until it has a *bar*: the end of a log that has all that it can have acknowledged. It then votes only for logs that reach the bar. It gets one in either of two ways.
+
+- From a leader that a majority has confirmed since the restart, as before.
+- From a **census** of all the other voters (`lifecycle/census.go`). Fewer will not do: see [two-old-disks](bug-two-old-disks.md).
+
+That alone would stop a cluster whenever a process restarted beside a dead server, which is the weekly swap. So the machine keeps a **witness** outside the volume, in `/dev/shm` or `/run/tenure`
+(`hosting/witness.go` has its rules). It counts the log's synced writes, ahead of every acknowledgement. A process that finds its log no shorter takes part at once.
+
+| what might fool a witness | why it does not |
+|---|---|
+| a reboot, with the folder on a disk | the file is bound to the kernel's boot |
+| a stale file, put back or left by an earlier start | each start draws a run, and saves it on the disk and in the file. One that does not fit is erased before anything is promised |
+| the volume was started on another machine, or in a container with another folder | it has another run. Rolled back to the very moment that it left, it has the right one, but has been detached, and the file is bound to the device's `diskseq` |
+| a copy that was vouched for | `vouch` clears the run |
+| another user's file, or a link | the folder must be this user's own, and closed to others |
+| a folder that is rolled back with the data | it is refused |
+| a damaged file, or one that cannot be written | it has a checksum, and is erased |
+
+What is left is a volume that ran on another machine, and was then taken back to the moment that it left, without this machine's kernel ever seeing it detached: a network file system, or a kernel before 5.15.
+Clear the witness's folder when you move a volume so.
+
+Where it must wait, calls are refused with `NO_QUORUM` and a hint, and the log and `cluster status` say for whom. `tenure cluster accept-risk` has the waiting servers settle for a bare majority. It is kept only in their memory, so it is good for one start.
+
+## Tests
+
+The stories `old_disk_waits_for_the_other_holder` and `witness_spares_a_restart`; `TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing`, the tests of `storage/witness`, `TestARiskIsAcceptedForOneStartOnly`
+and `TestARestartBesideADeadServerNeedsNoSetUp`. Every story in which a server starts is played in both modes. The simulator has witnesses, and excuses a strict server nothing. The power cuts roll a disk back
+under its witness with the other holders cut off.
+
+## Cost
+
+COSTS
+
+A write to a file in memory after each sync of the log. Gossip has two more fields, and the identity one.
+
+## Wrong guesses
+
+- That a witness which finds the log shorter should quarantine the disk. Then a stale or planted file could destroy a server, and two old disks of three would end a cluster that the third could have mended. It only ever spares a wait.
+- That a server could be sure once its log in memory had caught up. A kill before the sync would have left a witness for a disk that had not.

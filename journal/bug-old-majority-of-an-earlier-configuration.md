@@ -1,0 +1,14 @@
+# old-majority-of-an-earlier-configuration: old disks from before a growth can be a majority of the cluster as it was
+
+**Open.** No fix is possible, so the guarantees count an old disk against every configuration since its own.
+
+**How it shows.** c is down while a, b and c grow to five. Later a and b are both put back to before that, and start with c, while d and e are away. Two of five is a minority, but the three elect by the first configuration, and all since is lost.
+If d or e is there, or c has heard of the growth, they wait.
+
+**Why there is no fix.** The three have the disks that they would have after a power cut on the day of the images, and hear the same. Then starting them must be enough.
+
+**What was considered.** A growth could wait until more of the old voters knew of it than could be old afterwards. But from three to seven, all three may be; and a reshape must not need the dead server that it removes, whose disk may return all the same.
+
+**What to do.** Delete the snapshots of servers' volumes after a reshape. To go back in time, [restore a backup](../docs/operate/disasters.md#restoring).
+
+**The test.** `TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing` in `internal/core/replica`.

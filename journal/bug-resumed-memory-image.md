@@ -1,0 +1,15 @@
+# resumed-memory-image: a server that is resumed from an old image of its memory votes on what it has forgotten
+
+**Open.** No fix is possible in the server, so the guarantees assume that it is not done.
+
+**How it shows.** c is down, and the machine of b is imaged while it runs. a and b commit a write. a is away, b is resumed from the image, and c starts. b and c elect a leader that lacks the write. If a is there, it finds b out.
+
+**Why there is no fix.** Take the run in which the machine of b is merely paused at the moment of the image, a dies just then, and b is later resumed. b and c have the same memory, disks and witnesses in both, and hear the same.
+In that run they are an honest majority, and must serve.
+
+**What was tried.** To treat a long pause as a restart. But the guest's monotonic clock is in the image too, and its wall clock is put right only later, by which time the election is over. It would also stop a cluster at each pause beside a dead server.
+Some hypervisors change a generation id on such a resume, but Linux tells a process of that only by an event that comes after the process runs again.
+
+**What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
+
+**The test.** `TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing` in `internal/core/replica`.

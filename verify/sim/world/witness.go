@@ -1,0 +1,70 @@
+package world
+
+import (
+	"tenure/internal/core/hosting"
+	"tenure/internal/core/replica"
+	"tenure/internal/core/replica/lifecycle"
+)
+
+// A witness is what a machine remembers of its server's disk until it loses power. This file keeps the rules of package hosting.
+type witness struct {
+	hosting.Testimony
+	of uint64 // The id.
+}
+
+// beginRun is for a process that starts on the disk, and says what is known of that.
+func (s *Server) beginRun() (trust lifecycle.Trust) {
+	if s.Witnessed() {
+		trust = lifecycle.Witnessed
+	}
+	s.witness = witness{}
+	s.runs++
+	s.disk.run = s.runs
+	return trust
+}
+
+// Witnessed reports whether the machine would vouch for the disk, were its process to start again.
+func (s *Server) Witnessed() bool {
+	return !s.w.NoWitnesses && s.witness.of == s.ID() && s.witness.Vouches(s.disk.run, s.disk.writes)
+}
+
+// testify comes between each sync and the news of it.
+func (h *host) testify() {
+	if h.sure = h.sure || h.replica.Sure(); h.sure {
+		h.witness = witness{hosting.Testimony{Run: h.disk.run, NextRun: h.disk.run, Writes: h.disk.writes}, h.ID()}
+	}
+}
+
+// startSpare starts a replica under an id that this very process has drawn.
+func (s *Server) startSpare() {
+	s.beginRun()
+	disk := s.disk.load()
+	if !s.w.NoWitnesses {
+		disk.Trust = lifecycle.Witnessed
+	}
+	s.boot(disk)
+}
+
+// AcceptRisk is `tenure cluster accept-risk`, at one server.
+func (s *Server) AcceptRisk() {
+	if s.Up() {
+		s.logf("is told to accept the risk")
+		s.Do((*replica.Replica).AcceptRisk)
+	}
+}
+
+// An Image is a copy of a whole machine, its memory included, as far as that bears on trust.
+type Image struct {
+	disk    *Disk
+	witness witness
+}
+
+func (s *Server) Image() Image { return Image{s.Disk(), s.witness} }
+
+// ResumeImage takes the machine back to an image. The process goes on as sure of its disk as it was then.
+func (s *Server) ResumeImage(image Image) {
+	s.PowerOff()
+	s.RestoreBlocks(image.disk)
+	s.witness = image.witness
+	s.Start()
+}

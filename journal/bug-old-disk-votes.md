@@ -44,7 +44,19 @@ under its witness with the other holders cut off.
 
 ## Cost
 
-COSTS
+With real processes and honest disks. The old default served in every row within 0.5 s.
+
+| servers | event | now |
+|--:|---|---|
+| 3 | a rolling restart; a power cut from which all return | serves in 0.1 s |
+| 3 | one is down or being replaced, and the process of another is restarted or crashes | serves in 0.1 s |
+| 5 | one or two are down, and the process of another restarts | serves in 0.1 s |
+| 4 | a power cut, and three return | serves in 0.1 s |
+| 3 | a power cut, and two return; or one is down, and another *reboots* | **waits** |
+| 3 | a power cut, and all return, one with an empty disk ([why](bug-strict-never-serves.md)) | **waits** |
+| 5 | a power cut, and three or four return | **waits** |
+
+While it waits nothing is renewed, so every lease lapses at its ttl. All those that it waits for must be in reach of each server that waits.
 
 A write to a file in memory after each sync of the log. Gossip has two more fields, and the identity one.
 

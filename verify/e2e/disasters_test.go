@@ -215,9 +215,9 @@ func TestAClusterThatWasStartedOnCopiesCanBeRecovered(t *testing.T) {
 	}
 }
 
-// Two servers go back to before a write and carry on, and the third, which has it, is started on a copy.
-func TestDataThatItsOwnClusterLacksStaysAside(t *testing.T) {
-	c := newCluster(t).founded()
+// twoGoBack starts two servers as they were before a write. The third, which has it, is left stopped on a copy.
+func (c *cluster) twoGoBack() (keeper *member) {
+	t := c.t
 	c.settles(c.servers...)
 	keeper, others := c.servers[0], c.servers[1:]
 	for _, m := range c.servers {
@@ -240,7 +240,20 @@ func TestDataThatItsOwnClusterLacksStaysAside(t *testing.T) {
 	for _, m := range others {
 		m.start()
 	}
-	_, lease = c.holder("m", time.Minute)
+	return keeper
+}
+
+func TestTwoServersThatHaveGoneBackWaitForTheThird(t *testing.T) {
+	c := newCluster(t).founded()
+	c.twoGoBack()
+	c.tenure("cluster", "status", "--timeout=3s").fails(`s2 .* waiting for s1`, `s3 .* waiting for s1`)
+}
+
+func TestDataThatItsOwnClusterLacksStaysAside(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"TENURE_RESTART=majority"}
+	keeper := c.founded().twoGoBack()
+	_, lease := c.holder("m", time.Minute)
 	for range 20 {
 		put(t, lease, "k", "to get further than the keeper")
 	}

@@ -31,6 +31,7 @@ type holdCommand struct {
 	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
 	Monitor  string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
+	Pids     string `placeholder:"COMMAND" help:"Prints the database's process ids. The kernel kills those if this process and its watchdog both die or freeze. Linux only."`
 	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
 	Stop     string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
@@ -49,6 +50,8 @@ func (c *holdCommand) Validate() error {
 			2*(c.DemoteTime+c.StopTime))
 	case c.Promote == "" || c.Demote == "" || c.Stop == "":
 		return errors.New("--promote, --demote and --stop cannot be empty")
+	case c.Pids != "" && runtime.GOOS != "linux":
+		return errors.New("--pids needs Linux")
 	}
 	return nil
 }
@@ -59,7 +62,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	o := sidecar.Options{
 		Host: host,
 		Hooks: sidecar.Hooks{
-			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Demote: c.Demote, Stop: c.Stop,
+			Position: c.Position, Promote: c.Promote, Check: c.Check, Monitor: c.Monitor, Pids: c.Pids, Demote: c.Demote, Stop: c.Stop,
 			PromoteTime: c.PromoteTime, DemoteTime: c.DemoteTime, StopTime: c.StopTime, StopIsFinal: c.StopIsFinal,
 		},
 		Node: client.Config{Name: c.Node, Address: c.Address, Zone: c.Zone, TTL: c.TTL},

@@ -18,6 +18,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/verify/known"
 )
 
 // A pair is two nodes, a and b, of the database in testdata/db. The tests try to make both lead.
@@ -234,6 +235,66 @@ func TestAFrozenHoldsStopHookIsLeftItsTime(t *testing.T) {
 	frozen(p, a)
 	p.comes("b.leads")
 	p.neverBothLed()
+}
+
+// server starts a process that a cannot lead without, and returns the flag that names it.
+func (p pair) server() (*process, string) {
+	server := start(p.t, exec.Command("sleep", "600"))
+	check(p.t, os.WriteFile(p.path("a.pid"), fmt.Appendln(nil, server.cmd.Process.Pid), 0o600))
+	return server, "--pids=cat a.pid"
+}
+
+func frozenWithWatchdog(p pair, a *process) { withWatchdog(p, a) }
+
+func TestTheKernelKillsADatabaseThatNothingIsLeftToStop(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]fault{"both are killed": killedWithWatchdog, "both are frozen": frozenWithWatchdog, "hold is frozen": frozen} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			server, pids := p.server()
+			// The stop hook does nothing, and the intent would hold b back for no reason if the fault came at once.
+			a := p.node("a", pids, "--stop", "true", "--stop-is-final", "--ttl=6s", "--stop-time=2s")
+			a.prints("msg=leading")
+			// A zombie's command line is empty.
+			b := p.node("b", "--promote", "! grep -q sleep /proc/$(cat a.pid)/cmdline || touch both")
+			b.prints("standing")
+			fault(p, a)
+			b.prints("msg=leading")
+			p.neverBothLed()
+			await(t, "the server to die", server.Exited())
+		})
+	}
+}
+
+func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
+	p := newPair(t)
+	server, pids := p.server()
+	a := p.node("a", pids, "--ttl=60s", "--stop-time=20s")
+	a.prints("msg=leading")
+	terminated(p, a)
+	a.succeeds()
+	server.signal(syscall.SIGTERM)
+	await(t, "the server to end", server.Exited())
+	equal(t, server.Wait().Sys().(syscall.WaitStatus).Signal(), syscall.SIGTERM)
+}
+
+func TestHoldDoesNotLeadADatabaseThatTheKernelWouldNotKill(t *testing.T) {
+	p := newPair(t)
+	p.node("a", "--pids", "echo 0").prints(`stepping down.*the pids hook: .*0.* is not the id of a process`)
+}
+
+// This database is a file, and only a process can remove it. journal/bug-hold-and-watchdog-gone.md has the argument.
+func TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog(t *testing.T) {
+	p := newPair(t)
+	bug := known.Bug(t, "hold-and-watchdog-gone")
+	a := p.node("a", "--stop-is-final")
+	a.prints("msg=leading")
+	p.successor()
+	killedWithWatchdog(p, a)
+	p.comes("b.leads")
+	if p.has("a.leads") {
+		bug.Errorf("both databases lead")
+	}
 }
 
 // asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.

@@ -23,6 +23,8 @@ const (
 	checkEvery, checkTime, checkTries = 500 * time.Millisecond, 2 * time.Second, 3
 	// retryEvery is how soon a stop hook that has failed is run again.
 	retryEvery = 200 * time.Millisecond
+	// At 8 bytes each, this many leave an order well within the 4 KiB that a pipe takes whole.
+	maxPids = 128
 )
 
 // A database is one node's replica of one shard, as its hooks reach it. The token is zero if there is no lease.
@@ -65,14 +67,48 @@ func (db database) position(ctx context.Context) (uint64, error) {
 	if db.Position == "" {
 		return 0, nil
 	}
-	var printed bytes.Buffer
-	cmd := db.shell(db.Position)
-	cmd.Stdout = &printed
-	cmd.WaitDelay = 100 * time.Millisecond
-	if err := db.run(ctx, "position", cmd, killHook); err != nil {
+	printed, err := db.ask(ctx, "position", db.Position)
+	if err != nil {
 		return 0, err
 	}
-	return strconv.ParseUint(strings.TrimSpace(printed.String()), 10, 64)
+	return strconv.ParseUint(strings.TrimSpace(printed), 10, 64)
+}
+
+// pids returns at least one, and only those that a fuse can kill.
+func (db database) pids(ctx context.Context) (pids []int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	printed, err := db.ask(ctx, "pids", db.Pids)
+	if err != nil {
+		return nil, err
+	}
+	words := strings.Fields(printed)
+	if len(words) == 0 || len(words) > maxPids {
+		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
+	}
+	for _, word := range words {
+		pid, err := strconv.ParseInt(word, 10, 32)
+		if err != nil || pid <= 1 { // The first process of a namespace ignores a SIGKILL from within.
+			return nil, fmt.Errorf("%.20q is not the id of a process that can be killed", word)
+		}
+		if err := checkKillable(int(pid)); err != nil {
+			return nil, err
+		}
+		pids = append(pids, int(pid))
+	}
+	return pids, nil
+}
+
+// ask returns what a hook prints.
+func (db database) ask(ctx context.Context, name, hook string) (string, error) {
+	var printed bytes.Buffer
+	cmd := db.shell(hook)
+	cmd.Stdout = &printed
+	cmd.WaitDelay = 100 * time.Millisecond
+	if err := db.run(ctx, name, cmd, killHook); err != nil {
+		return "", err
+	}
+	return printed.String(), nil
 }
 
 func (db database) check(ctx context.Context) error {
@@ -81,7 +117,10 @@ func (db database) check(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
-	return db.run(ctx, "check", db.shell(db.Check), killHook)
+	if err := db.run(ctx, "check", db.shell(db.Check), killHook); err != nil {
+		return fmt.Errorf("the check hook: %w", err)
+	}
+	return nil
 }
 
 // monitor returns, with the reason, when the database has died or ctx has ended. Its word only begins a

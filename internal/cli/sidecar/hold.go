@@ -20,8 +20,9 @@
 //     the hooks fail, the node declines the shard and gives back a lease that comes all the same (demotions.go).
 //   - No hook's fate depends on the log (output.go).
 //
-// If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the watchdog
-// are both frozen or killed while the database runs on, only the database's own use of the token protects the data.
+// If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the
+// watchdog are both frozen or killed, nothing is left to run a hook. The kernel then kills the processes that the Pids hook
+// has named (fuse_linux.go). Without that hook, only the database's own use of the token protects the data.
 package sidecar
 
 import (
@@ -49,6 +50,8 @@ type Hooks struct {
 	Check string
 	// Monitor runs for as long as the database does. Its end gives the shard up at once. Optional.
 	Monitor string
+	// Pids prints the ids of the processes without which the database cannot lead. Optional, and only for Linux.
+	Pids string
 	// Demote succeeds once the database does not lead. It does nothing to one that already does not.
 	Demote string
 	// Stop does the same by force, when Demote has failed, has no time, or might miss a promotion.

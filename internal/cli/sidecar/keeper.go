@@ -206,6 +206,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	_, stirred := db.demotions.look()
 	why := promoter.promote(lease.Context())
 	if why == nil {
+		why = dog.findPids(lease.Context())
+	}
+	if why == nil {
 		db.log().Info("leading")
 		settling, enough := context.WithCancel(lease.Context())
 		var withdrawing sync.WaitGroup
@@ -271,14 +274,14 @@ func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog,
 		if _, latest := db.demotions.look(); latest != stirred {
 			return errStray
 		}
-		err := db.check(leading)
+		err := cmp.Or(dog.findPids(leading), db.check(leading))
 		if err == nil {
 			failures = 0
 			continue
 		}
 		failures++
 		if failures == checkTries {
-			return fmt.Errorf("the check hook: %w", err)
+			return err
 		}
 	}
 	return context.Cause(leading)

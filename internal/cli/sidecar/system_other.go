@@ -4,8 +4,11 @@ package sidecar
 
 import (
 	"crypto/rand"
+	"errors"
 	"sync"
 	"syscall"
+
+	"tenure/client"
 )
 
 // Elsewhere only a hook's process group is killed, strays are not seen, and a watchdog cannot tell that it has
@@ -29,3 +32,13 @@ func (database) takePost(Role) (leave func(), taken bool) { return func() {}, tr
 func (database) postIsTaken(Role) bool { return false }
 
 var machine = sync.OnceValue(rand.Text)
+
+type fuse struct{}
+
+func newFuse() (*fuse, error) { return nil, errors.ErrUnsupported }
+
+func (*fuse) set([]int, client.Instant) error { return errors.ErrUnsupported }
+func (*fuse) blow()                           {}
+func (*fuse) defuse()                         {}
+
+func checkKillable(int) error { return errors.ErrUnsupported }

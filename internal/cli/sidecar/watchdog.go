@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,8 @@ type order struct {
 	StopAt client.Instant
 	// Will comes with every StopAt, since the servers may have changed.
 	Will client.Will
+	// Pids come with it too, and are what the pids hook has last printed.
+	Pids []int
 	// Dismissed means that the database does not lead.
 	Dismissed bool
 }
@@ -59,9 +62,14 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	db.demotions = newDemotions()
 	promotion := followPromotion(c.Promoter, report)
 	orders := readOrders(lines, input)
+	setFuse, endFuse, err := db.armFuse(c.order)
+	if err != nil {
+		return err
+	}
 	fmt.Fprintln(keeper)
 
-	latest, keeperDead := orders.follow(c.order)
+	latest, keeperDead := orders.follow(c.order, setFuse)
+	endFuse(latest)
 	if latest.Dismissed {
 		return nil
 	}
@@ -107,6 +115,27 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	return nil
 }
 
+// armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
+func (db database) armFuse(first order) (set func(order) error, end func(order), err error) {
+	if db.Pids == "" {
+		return func(order) error { return nil }, func(order) {}, nil
+	}
+	f, err := newFuse()
+	if err != nil {
+		return nil, nil, err
+	}
+	// After a watchdog that runs has acted, and before the lease can end.
+	set = func(o order) error { return f.set(o.Pids, o.StopAt.Add(db.StopTime/2)) }
+	end = func(last order) {
+		if last.Dismissed {
+			f.defuse()
+		} else {
+			f.blow() // To wait for the stop hook would be to have the timer kill us while we have work to do.
+		}
+	}
+	return set, end, set(first)
+}
+
 // orders are those on the watchdog's input.
 type orders chan order
 
@@ -123,8 +152,9 @@ func readOrders(lines *json.Decoder, input io.Reader) orders {
 }
 
 // follow returns the last order once that is a dismissal, its time has come, or the orders have ended. They end
-// only with the keeper's process, which alone has the pipe, and closes it only after we have gone.
-func (s orders) follow(latest order) (_ order, ended bool) {
+// only with the keeper's process, which alone has the pipe, and closes it only after we have gone. An order that the fuse cannot
+// follow is not followed at all, so the time of the one before comes.
+func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended bool) {
 	for tick := time.Tick(watchEvery); !latest.Dismissed && client.Now() < latest.StopAt; {
 		select {
 		case o, open := <-s:
@@ -132,7 +162,9 @@ func (s orders) follow(latest order) (_ order, ended bool) {
 				return latest, true
 			}
 			o.StopAt = max(o.StopAt, latest.StopAt)
-			latest = o
+			if o.Dismissed || setFuse(o) == nil {
+				latest = o
+			}
 		case <-tick:
 		}
 	}
@@ -165,6 +197,7 @@ type watchdog struct {
 	db      database
 	input   *os.File
 	process *os.Process
+	pids    atomic.Pointer[[]int] // For the next order.
 
 	ready, stopping, exited event
 }
@@ -177,6 +210,8 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 	defer theirs.Close()
 	dog := &watchdog{db: db, input: ours, ready: make(event), stopping: make(event), exited: make(event)}
+	dog.pids.Store(new([]int))
+	_ = dog.findPids(lease.Context()) // It may be the promotion that starts the database.
 	cmd := db.host.command(Watchdog)
 	cmd.Args = append(cmd.Args, db.mark(Watchdog))
 	cmd.Stdin = theirs
@@ -196,7 +231,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	next := func() order {
 		will := node.Will()
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
-		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will}
+		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: *dog.pids.Load()}
 	}
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
@@ -217,6 +252,19 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		dog.dismiss()
 		return nil, lease.Err()
 	}
+}
+
+// findPids runs the pids hook, if there is one. If that fails, the watchdog is left those that it has.
+func (w *watchdog) findPids(ctx context.Context) error {
+	if w.db.Pids == "" {
+		return nil
+	}
+	pids, err := w.db.pids(ctx)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("the pids hook: %w", err))
+	}
+	w.pids.Store(&pids)
+	return nil
 }
 
 // announcements are events that happen in order, one for each byte that is written.

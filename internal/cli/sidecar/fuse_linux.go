@@ -1,0 +1,137 @@
+package sidecar
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"tenure/client"
+)
+
+// A fuse has the kernel kill the database when this process ends, and kill this process if it is late. So nothing
+// has to run for the database to be stopped in time.
+//
+// The first is a pipe of which we have both ends. When one is closed, as by our death, the kernel sends the owner of
+// the other a signal of our choice. It remembers the process and not its number, so no stranger can be hit. The second
+// is a POSIX timer on the lease's clock, whose SIGKILL ends even a process that is stopped.
+type fuse struct {
+	timer int32
+	pipes map[int][2]int // By the process that each would kill.
+}
+
+func newFuse() (*fuse, error) {
+	f := &fuse{pipes: map[int][2]int{}}
+	event := struct { // A struct sigevent, whose zero notify is SIGEV_SIGNAL.
+		value         uintptr
+		signo, notify int32
+		_             [56]byte
+	}{signo: int32(syscall.SIGKILL)}
+	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&f.timer))); errno != 0 {
+		return nil, fmt.Errorf("make a timer: %w", errno)
+	}
+	return f, nil
+}
+
+// set says which processes are to be killed, and when at the latest.
+func (f *fuse) set(pids []int, at client.Instant) error {
+	for _, pid := range pids {
+		if _, tied := f.pipes[pid]; tied {
+			continue
+		}
+		if err := f.tie(pid); err != nil && !errors.Is(err, syscall.ESRCH) {
+			return fmt.Errorf("tie process %d to the watchdog: %w", pid, err)
+		}
+	}
+	for pid := range f.pipes {
+		if !slices.Contains(pids, pid) {
+			f.untie(pid)
+		}
+	}
+	return f.setTimer(max(at, 1))
+}
+
+// blow kills the processes now, and spares this one.
+func (f *fuse) blow() {
+	for pid := range f.pipes {
+		f.close(pid)
+	}
+	f.defuse()
+}
+
+// defuse spares them all.
+func (f *fuse) defuse() {
+	for pid := range f.pipes {
+		f.untie(pid)
+	}
+	_ = f.setTimer(0) // It is ours, and zero is a valid time.
+}
+
+// setTimer takes zero for never.
+func (f *fuse) setTimer(at client.Instant) error {
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(at))}
+	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(f.timer), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
+		return fmt.Errorf("set a timer: %w", errno)
+	}
+	return nil
+}
+
+func (f *fuse) tie(pid int) error {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return err
+	}
+	f.pipes[pid] = ends
+	for _, end := range ends { // Nobody says which a dying process closes first.
+		for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(syscall.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+			if _, err := unix.FcntlInt(uintptr(end), setting[0], setting[1]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *fuse) untie(pid int) {
+	for _, end := range f.pipes[pid] {
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0) // It is open, and ours.
+	}
+	f.close(pid)
+}
+
+func (f *fuse) close(pid int) {
+	for _, end := range f.pipes[pid] {
+		unix.Close(end)
+	}
+	delete(f.pipes, pid)
+}
+
+// checkKillable applies the kernel's rule for a pipe's signal, which the kernel itself would apply in silence. No
+// capability counts, and root counts only outside user namespaces. A process that has ended is as good as killed.
+func checkKillable(pid int) error {
+	var status procfs.ProcStatus
+	p, err := procfs.NewProc(pid)
+	if err == nil {
+		status, err = p.NewStatus()
+	}
+	if err != nil {
+		if syscall.Kill(pid, 0) == syscall.ESRCH {
+			return nil
+		}
+		return fmt.Errorf("look at process %d: %w", pid, err)
+	}
+	const realID, savedID = 0, 2
+	us := uint64(os.Geteuid())
+	users, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has none.
+	root := us == 0 && (len(users) == 0 || slices.Equal(strings.Fields(string(users)), []string{"0", "0", "4294967295"}))
+	if !root && us != status.UIDs[realID] && us != status.UIDs[savedID] {
+		return fmt.Errorf("the kernel would not kill process %d for us: run tenure hold as its user, %d, or as the machine's root", pid, status.UIDs[realID])
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+# hold-and-watchdog-gone: with both killed or frozen, a database led beside its successor for ever
+
+**Partly fixed.** It is cured for a database whose processes `--pids` names. For one that only a hook can stop, no cure is possible.
+
+**How it showed.** `tenure hold` and its watchdog were killed together, or frozen together, as by a kill of their cgroup. The lease ran out, another node was promoted, and the first database never stopped leading.
+
+**The cause.** Only hooks stopped the database, and a hook needs a process to start it.
+
+**The fix.** A hook, `--pids`, prints the database's process ids, and the watchdog ties each to a *fuse* (`sidecar/fuse_linux.go`), which is two things that the kernel does by itself.
+
+- The watchdog has both ends of a pipe, with `O_ASYNC`, `F_SETOWN` for the database and `F_SETSIG` for SIGKILL. When the watchdog dies, the kernel closes one end and so signals the owner of the other.
+- A POSIX timer on the lease's clock sends the watchdog SIGKILL half of `--stop-time` before the lease can end. Each renewal puts it off. It ends even a stopped process, and so closes the pipe.
+
+Neither needs a privilege, nor that `hold` started the database. It has to be a flag, because hooks are opaque, and nothing else tells `hold` which processes the database is.
+
+**Why the rest has no cure.** Take a database that leads until some command is run, and has no process that we may kill: a file, as in the tests, or a server on another machine. Kill or freeze every process of ours on its node.
+
+1. The cluster sees only silence, exactly as if the machine had died. So it must either grant the shard to another node, or never fail over from a dead machine, which is what it is for.
+2. So the database has to be stopped from its own node, by the command, and no process of ours is left to run that.
+3. What is left is what we have asked of the kernel beforehand. It will send signals, close descriptors and reset the machine, and none of those stops this database. It starts programs only by settings that are
+   root's and the whole machine's, such as `core_pattern`, and those would die with the next kill too.
+
+A third process would survive a fault that names two, and not one that names three. A service manager's `ExecStopPost` is such a process, and [production.md](../docs/operate/production.md#a-database-that-knows-nothing-of-tenure) advises it.
+Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel.
+
+| what else was considered | why not |
+|---|---|
+| `PR_SET_PDEATHSIG`; a PID namespace whose first process dies | only for a database that `hold` has started, and neither notices a freeze |
+| `cgroup.kill` | somebody has to write to it |
+| a watchdog device | there is one for the machine, it is root's, and it takes every other shard down |
+
+**The tests.** `TestTheKernelKillsADatabaseThatNothingIsLeftToStop` requires the process to be dead when its successor is promoted. Each case fails without `--pids`, and `fuse-has-no-timer` is the planted bug.
+`TestADatabaseThatWasDemotedIsNotKilled` shows that the fuse is taken out again. `TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog` shows what remains, and is expected to fail.
+
+**The cost.** With the flag, the death of the watchdog alone, or of `hold` alone, kills the database, where it would have been demoted or stopped by its hook. One more hook runs twice a second.

@@ -48,6 +48,15 @@ func CallerOf(state *tls.ConnectionState) (Caller, error) {
 	return ownerOf(state.PeerCertificates[0])
 }
 
+// Proven is CallerOf for a connection that may be in plain text, and then returns nil.
+func Proven(state *tls.ConnectionState) *Caller {
+	caller, err := CallerOf(state)
+	if err != nil {
+		return nil
+	}
+	return &caller
+}
+
 func ownerOf(cert *x509.Certificate) (Caller, error) {
 	units := cert.Subject.OrganizationalUnit
 	name := cert.Subject.CommonName
@@ -59,19 +68,25 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 
 // May refuses a call that is not the caller's to make.
 func (c Caller) May(call *pb.Call) *pb.Refusal {
-	switch call.Kind().By {
-	case pb.ByAnyone:
-		return c.MayRead()
-	case pb.ByNode:
-		node, _ := call.Actor()
-		return c.mayActAs(node)
+	right := call.Kind().By
+	if refusal := c.HasRight(right); refusal != nil || right != pb.ByNode {
+		return refusal
 	}
-	return c.MayOperate()
+	if node, _ := call.Actor(); node != c.Name { // Which has not been validated, and may have megabytes.
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as node %.255q; use that node's certificate", c, node)
+	}
+	return nil
 }
 
-func (c Caller) mayActAs(node string) *pb.Refusal {
-	if c.Role != Node || c.Name != node {
-		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as node %s; use that node's certificate", c, node)
+// HasRight is the part of May that can be told from the kind of call, before it has been read.
+func (c Caller) HasRight(right pb.Right) *pb.Refusal {
+	switch {
+	case right == pb.ByAnyone:
+		return c.MayRead()
+	case right == pb.ByOperator:
+		return c.MayOperate()
+	case c.Role != Node:
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not act as a node; use that node's certificate", c)
 	}
 	return nil
 }

@@ -122,6 +122,16 @@ func (b *Box[T]) removeOldest(n int) {
 	b.letters = slices.Delete(b.letters, 0, n)
 }
 
+// Shrink lets go of an empty box's memory, if it has room for more than so many items. A box otherwise keeps room for
+// the most that it has ever held.
+func (b *Box[T]) Shrink(room int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.letters) == 0 && cap(b.letters) > room {
+		b.letters = nil
+	}
+}
+
 // Len returns how many items wait.
 func (b *Box[T]) Len() int {
 	b.mu.Lock()

@@ -24,7 +24,7 @@ func TestUnknownFieldsAreDroppedAtTheDoor(t *testing.T) {
 	put.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20)))
 
 	got := &pb.Calls{}
-	if err := newCodec().Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire.Encode(calls))}, got); err != nil || !proto.Equal(got, want) {
+	if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire.Encode(calls))}, &parcel{conn: newConn(), message: got}); err != nil || !proto.Equal(got, want) {
 		t.Errorf("a call of %d bytes came through as %d (%v)", proto.Size(want), proto.Size(got), err)
 	}
 }

@@ -8,26 +8,27 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
 
 const (
 	handshakeTimeout = 5 * time.Second
+	// What all callers together may make a server hold: their connections, the messages that they have begun, and the
+	// answers that they have not taken. It is enough for 5,000 connections of gRPC.
+	maxHeldBytes   = 384 << 20
+	maxHeaderBytes = 16 << 10
 	// Fixed windows and small buffers: sessions are many, and their messages small.
-	windowBytes = 1 << 20
+	windowBytes = callers.StreamWindow
 	bufferBytes = 4 << 10
 )
 
@@ -46,37 +47,12 @@ func (s *server) services() []service {
 	}
 }
 
-// A codec decodes with decodeRequest.
-type codec struct{ encoding.CodecV2 }
-
-func newCodec() codec { return codec{encoding.GetCodecV2(grpcproto.Name)} }
-
-func (codec) Unmarshal(data mem.BufferSlice, into any) error {
-	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer whole.Free()
-	return decodeRequest(whole.ReadOnlyData(), into.(proto.Message))
-}
-
-// decodeRequest drops the fields that this server does not know. Kept, they would ride into the log with
-// no bound on their size, and a later version would apply what this one had ignored.
-func decodeRequest(b []byte, into proto.Message) error {
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(b, into)
-}
-
 func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop func()) {
 	handshake := insecure.NewCredentials()
 	if s.Certs != nil {
 		handshake = credentials.NewTLS(s.Certs.ServerConfig())
 	}
-	options := []grpc.ServerOption{
-		grpc.Creds(poller.Credentials(handshake)), grpc.ForceServerCodecV2(newCodec()),
-		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	}
-	g := grpc.NewServer(options...)
+	g := s.newGRPC(poller.Credentials(handshake))
 	for _, service := range s.services() {
 		g.RegisterService(service.desc, service.impl)
 	}
@@ -85,8 +61,20 @@ func (s *server) startGRPC(listener net.Listener, poller *sessions.Poller) (stop
 	grpc_health_v1.RegisterHealthServer(g, checks)
 	ctx, cancel := context.WithCancel(context.Background())
 	go s.reportHealth(ctx, checks)
-	go g.Serve(sessions.Listen(listener, maxConnections()))
+	go g.Serve(sessions.Listen(listener, s.callers))
 	return func() { cancel(); g.Stop() }
+}
+
+func (s *server) newGRPC(handshake credentials.TransportCredentials) meteredServer {
+	options := []grpc.ServerOption{
+		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(codec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
+		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+	return meteredServer{grpc.NewServer(options...)}
 }
 
 func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
@@ -134,12 +122,21 @@ func (s *server) identify(proof credentials.AuthInfo) (*certs.Caller, *pb.Refusa
 	return &caller, nil
 }
 
+// connOf returns the connection that a call came on.
+func connOf(ctx context.Context) *callers.Conn {
+	p, _ := grpcpeer.FromContext(ctx)
+	return callers.At(p.LocalAddr)
+}
+
+// requireRight turns a caller away before its request is read.
+func (s *server) requireRight(ctx context.Context, right pb.Right) error {
+	_, err := s.require(ctx, func(c certs.Caller) *pb.Refusal { return c.HasRight(right) })
+	return err
+}
+
 func may(caller *certs.Caller, call *pb.Call) *pb.Refusal {
-	switch {
-	case caller == nil:
+	if caller == nil {
 		return nil
-	case time.Now().After(caller.Expires):
-		return errExpired // A gRPC stream cannot be ended while it is stuck in a send, and still brings calls.
 	}
 	return caller.May(call)
 }
@@ -157,11 +154,12 @@ func (s *server) require(ctx context.Context, right func(certs.Caller) *pb.Refus
 }
 
 func name(ctx context.Context, caller *certs.Caller) string {
+	return nameAt(connOf(ctx).RemoteAddr(), caller)
+}
+
+func nameAt(address net.Addr, caller *certs.Caller) string {
 	if caller != nil {
 		return caller.String()
 	}
-	if p, ok := grpcpeer.FromContext(ctx); ok && p.Addr != nil {
-		return "anybody at " + p.Addr.String()
-	}
-	return "anybody"
+	return "anybody at " + address.String()
 }

@@ -304,6 +304,9 @@ func (h *host) carryOut(out replica.Effects) {
 		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
 	}
 	for _, send := range out.Sends {
+		if send.Lane == wire.Bulk && len(send.Envelope.Replies) > 0 {
+			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane))
+		}
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
 	h.appends.Put(out.Appends...)

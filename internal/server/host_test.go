@@ -12,12 +12,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/peer"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 	"tenure/internal/storage/disk/disktest"
 )
@@ -99,7 +101,8 @@ type line struct {
 	woken chan struct{}
 }
 
-func (l *line) HangUp() {}
+func (l *line) HangUp()                {}
+func (l *line) Account() *callers.Conn { return newConn() }
 
 func (l *line) Wake() {
 	select {
@@ -248,7 +251,7 @@ func TestAReplicaEndsOnlyAfterItsLastWrite(t *testing.T) {
 func TestAUnaryCallThatOutlastsAHeldLoopIsInDoubt(t *testing.T) {
 	r := newRig(t)
 	r.hold(func() {})
-	_, err := metaService{server: r.server}.Put(t.Context(), &pb.PutRequest{Shard: "a", Key: "k", Node: "n"})
+	_, err := metaService{server: r.server}.Put(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: newConn().LocalAddr()}), &pb.PutRequest{Shard: "a", Key: "k", Node: "n"})
 	if refusal := pb.RefusalOf(err); refusal.GetReason() != pb.Reason_OUTCOME_UNKNOWN || !strings.Contains(refusal.Message, "in time") {
 		t.Errorf("it is answered with %v", err)
 	}

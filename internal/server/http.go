@@ -9,11 +9,12 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -22,17 +23,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/server/callers"
 )
-
-// Half of reservedFiles. HTTP is for scripts and people; a fleet uses sessions.
-const maxHTTPConnections = reservedFiles / 2
 
 func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	mux := http.NewServeMux()
 	for _, service := range s.services() {
 		noun := strings.TrimSuffix(strings.TrimPrefix(service.desc.ServiceName, "tenure.v1."), "Service")
 		for _, method := range service.desc.Methods {
-			mux.Handle("POST "+strings.ToLower("/v1/"+noun+"/"+method.MethodName), s.jsonCall(service.impl, method))
+			mux.Handle("POST "+strings.ToLower("/v1/"+noun+"/"+method.MethodName), s.jsonCall(service.impl, method, methodRights["/"+service.desc.ServiceName+"/"+method.MethodName]))
 		}
 	}
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
@@ -49,11 +50,11 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	s.handleObservers(mux)
 	h := &http.Server{
 		// A browser that has a certificate for the status page would show it for any other site's form too.
-		Handler:  http.NewCrossOriginProtection().Handler(mux),
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: 16 << 10,
+		Handler:  metered(http.NewCrossOriginProtection().Handler(s.againstRebinding(listener.Addr(), mux))),
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
-	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	listener = s.callers.Listen(listener)
 	if s.Certs != nil {
 		listener = tls.NewListener(listener, s.Certs.ServerConfig())
 	}
@@ -61,22 +62,101 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	return func() { h.Close() }
 }
 
-// jsonCall serves a gRPC method as JSON. It goes through the same handler, so the two cannot differ.
-func (s *server) jsonCall(impl any, method grpc.MethodDesc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		decode := func(request any) error {
-			body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes))
-			if err == nil && len(body) > 0 {
-				err = protojson.Unmarshal(body, request.(proto.Message))
-			}
-			return err
+// againstRebinding keeps web pages from a server in plain text that counts on being on loopback. A site can point its own
+// name there, and the browser then takes this server for that site's. It does send the name.
+func (s *server) againstRebinding(at net.Addr, next http.Handler) http.Handler {
+	if address, _ := netip.ParseAddrPort(at.String()); s.Certs != nil || !address.Addr().IsLoopback() {
+		return next
+	}
+	own := (&url.URL{Host: s.self.HttpAddress}).Hostname()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host := (&url.URL{Host: r.Host}).Hostname()
+		fromPage := r.Header.Get("Origin") != "" // A browser sends it with every POST, and so with every call.
+		if fromPage && host != own && host != "localhost" && net.ParseIP(host) == nil {
+			s.writeRefusal(w, r, s.refused(pb.Refuse(pb.Reason_FORBIDDEN, "a page from %.255q may not call a server in plain text; browse to %s", host, s.self.HttpAddress)))
+			return
 		}
-		response, err := method.Handler(impl, callContext(r), decode, nil)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// costOf takes only calls and probes to be cheap.
+func costOf(r *http.Request) time.Duration {
+	if strings.HasPrefix(r.URL.Path, "/v1/") || r.URL.Path == "/livez" || r.URL.Path == "/readyz" {
+		return backpressure.RequestCost
+	}
+	return backpressure.PageCost
+}
+
+// metered charges each request to its caller.
+func metered(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		conn := callers.At(localAddress(r))
+		conn.Greet(certs.Proven(r.TLS))
+		if conn.Pay(costOf(r)) == nil {
+			next.ServeHTTP(holdingWriter{w, conn}, r)
+		}
+	}
+}
+
+func localAddress(r *http.Request) net.Addr {
+	return r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+}
+
+// A holdingWriter tells the ledger of an answer until the kernel has taken it.
+type holdingWriter struct {
+	http.ResponseWriter
+	conn *callers.Conn
+}
+
+func (w holdingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w holdingWriter) Write(b []byte) (int, error) {
+	w.conn.Hold(len(b))
+	defer w.conn.Hold(-len(b))
+	return w.ResponseWriter.Write(b)
+}
+
+// A holdingReader tells the ledger of a body as it comes.
+type holdingReader struct {
+	io.Reader
+	conn *callers.Conn
+	held int
+}
+
+func (r *holdingReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	r.held += n
+	r.conn.Hold(n)
+	return n, err
+}
+
+func readJSON(conn *callers.Conn, body io.Reader, into proto.Message) error {
+	holding := &holdingReader{Reader: body, conn: conn}
+	text, err := io.ReadAll(holding)
+	defer conn.Hold(-holding.held)
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	return conn.InTurn(func() error { return decodeJSON(conn, text, into) })
+}
+
+// jsonCall serves a gRPC method as JSON. It goes through the same handler, so the two cannot differ.
+func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx := callContext(r)
+		decode := func(request any) error {
+			if err := s.requireRight(ctx, right); err != nil {
+				return err
+			}
+			return readJSON(connOf(ctx), http.MaxBytesReader(w, r.Body, pb.MaxMessageBytes), request.(proto.Message))
+		}
+		response, err := method.Handler(impl, ctx, decode, nil)
 		switch refusal := pb.RefusalOf(err); {
 		case refusal != nil:
 			s.writeRefusal(w, r, refusal)
 		case err != nil:
-			s.writeRefusal(w, r, pb.Refuse(pb.Reason_INVALID, "the body is not this call's request: %s", strings.ToValidUTF8(err.Error(), "?")))
+			s.writeRefusal(w, r, pb.Refuse(pb.Reason_INVALID, "the body is not this call's request: %.1000s", strings.ToValidUTF8(err.Error(), "?")))
 		default:
 			writeJSON(w, http.StatusOK, response.(proto.Message))
 		}
@@ -85,10 +165,7 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc) http.HandlerFunc {
 
 // callContext says of an HTTP request what gRPC would say of a call.
 func callContext(r *http.Request) context.Context {
-	p, ctx := &grpcpeer.Peer{}, r.Context()
-	if address, err := net.ResolveTCPAddr("tcp", r.RemoteAddr); err == nil {
-		p.Addr = address
-	}
+	p, ctx := &grpcpeer.Peer{LocalAddr: localAddress(r)}, r.Context()
 	if r.TLS != nil {
 		p.AuthInfo = credentials.TLSInfo{State: *r.TLS}
 	}

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/logqueue"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/sessions"
 	"tenure/internal/server/transport"
@@ -84,6 +86,7 @@ type server struct {
 	disk    disk.Disk
 	dir     *datadir.Dir
 	links   *transport.Links
+	callers *callers.Ledger
 	metrics *metrics.Metrics
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
@@ -147,6 +150,7 @@ func open(opts Options) (s *server, err error) {
 	size, _ := s.disk.Space(opts.DataDir)
 	s.disk.Budget = disk.BudgetFor(size)
 	s.disk.OpenFiles = stateFiles()
+	s.callers = callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: maxConnections(), Bytes: maxHeldBytes, Log: s.Log})
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
 	s.dir, err = datadir.OpenWitnessed(s.disk, opts.DataDir, opts.Witness)
@@ -193,7 +197,7 @@ func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 		dial = s.Network.Dial
 	}
 	return transport.Start(transport.Options{
-		Listener: listener, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
+		Listener: listener, Callers: s.callers, Dial: dial, Certs: s.Certs, Log: s.Log, Describe: s.description,
 		Deliver: func(e *wire.Envelope) { s.host.Load().receive(e) },
 		Dropped: func(id uint64) { post(func(r *replica.Replica, _ mono.Instant) { r.Unreachable(id) }) },
 		Closed:  func(id uint64) { post(func(r *replica.Replica, now mono.Instant) { r.Disconnected(now, id) }) },

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -21,18 +20,18 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal != nil {
 		return nil, s.refused(refusal)
 	}
-	wake := mailbox.NewBell()
-	session := s.sessions.open(wake.Ring)
-	defer s.sessions.close(session)
-	request.Session = session.id
 	request.Unary = true
 	request.By = name(ctx, caller)
-	request.Arrived = s.now()
-	if refusal := s.inbox.put(request); refusal != nil {
+	wake := mailbox.NewBell()
+	session := s.sessions.open(connOf(ctx), wake.Ring)
+	defer s.sessions.close(session)
+	ctx, cancel := context.WithTimeout(ctx, s.status.Load().CallTimeout+timing.LoopGrace)
+	defer cancel()
+	if refusal := s.submitInTurn(ctx, session, request); refusal != nil {
 		return nil, s.refused(refusal)
 	}
 	s.inbox.ring()
-	answer := await(ctx, session, wake, s.status.Load().CallTimeout+timing.LoopGrace)
+	answer := await(ctx, session, wake)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
 	}
@@ -42,9 +41,25 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	return answer, nil
 }
 
-func await(ctx context.Context, session *session, wake <-chan struct{}, timeout time.Duration) *pb.Answer {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// maxShareWait leaves a call all of its timing.CallTimeout.
+const maxShareWait = timing.LoopGrace * 3 / 4
+
+// submitInTurn lets a unary call wait a little for room in its caller's share. It has no credit that could have held it back.
+func (s *server) submitInTurn(ctx context.Context, from *session, r replica.Request) (refusal *pb.Refusal) {
+	kind, conn := r.Call.Kind(), from.tab.Conn()
+	size := r.Call.SizeVT() + kind.Weight<<10
+	conn.Hold(size)
+	defer conn.Hold(-size)
+	ctx, cancel := context.WithTimeout(ctx, maxShareWait)
 	defer cancel()
+	conn.WhenBelow(ctx, kind.Class, policy.Share(kind.Class), func() {
+		r.Arrived = s.now()
+		refusal = s.submit(from, r)
+	})
+	return refusal
+}
+
+func await(ctx context.Context, session *session, wake <-chan struct{}) *pb.Answer {
 	for d := (&pb.Delivery{}); ; {
 		select {
 		case <-wake:

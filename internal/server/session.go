@@ -8,13 +8,20 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 )
 
 const (
 	// A delivery ends after this much. With one more answer of the largest size it is within a message.
 	maxDeliveryBytes = 1 << 20
+	// In memory a small reply is half a dozen objects full of pointers, and the collector allows as much garbage again for those.
+	replyOverhead = 768
+	// The ledger counts replies only until they are taken, so an empty outbox may keep room for only these, which is 10 KB.
+	idleOutbox = 128
 	// Idle sessions are told of a new view this many to the millisecond: 4,000 in about 15 ms. Told
 	// all at once, they would queue ahead of the answers to calls that were held through the election.
 	// News of anything but where to send calls is no hurry, and takes a quarter of a second.
@@ -32,20 +39,25 @@ type sessionTable struct {
 
 type session struct {
 	id   uint64
+	tab  callers.Tab
 	wake func() // Says that there is something to take. It never blocks.
 
 	unsent     mailbox.Box[replica.Reply] // Weighed in bytes.
 	overflowed atomic.Pointer[pb.Refusal] // Once it is set the session must end.
+
+	// Since it was last over its share. See backpressure.Policy.ShareWindow.
+	window      atomic.Uint32
+	narrowUntil atomic.Int64
 }
 
-func (all *sessionTable) open(wake func()) *session {
+func (all *sessionTable) open(conn *callers.Conn, wake func()) *session {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.lastID++
 	if all.byID == nil {
 		all.byID = map[uint64]*session{}
 	}
-	s := &session{id: all.lastID, wake: wake}
+	s := &session{id: all.lastID, wake: wake, tab: conn.NewTab()}
 	all.byID[s.id] = s
 	return s
 }
@@ -54,6 +66,31 @@ func (all *sessionTable) close(s *session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.byID, s.id)
+	s.tab.Close()
+}
+
+// submit charges a call to its caller, and queues it for the loop or refuses it.
+func (s *server) submit(from *session, r replica.Request) *pb.Refusal {
+	kind, conn := r.Call.Kind(), from.tab.Conn()
+	if refusal := policy.AtShare(kind.Class, conn.Open(kind.Class)); refusal != nil {
+		if kind.Class == pb.Metadata {
+			from.window.Store(policy.ShareWindow(kind))
+			from.narrowUntil.Store(int64(r.Arrived.Add(backpressure.NarrowFor)))
+		}
+		return refusal
+	}
+	if r.Call.GetStand() != nil {
+		if refusal := policy.AtStand(conn.PayForStand(backpressure.CostOfStand(kind))); refusal != nil {
+			return refusal
+		}
+	}
+	r.Session = from.id
+	if refusal := s.inbox.put(r); refusal != nil {
+		return refusal
+	}
+	from.tab.Add(kind, 1, 0)
+	conn.Spend(backpressure.CostOf(kind))
+	return nil
 }
 
 func (all *sessionTable) count() int {
@@ -103,6 +140,9 @@ func (all *sessionTable) show(v *pb.View) {
 }
 
 func (s *session) push(reply replica.Reply) {
+	if reply.Kind.Is(pb.LargeAnswer) { // It has been read, whether or not it is ever sent.
+		s.tab.Conn().Spend(time.Duration(reply.Size()) * backpressure.ByteCost)
+	}
 	defer s.wake()
 	unsent := s.unsent.Weight()
 	if refusal := policy.Unread(unsent); refusal != nil {
@@ -110,7 +150,20 @@ func (s *session) push(reply replica.Reply) {
 		return
 	}
 	reply.Answer = policy.AtOutbox(reply.Kind, reply.Answer, unsent)
-	s.unsent.Add(reply, reply.Size())
+	size := reply.Size()
+	s.tab.Add(reply.Kind, -1, size+replyOverhead) // A notice, or a refusal of what never was open, has a kind that weighs nothing.
+	s.unsent.Add(reply, size)
+}
+
+// spareLink applies a session's rule for large answers to a link that has so much unsent. A full link drops whole
+// envelopes, and one caller's large reads would take everybody's small answers with them.
+func spareLink(e *wire.Envelope, unsentBytes int) {
+	const large = 16 << 10 // Only a read's answer is, on this lane.
+	for _, reply := range e.Replies {
+		if (replica.Reply{Answer: reply.Answer}).Size() > large {
+			reply.Answer = policy.AtOutbox(pb.Kind{Traits: pb.LargeAnswer}, reply.Answer, unsentBytes)
+		}
+	}
 }
 
 // take fills a delivery. It refuses if replies have been dropped because the caller does not read.
@@ -120,15 +173,20 @@ func (s *session) take(d *pb.Delivery) *pb.Refusal {
 	}
 	var few [8]replica.Reply // Most deliveries need no more, and so allocate nothing here.
 	replies, more := s.unsent.Take(few[:0], maxDeliveryBytes)
+	size := 0
 	for _, reply := range replies {
+		size += reply.Size() + replyOverhead
 		if reply.Answer != nil {
 			d.Answers = append(d.Answers, reply.Answer)
 		} else {
 			d.Notices = append(d.Notices, reply.Notice)
 		}
 	}
+	s.tab.Add(pb.Kind{}, 0, -size)
 	if more {
 		s.wake()
+	} else if len(replies) > 0 {
+		s.unsent.Shrink(idleOutbox)
 	}
 	return nil
 }

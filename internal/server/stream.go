@@ -3,18 +3,23 @@ package server
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
 
@@ -27,15 +32,22 @@ type stream struct {
 	*server
 	session *session
 	caller  *certs.Caller
+	named   bool // In plain text: it has said which node it is.
 	shown   *pb.View
 	expiry  *time.Timer
+	expired atomic.Bool // A gRPC stream cannot be ended while it is stuck in a send, and still brings calls.
 }
 
 // openStream calls expire if the stream outlasts the caller's certificate.
-func (s *server) openStream(caller *certs.Caller, wake, expire func()) *stream {
-	c := &stream{server: s, session: s.sessions.open(wake), caller: caller}
+func (s *server) openStream(conn *callers.Conn, caller *certs.Caller, wake, expire func()) *stream {
+	c := &stream{server: s, session: s.sessions.open(conn, wake), caller: caller}
 	if caller != nil {
-		c.expiry = time.AfterFunc(time.Until(caller.Expires), expire)
+		left := time.Until(caller.Expires)
+		c.expired.Store(left <= 0)
+		c.expiry = time.AfterFunc(left, func() {
+			c.expired.Store(true)
+			expire()
+		})
 	}
 	return c
 }
@@ -47,24 +59,17 @@ func (c *stream) Close() {
 	}
 }
 
-func (c *stream) submit(calls *pb.Calls) {
-	now := c.now()
-	for _, call := range calls.Calls {
-		refusal := may(c.caller, call)
-		if refusal == nil {
-			refusal = c.inbox.put(replica.Request{Session: c.session.id, Call: call, Arrived: now})
-		}
-		if refusal != nil {
-			answer := c.refused(refusal).Answer()
-			answer.Id = call.Id
-			c.session.push(replica.Reply{Answer: answer})
-		}
+func (c *stream) credit() *pb.Credit {
+	credit := c.sessions.credit.Load()
+	if until := mono.Instant(c.session.narrowUntil.Load()); until != 0 && c.now() < until {
+		return credit.Within(c.session.window.Load())
 	}
+	return credit
 }
 
 // Next returns the next *pb.Delivery, or nil.
 func (c *stream) Next() (proto.Message, error) {
-	d := &pb.Delivery{Credit: c.sessions.credit.Load()}
+	d := &pb.Delivery{Credit: c.credit()}
 	if view := c.sessions.view.Load(); view != c.shown {
 		d.View = view
 		c.shown = view
@@ -78,28 +83,115 @@ func (c *stream) Next() (proto.Message, error) {
 	return d, nil
 }
 
+var (
+	callsDescriptor = new(pb.Calls).ProtoReflect().Descriptor()
+	callsField      = callsDescriptor.Fields().ByName("calls").Number()
+	idField         = new(pb.Call).ProtoReflect().Descriptor().Fields().ByName("id").Number()
+
+	errTooManyCalls = pb.Refuse(pb.Reason_INVALID, "a message has more than %d calls", maxCallsInFrame)
+)
+
+// Receive takes an encoded pb.Calls, one call at a time.
 func (c *stream) Receive(payload []byte) error {
+	if refusal := weigh(c.session.tab.Conn(), payload, callsDescriptor); refusal != nil {
+		return refusal
+	}
 	if hasMoreFields(payload, maxCallsInFrame) {
-		return errors.New("a frame has too many calls")
+		return errTooManyCalls
 	}
-	var calls pb.Calls
-	err := decodeRequest(payload, &calls)
-	if err == nil {
-		c.submit(&calls)
+	for now := c.now(); len(payload) > 0; {
+		number, call, rest, ok := cutField(payload)
+		if !ok {
+			return errTooManyFields
+		}
+		if payload = rest; number != callsField {
+			continue
+		}
+		if err := c.receiveCall(call, now); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// hasMoreFields counts without decoding, and leaves it to the decoder to complain of nonsense.
+// hasMoreFields counts only at the top.
 func hasMoreFields(message []byte, limit int) bool {
-	for range limit + 1 {
-		_, _, size := protowire.ConsumeField(message)
-		if size < 0 {
-			return false
-		}
-		message = message[size:]
+	ok := len(message) > 2*limit // A field has two bytes at least.
+	for i := 0; ok && i <= limit; i++ {
+		_, _, message, ok = cutField(message)
 	}
-	return true
+	return ok
+}
+
+func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
+	if id, refusal := c.refuseUnread(encoded); refusal != nil {
+		c.refuse(id, refusal)
+		return nil
+	}
+	call := new(pb.Call)
+	if err := decodeRequest(encoded, call); err != nil {
+		return err
+	}
+	c.takeName(call)
+	refusal := may(c.caller, call)
+	if c.expired.Load() {
+		refusal = errExpired
+	}
+	if refusal == nil {
+		c.logIfOperators(call)
+		refusal = c.submit(c.session, replica.Request{Call: call, Arrived: now})
+	}
+	if refusal != nil {
+		c.refuse(call.Id, refusal)
+	}
+	return nil
+}
+
+// logIfOperators logs a change before it can take effect. Its outcome goes to the session, which may have ended by then.
+func (c *stream) logIfOperators(call *pb.Call) {
+	if isOperatorAction(call) && !call.Kind().Is(pb.AboutCluster) && call.Validate() == nil {
+		conn := c.session.tab.Conn()
+		conn.Spend(backpressure.RequestCost)
+		c.Log.Info("operator action", "by", nameAt(conn.RemoteAddr(), c.caller), "call", protojson.MarshalOptions{}.Format(call))
+	}
+}
+
+// refuseUnread refuses a call by its caller's role and the number of its request, and finds its id. A node may make nearly
+// any that travels in a session, so it is spared the look.
+func (c *stream) refuseUnread(call []byte) (id uint64, refusal *pb.Refusal) {
+	if c.caller == nil || c.caller.Role == certs.Node {
+		return 0, nil
+	}
+	for {
+		number, _, rest, ok := cutField(call)
+		if !ok {
+			return id, refusal
+		}
+		if right, isRequest := rights[number]; isRequest && refusal == nil {
+			refusal = c.caller.HasRight(right)
+		} else if number == idField {
+			id, _ = protowire.ConsumeVarint(call[protowire.SizeTag(idField):])
+		}
+		call = rest
+	}
+}
+
+// takeName gives a session in plain text the account of the first node that it speaks for. A fleet may share an address.
+func (c *stream) takeName(call *pb.Call) {
+	if c.caller != nil || c.named {
+		return
+	}
+	if node, _ := call.Actor(); node != "" && len(node) <= pb.MaxNameBytes {
+		c.named = true
+		c.session.tab.Conn().Claim(node)
+	}
+}
+
+func (c *stream) refuse(id uint64, refusal *pb.Refusal) {
+	c.session.tab.Conn().Spend(backpressure.WeightCost)
+	answer := c.refused(refusal).Answer()
+	answer.Id = id
+	c.session.push(replica.Reply{Answer: answer})
 }
 
 func (s *server) openPolled(connection sessions.Connection, proof credentials.AuthInfo) (sessions.Session, error) {
@@ -107,7 +199,7 @@ func (s *server) openPolled(connection sessions.Connection, proof credentials.Au
 	if refusal != nil {
 		return nil, refusal
 	}
-	return s.openStream(caller, connection.Wake, connection.HangUp), nil
+	return s.openStream(connection.Account(), caller, connection.Wake, connection.HangUp), nil
 }
 
 type sessionService struct {
@@ -122,7 +214,7 @@ func (s sessionService) Open(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) 
 	}
 	wake := mailbox.NewBell()
 	ended := make(chan error, 2)
-	c := s.openStream(caller, wake.Ring, func() { ended <- errExpired })
+	c := s.openStream(connOf(g.Context()), caller, wake.Ring, func() { ended <- errExpired })
 	defer c.Close()
 	go func() { ended <- c.receiveAll(g) }()
 	for {
@@ -143,14 +235,13 @@ func (s sessionService) Open(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) 
 
 func (c *stream) receiveAll(g grpc.BidiStreamingServer[pb.Calls, pb.Delivery]) error {
 	for {
-		calls, err := g.Recv()
+		err := g.RecvMsg(receiver(c.Receive))
 		if errors.Is(err, io.EOF) {
 			time.Sleep(timing.CallTimeout + timing.LoopGrace) // The caller has said all, and still wants its answers.
 			return nil
 		} else if err != nil {
 			return err
 		}
-		c.submit(calls)
 		c.inbox.ring()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"log/slog"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -14,14 +16,26 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 )
 
 func idleServer() *server {
 	s := &server{started: time.Now()}
 	s.metrics = metrics.New(s.reading)
+	s.Log = slog.New(slog.DiscardHandler)
 	s.inbox.open()
 	return s
+}
+
+// newConn has a ledger to itself, in which it has all the room that there is.
+func newConn() *callers.Conn {
+	return enter(callers.NewLedger(callers.Limits{Cores: 1 << 10, Connections: 1, Bytes: 1 << 40}))
+}
+
+func enter(ledger *callers.Ledger) *callers.Conn {
+	conn, _ := net.Pipe()
+	return ledger.Enter(conn)
 }
 
 // delivered takes all that the stream has to send.
@@ -47,8 +61,10 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 		{Role: certs.Node, Name: "n", Expires: time.Now().Add(-time.Second)}: pb.Reason_UNAUTHENTICATED,
 	} {
 		s := idleServer()
-		c := s.openStream(&caller, func() {}, func() {})
-		c.submit(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})
+		c := s.openStream(newConn(), &caller, func() {}, func() {})
+		if err := c.Receive(wire.Encode(&pb.Calls{Calls: []*pb.Call{{Id: 7, Request: &pb.Call_Put{Put: &pb.PutRequest{Node: "n"}}}}})); err != nil {
+			t.Fatal(err)
+		}
 		var got []pb.Reason
 		s.inbox.drain(0, func(_ pb.Class, taken []arrival) { got = append(got, make([]pb.Reason, len(taken))...) })
 		for _, answer := range delivered(t, c) {
@@ -62,7 +78,7 @@ func TestAStreamTakesOnlyWhatItsCertificateAllows(t *testing.T) {
 
 func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
 	reads := uint64(4 * policy.UnsentBytes / pb.MaxValueBytes)
-	c, value := idleServer().openStream(nil, func() {}, nil), make([]byte, pb.MaxValueBytes)
+	c, value := idleServer().openStream(newConn(), nil, func() {}, nil), make([]byte, pb.MaxValueBytes)
 	kind := pb.CallOf(&pb.GetMetaRequest{}).Kind()
 	for id := range reads {
 		c.session.push(replica.Reply{Kind: kind, Answer: &pb.Answer{Id: id, Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: value}}}})
@@ -80,7 +96,7 @@ func TestAStreamThatIsBehindLosesLargeReadsAndNothingElse(t *testing.T) {
 }
 
 func TestAStreamThatIsNeverReadIsEnded(t *testing.T) {
-	c, reply := idleServer().openStream(nil, func() {}, nil), replica.Reply{Answer: &pb.Answer{}}
+	c, reply := idleServer().openStream(newConn(), nil, func() {}, nil), replica.Reply{Answer: &pb.Answer{}}
 	fit := policy.UnsentBytes / reply.Size()
 	for range 2 * fit {
 		c.session.push(reply)
@@ -93,7 +109,7 @@ func TestAStreamThatIsNeverReadIsEnded(t *testing.T) {
 
 func TestAStreamIsToldWhenTheSameLeaderIsElectedAgain(t *testing.T) {
 	s := idleServer()
-	c := s.openStream(nil, func() {}, nil)
+	c := s.openStream(newConn(), nil, func() {}, nil)
 	for _, term := range []uint64{2, 3} {
 		s.sessions.show(&pb.View{Server: 1, Leader: 1, Term: term, Serving: true})
 		if d, err := c.Next(); d == nil || d.(*pb.Delivery).View.GetTerm() != term {
@@ -104,8 +120,10 @@ func TestAStreamIsToldWhenTheSameLeaderIsElectedAgain(t *testing.T) {
 
 func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 	for calls, want := range map[int]int{maxCallsInFrame: maxCallsInFrame, maxCallsInFrame + 1: 0} {
-		s, taken := idleServer(), 0
-		err := s.openStream(nil, func() {}, nil).Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
+		s := idleServer()
+		c := s.openStream(newConn(), nil, func() {}, nil)
+		err := c.Receive(wire.Encode(&pb.Calls{Calls: slices.Repeat([]*pb.Call{{}}, calls)}))
+		taken := len(delivered(t, c)) // Those beyond its share.
 		for s.inbox.drain(0, func(_ pb.Class, some []arrival) { taken += len(some) }) {
 		}
 		if taken != want || (err == nil) != (want > 0) {
@@ -116,8 +134,9 @@ func TestAFrameOfTooManyCallsIsNotTakenIn(t *testing.T) {
 
 type fakeConnection chan struct{}
 
-func (fakeConnection) Wake()     {}
-func (l fakeConnection) HangUp() { close(l) }
+func (fakeConnection) Account() *callers.Conn { return newConn() }
+func (fakeConnection) Wake()                  {}
+func (l fakeConnection) HangUp()              { close(l) }
 
 func TestATurnTakesRenewalsFirstAndAsManyWritesAsRenewals(t *testing.T) {
 	for _, c := range []struct{ renewals, writes int }{{10, policy.Intake[pb.Metadata]}, {1000, 1000}} {
@@ -155,6 +174,19 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	for _, proof := range []credentials.AuthInfo{proof, nil} {
 		if _, err := s.openPolled(hungUp, proof); err == nil || s.sessions.count() > 0 {
 			t.Errorf("a connection was opened with %v", proof)
+		}
+	}
+}
+
+func TestALinkThatIsBehindLosesLargeAnswersAndNoOthers(t *testing.T) {
+	read := func(size int) *wire.RelayedReply {
+		return &wire.RelayedReply{Answer: &pb.Answer{Response: &pb.Answer_GetMeta{GetMeta: &pb.GetMetaResponse{Value: make([]byte, size)}}}}
+	}
+	for unsent, want := range map[int]pb.Reason{0: 0, policy.UnsentBytes / 2: pb.Reason_OVERLOADED} {
+		large, small := read(pb.MaxValueBytes), read(1000)
+		spareLink(&wire.Envelope{Replies: []*wire.RelayedReply{large, small}}, unsent)
+		if large.Answer.GetRefusal().GetReason() != want || small.Answer.GetGetMeta() == nil {
+			t.Errorf("with %d bytes unsent the refusals are %v and %v", unsent, large.Answer.GetRefusal(), small.Answer.GetRefusal())
 		}
 	}
 }

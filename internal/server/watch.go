@@ -7,13 +7,15 @@ import (
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 )
 
 const (
 	watchPulse = 500 * time.Millisecond
-	// A watcher's opening list comes from one view of the store, which it may hold for this long.
+	// A watcher's opening list comes from one view of the store, which it may hold for this long, besides the time
+	// that it waits for its caller's other lists.
 	maxListTime = time.Minute
 )
 
@@ -80,25 +82,39 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 
 // sendHolders sends the opening list, and returns the revision that it stands for.
 func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.WatchResponse]) (uint64, error) {
+	conn := connOf(stream.Context())
+	if err := conn.Pay(backpressure.PageCost); err != nil {
+		return 0, err
+	}
 	view := h.store.View()
 	defer view.Close()
-	defer time.AfterFunc(maxListTime, view.Close).Stop()
+	deadline := time.Now().Add(maxListTime)
+	expiry := time.AfterFunc(maxListTime, view.Close)
+	defer expiry.Stop()
 	head, err := state.Head(view)
 	for request := (&pb.ListLeasesRequest{Prefix: prefix}); err == nil; {
 		var page *pb.ListLeasesResponse
-		if page, err = state.ListLeases(view, request); err != nil {
+		queued := time.Now()
+		conn.Page(func() {
+			deadline = deadline.Add(time.Since(queued)) // Or with enough routers, none would ever get to the end.
+			expiry.Reset(time.Until(deadline))
+			if err = stream.Context().Err(); err == nil {
+				page, err = state.ListLeases(view, request)
+			}
+		})
+		if err != nil {
 			break
 		}
+		request.After = page.Next
 		held := &pb.WatchResponse{}
 		for _, lease := range page.Leases {
 			if lease.Token != 0 {
 				held.Holders = append(held.Holders, lease)
 			}
 		}
-		if err := stream.Send(held); err != nil || page.Next == "" {
+		if err := stream.Send(held); err != nil || request.After == "" {
 			return head.Revision, err
 		}
-		request.After = page.Next
 	}
 	return 0, pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was cut short: %v", err).After(retryHint())
 }

@@ -22,6 +22,7 @@ const (
 	MaxKeyBytes     = 1 << 10
 	MaxValueBytes   = 1 << 20
 	MaxMessageBytes = 4 << 20
+	MaxFields       = 1 << 18 // In one message, at every depth. The largest renewal has three quarters of that.
 
 	MaxRenewals = 1 << 16 // In one heartbeat or renew.
 	MaxShards   = 4096    // In one stand, bid or accept: 1 MiB of the longest names.

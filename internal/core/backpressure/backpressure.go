@@ -7,6 +7,8 @@
 //	inbox ──▶ open calls ──▶ log ──▶ unsent answers
 //	AtInbox   AtReplica      AtLog   AtOutbox, Unread
 //
+// Ahead of them all, each caller has only a share (share.go).
+//
 // Whoever owns a queue says how long it is, and obeys. Every refusal is OVERLOADED with a retry hint, and
 // comes before the call has had any effect. A renewal is refused only for other renewals. An empty queue takes
 // a call of any size, so no bound can starve one for good.

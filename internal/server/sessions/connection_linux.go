@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 )
 
 // A connection whose caller has acknowledged or read nothing of ours for this long is closed by the kernel.
@@ -33,8 +35,9 @@ type connection struct {
 	stream  net.Conn // The socket, or TLS on top of it.
 	session Session
 	woken   atomic.Bool // It is waiting for its writer.
+	ended   atomic.Bool // It has been hung up on. The kernel would still give us all that it has of it, which may be megabytes.
 
-	// Only the reader touches these, once it has the connection.
+	// Only the reader touches these, once it has the connection, or whoever has it while it is set apart.
 	arrived []byte // From the kernel, and not yet read by the stream.
 	partial []byte // The start of a frame.
 	heardAt time.Time
@@ -42,6 +45,7 @@ type connection struct {
 	mu     sync.Mutex
 	fd     int    // Negative once closed. Only the reader closes it, so it cannot read a stranger's.
 	unsent []byte // What the kernel had no room for. Next is not called while there is any.
+	apart  bool   // It is out of the reader's epoll set.
 }
 
 // detach returns a descriptor for a socket that the runtime then no longer polls.
@@ -68,8 +72,11 @@ func (c *connection) Wake() {
 	}
 }
 
+func (c *connection) Account() *callers.Conn { return c.socket.Conn }
+
 // HangUp makes the next read fail, and the reader does the rest.
 func (c *connection) HangUp() {
+	c.ended.Store(true)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = unix.Shutdown(c.fd, unix.SHUT_RDWR)
@@ -80,7 +87,7 @@ func (c *connection) close() {
 	unix.Close(c.fd)
 	c.fd = -1
 	c.mu.Unlock()
-	c.socket.release()
+	c.socket.Close()
 	if c.session != nil {
 		c.session.Close()
 	}
@@ -92,9 +99,10 @@ func (c *connection) receive(now time.Time, arrived, plain []byte) error {
 	switch {
 	case tryLater(err):
 		return nil
-	case n == 0:
+	case n == 0, c.ended.Load():
 		return net.ErrClosed
 	}
+	c.socket.Spend(callers.CostOfTransfer(n))
 	c.arrived = arrived[:n]
 	return c.takeArrived(now, plain)
 }
@@ -126,7 +134,7 @@ func (c *connection) takeArrived(now time.Time, plain []byte) error {
 
 func (c *connection) takeFrames(now time.Time, b []byte) error {
 	if c.partial != nil {
-		c.partial = append(c.partial, b...)
+		c.keep(append(c.partial, b...))
 		b = c.partial
 	}
 	for len(b) > 0 {
@@ -135,12 +143,12 @@ func (c *connection) takeFrames(now time.Time, b []byte) error {
 		case err != nil:
 			return err
 		case payload == nil && c.partial == nil:
-			c.partial = append(c.partial, b...) // The reader's buffer is about to be another connection's.
+			c.keep(slices.Clone(b)) // The reader's buffer is about to be another connection's.
 			return nil
 		case payload == nil:
 			return nil
 		}
-		c.partial = nil
+		c.keep(nil)
 		c.heardAt = now
 		if err := c.session.Receive(payload); err != nil {
 			return err
@@ -148,6 +156,16 @@ func (c *connection) takeFrames(now time.Time, b []byte) error {
 		b = rest
 	}
 	return nil
+}
+
+func (c *connection) keep(partial []byte) { c.replace(&c.partial, partial) }
+
+// replace changes one of the connection's buffers, and tells the ledger.
+func (c *connection) replace(buffer *[]byte, with []byte) {
+	if grown := cap(with) - cap(*buffer); grown != 0 {
+		c.socket.Hold(grown)
+	}
+	*buffer = with
 }
 
 // sendNext sends the session's next message, in a buffer that the writer lends and it may grow. While the
@@ -164,6 +182,7 @@ func (c *connection) sendNext(buf *[]byte) error {
 	if err != nil {
 		return err
 	}
+	c.socket.Spend(callers.CostOfTransfer(len(*buf)))
 	_, err = c.stream.Write(*buf)
 	return err
 }
@@ -179,7 +198,7 @@ func (c *connection) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unsent != nil {
-		c.unsent = append(c.unsent, b...)
+		c.replace(&c.unsent, append(c.unsent, b...))
 		if len(c.unsent) > frame.MaxPayload {
 			return 0, errors.New("the caller does not read") // Only TLS's own replies can add up so.
 		}
@@ -189,8 +208,33 @@ func (c *connection) Write(b []byte) (int, error) {
 	if err != nil || len(rest) == 0 {
 		return len(b), err
 	}
-	c.unsent = append(c.unsent, rest...)
-	return len(b), c.reader.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN|unix.EPOLLOUT)
+	c.replace(&c.unsent, slices.Clone(rest))
+	return len(b), c.watch(unix.EPOLL_CTL_MOD)
+}
+
+// watch tells the reader's epoll set what the connection waits for. It needs the lock.
+func (c *connection) watch(op int) error {
+	switch {
+	case c.apart:
+		return nil
+	case c.unsent != nil:
+		return c.reader.watch(op, c.fd, unix.EPOLLIN|unix.EPOLLOUT)
+	}
+	return c.reader.watch(op, c.fd, unix.EPOLLIN)
+}
+
+func (c *connection) enterSet() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.apart = false
+	return c.watch(unix.EPOLL_CTL_ADD)
+}
+
+func (c *connection) leaveSet() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.apart = true
+	_ = c.reader.watch(unix.EPOLL_CTL_DEL, c.fd, 0) // Even before a close: a child between fork and exec would keep it in the set.
 }
 
 // resume sends more of what the kernel had no room for.
@@ -200,11 +244,11 @@ func (c *connection) resume() {
 	defer c.mu.Unlock()
 	rest, err := c.send(c.unsent)
 	if err == nil && len(rest) > 0 {
-		c.unsent = rest
+		c.unsent = c.unsent[:copy(c.unsent, rest)]
 		return
 	}
-	c.unsent = nil
-	_ = c.reader.watch(unix.EPOLL_CTL_MOD, c.fd, unix.EPOLLIN) // If the connection has failed, reading will say so.
+	c.replace(&c.unsent, nil)
+	_ = c.watch(unix.EPOLL_CTL_MOD) // If the connection has failed, reading will say so.
 }
 
 func (c *connection) send(b []byte) (rest []byte, err error) {

@@ -2,7 +2,6 @@ package sessions
 
 import (
 	"net"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -17,8 +16,7 @@ func accepted(t *testing.T, l net.Listener) *socket {
 }
 
 func TestHandshakesTakeTurnsButNotWhileTheyWait(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3)) // One turn.
-	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), 10)
+	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), newLedger()) // It has one core, and so one turn.
 	defer l.Close()
 	first, second := accepted(t, l), accepted(t, l)
 	must(first.Read(make([]byte, 1)))

@@ -57,13 +57,13 @@ func Start(open Opener, afterPass func()) (*Poller, error) {
 	p := &Poller{open: open, afterPass: afterPass, stop: stop}
 	cores := runtime.GOMAXPROCS(0)
 	for range (cores + 7) / 8 {
-		r, err := newReader()
+		r, err := newReader(afterPass)
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
 		p.readers = append(p.readers, r)
-		p.running.Go(func() { r.run(ctx, afterPass) })
+		p.running.Go(func() { r.run(ctx) })
 	}
 	for range max(1, cores*3/4) {
 		woken := mailbox.New[*connection]()
@@ -94,16 +94,17 @@ func (p *Poller) Lag() (reading, writing time.Duration) {
 
 // adopt moves a socket from the runtime's poller to this one. The stream is the socket, or TLS on top of it.
 func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) error {
-	fd, err := detach(s.Conn)
+	fd, err := detach(s.raw())
 	if err != nil {
 		return err
 	}
 	n := int(p.adopted.Add(1))
 	c := &connection{
 		reader: p.readers[n%len(p.readers)], writer: p.writers[n%len(p.writers)],
-		socket: s, stream: stream, heardAt: time.Now(), fd: fd,
+		socket: s, stream: stream, heardAt: time.Now(), fd: fd, apart: true,
 	}
 	s.polled = c
+	context.AfterFunc(s.Context(), c.HangUp)
 	c.woken.Store(true) // Keeps it from its writer until it has a session, and a place in the epoll set.
 	if err := p.begin(c, caller); err != nil {
 		c.close()
@@ -158,8 +159,10 @@ func write(ctx context.Context, woken *mailbox.Box[*connection], behind *lag) {
 
 // A reader is one epoll set, and the goroutine that reads and in the end closes the connections in it.
 type reader struct {
-	epoll  int
-	behind lag
+	epoll     int
+	afterPass func()
+	setApart  sync.WaitGroup
+	behind    lag
 
 	// Lent to one connection at a time: for what the kernel gives, and for what TLS makes of that.
 	arrived, plain []byte
@@ -168,18 +171,18 @@ type reader struct {
 	connections map[int32]*connection // By descriptor. Nil once it has stopped.
 }
 
-func newReader() (*reader, error) {
+func newReader(afterPass func()) (*reader, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create an epoll: %w", err)
 	}
 	return &reader{
-		epoll: epoll, connections: map[int32]*connection{},
+		epoll: epoll, afterPass: afterPass, connections: map[int32]*connection{},
 		arrived: make([]byte, readBytes), plain: make([]byte, readBytes),
 	}, nil
 }
 
-func (r *reader) run(ctx context.Context, afterPass func()) {
+func (r *reader) run(ctx context.Context) {
 	defer r.closeAll()
 	sleeper := punctual.NewSleeper()
 	defer sleeper.Close()
@@ -192,8 +195,8 @@ func (r *reader) run(ctx context.Context, afterPass func()) {
 		wait = idleWait
 		if len(ready) > 0 {
 			wait = 0 // Finding nothing next time shows that it has caught up.
-			r.pass(began, ready)
-			afterPass()
+			r.pass(ctx, began, ready)
+			r.afterPass()
 		} else {
 			r.behind.idle()
 		}
@@ -224,28 +227,47 @@ func period(ready int) time.Duration {
 }
 
 // pass leaves the round unfinished if it may not have been told of every connection that is ready.
-func (r *reader) pass(now time.Time, ready []unix.EpollEvent) {
+func (r *reader) pass(ctx context.Context, now time.Time, ready []unix.EpollEvent) {
 	r.behind.begin()
 	for _, event := range ready {
-		r.handle(now, event)
+		r.handle(ctx, now, event)
 	}
 	if len(ready) < maxReady {
 		r.behind.end()
 	}
 }
 
-func (r *reader) handle(now time.Time, event unix.EpollEvent) {
+func (r *reader) handle(ctx context.Context, now time.Time, event unix.EpollEvent) {
 	r.mu.Lock()
 	c := r.connections[event.Fd]
 	r.mu.Unlock()
 	if event.Events&unix.EPOLLOUT != 0 {
 		c.resume()
 	}
-	if event.Events == unix.EPOLLOUT {
-		return
-	}
-	if err := c.receive(now, r.arrived, r.plain); err != nil {
+	switch {
+	case event.Events == unix.EPOLLOUT:
+	case c.socket.InDebt():
 		r.remove(c)
+		r.setApart.Go(func() { r.serveApart(ctx, c) })
+	case c.receive(now, r.arrived, r.plain) != nil:
+		r.remove(c)
+		c.close()
+	}
+}
+
+var spareBuffers = sync.Pool{New: func() any { return new([2][readBytes]byte) }}
+
+// serveApart makes one read for a caller that is in debt, when its turn comes. The reader has neither the wait nor the work.
+func (r *reader) serveApart(ctx context.Context, c *connection) {
+	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
+	err := c.socket.InTurn(func() error {
+		buffers := spareBuffers.Get().(*[2][readBytes]byte)
+		defer spareBuffers.Put(buffers)
+		defer r.afterPass()
+		return c.receive(time.Now(), buffers[0][:], buffers[1][:])
+	})
+	if err != nil || r.add(c) != nil {
+		c.close()
 	}
 }
 
@@ -255,7 +277,7 @@ func (r *reader) add(c *connection) error {
 	if r.connections == nil {
 		return net.ErrClosed
 	}
-	if err := r.watch(unix.EPOLL_CTL_ADD, c.fd, unix.EPOLLIN); err != nil {
+	if err := c.enterSet(); err != nil {
 		return err
 	}
 	r.connections[int32(c.fd)] = c
@@ -266,8 +288,7 @@ func (r *reader) remove(c *connection) {
 	r.mu.Lock()
 	delete(r.connections, int32(c.fd))
 	r.mu.Unlock()
-	_ = r.watch(unix.EPOLL_CTL_DEL, c.fd, 0) // A child between fork and exec would otherwise keep it in the set.
-	c.close()
+	c.leaveSet()
 }
 
 func (r *reader) watch(op, fd int, events uint32) error {
@@ -292,5 +313,6 @@ func (r *reader) closeAll() {
 	for _, c := range connections {
 		c.close()
 	}
+	r.setApart.Wait()
 	unix.Close(r.epoll)
 }

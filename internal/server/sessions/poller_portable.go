@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/frame"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/callers"
 )
 
 // A Poller without epoll gives each connection a goroutine for each direction, and never finds itself
@@ -38,12 +39,13 @@ func (p *Poller) Close() { p.stop() }
 
 func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) error {
 	ctx, hangUp := context.WithCancel(p.ctx)
-	c := connection{stream, mailbox.NewBell(), hangUp}
+	c := connection{stream, s.Conn, mailbox.NewBell(), hangUp}
 	session, err := p.open(c, caller)
 	if err != nil {
 		hangUp()
 		return err
 	}
+	s.polled = readsInTurn{s.Conn}
 	_ = stream.SetDeadline(time.Time{})
 	context.AfterFunc(ctx, func() {
 		s.Close()
@@ -54,14 +56,24 @@ func (p *Poller) adopt(s *socket, stream net.Conn, caller credentials.AuthInfo) 
 	return nil
 }
 
-type connection struct {
-	stream net.Conn
-	woken  mailbox.Bell
-	hangUp context.CancelFunc
+// readsInTurn has a caller in debt wait to be read. What it has been answered is charged and sent at once, as with epoll.
+type readsInTurn struct{ *callers.Conn }
+
+func (c readsInTurn) Write(b []byte) (int, error) {
+	c.Spend(callers.CostOfTransfer(len(b)))
+	return c.Conn.Conn.Write(b)
 }
 
-func (c connection) Wake()   { c.woken.Ring() }
-func (c connection) HangUp() { c.hangUp() }
+type connection struct {
+	stream  net.Conn
+	account *callers.Conn
+	woken   mailbox.Bell
+	hangUp  context.CancelFunc
+}
+
+func (c connection) Account() *callers.Conn { return c.account }
+func (c connection) Wake()                  { c.woken.Ring() }
+func (c connection) HangUp()                { c.hangUp() }
 
 func (c connection) read(session Session, afterFrame func()) {
 	defer c.HangUp()

@@ -6,7 +6,7 @@
 // any, it sends pb.SessionPreface, and then each message is one frame. Such a connection is taken out of
 // gRPC's hands and given to the Poller.
 //
-//	listen.go            accepts connections, and paces their handshakes
+//	listen.go            accepts connections, and enters them in the ledger of callers
 //	poller_linux.go      the goroutines that read and write for all connections
 //	connection_linux.go  one connection: its descriptor, its frames, and what it could not yet send
 //	poller_portable.go   what stands in for those two where there is no epoll
@@ -26,6 +26,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/server/callers"
 )
 
 // A connection is closed after this long without a whole frame. A node's idle session sends one every few seconds.
@@ -46,6 +48,8 @@ type Connection interface {
 	// Wake says that Next has something.
 	Wake()
 	HangUp()
+	// Account is where the session charges what it costs. The poller charges for the bytes, and heeds the debt.
+	Account() *callers.Conn
 }
 
 // An Opener starts the session of a new connection, given what the handshake proved of the caller.
@@ -65,21 +69,26 @@ type dispatcher struct {
 func (d dispatcher) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	s := raw.(*socket)
 	conn, caller, err := d.TransportCredentials.ServerHandshake(s)
-	s.endHandshake()
 	if err != nil {
 		return nil, nil, err
 	}
+	s.Greet(certificateIn(caller))
 	preface := make([]byte, len(pb.SessionPreface))
 	if _, err := io.ReadFull(conn, preface); err != nil {
 		return nil, nil, err
 	}
 	if string(preface) != pb.SessionPreface {
-		return replayed{conn, io.MultiReader(bytes.NewReader(preface), conn)}, caller, nil
+		return replayed{conn, s.SpeakGRPC(io.MultiReader(bytes.NewReader(preface), conn))}, caller, nil
 	}
 	if err := d.poller.adopt(s, conn, caller); err != nil {
 		return nil, nil, fmt.Errorf("open a session: %w", err)
 	}
 	return nil, nil, credentials.ErrConnDispatched
+}
+
+func certificateIn(proof credentials.AuthInfo) *certs.Caller {
+	info, _ := proof.(credentials.TLSInfo)
+	return certs.Proven(&info.State)
 }
 
 // replayed gives gRPC back the bytes that were read to tell what the caller speaks.

@@ -26,6 +26,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/frame"
+	"tenure/internal/server/callers"
 )
 
 const patience = 20 * time.Second
@@ -43,9 +44,12 @@ type echoServer struct {
 	t        *testing.T
 	address  string
 	tls      *tls.Config // The callers'; nil for plain text.
+	ledger   *callers.Ledger
 	stop     func()
 	refusing atomic.Bool
 	open     atomic.Int64
+	cost     atomic.Int64 // What each message is charged.
+	frames   atomic.Int64 // That Receive has taken.
 	taken    atomic.Int64 // Bytes that Next has returned.
 
 	mu       sync.Mutex
@@ -53,8 +57,8 @@ type echoServer struct {
 }
 
 // bothWays runs a test in plain text and in TLS.
-func bothWays(t *testing.T, slots int, test func(*testing.T, *echoServer)) {
-	t.Run("plain", func(t *testing.T) { test(t, start(t, slots, insecure.NewCredentials(), nil)) })
+func bothWays(t *testing.T, test func(*testing.T, *echoServer)) {
+	t.Run("plain", func(t *testing.T) { test(t, start(t, insecure.NewCredentials(), nil)) })
 	t.Run("TLS", func(t *testing.T) {
 		dir := t.TempDir()
 		if err := must(certs.NewAuthority(t.TempDir())).Issue(dir, certs.Request{Role: certs.Server, Name: "s"}); err != nil {
@@ -63,17 +67,21 @@ func bothWays(t *testing.T, slots int, test func(*testing.T, *echoServer)) {
 		store := must(certs.Load(dir))
 		caller := store.ClientConfig()
 		caller.NextProtos = []string{"h2"}
-		test(t, start(t, slots, credentials.NewTLS(store.ServerConfig()), caller))
+		test(t, start(t, credentials.NewTLS(store.ServerConfig()), caller))
 	})
 }
 
-func start(t *testing.T, slots int, handshake credentials.TransportCredentials, caller *tls.Config) *echoServer {
+func newLedger() *callers.Ledger {
+	return callers.NewLedger(callers.Limits{Cores: 1, Connections: 1000, Bytes: 1 << 30})
+}
+
+func start(t *testing.T, handshake credentials.TransportCredentials, caller *tls.Config) *echoServer {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	x := &echoServer{t: t, address: listener.Addr().String(), tls: caller}
+	x := &echoServer{t: t, address: listener.Addr().String(), tls: caller, ledger: newLedger()}
 	poller := must(Start(x.openSession, x.afterPass))
 	g := grpc.NewServer(grpc.Creds(poller.Credentials(handshake)))
 	grpc_health_v1.RegisterHealthServer(g, health.NewServer())
-	go g.Serve(Listen(listener, slots))
+	go g.Serve(Listen(listener, x.ledger))
 	x.stop = sync.OnceFunc(func() { g.Stop(); poller.Close() })
 	t.Cleanup(func() { x.stop(); x.awaitAllClosed() })
 	return x
@@ -97,9 +105,9 @@ func (x *echoServer) afterPass() {
 }
 
 func (x *echoServer) awaitAllClosed() {
-	for began := time.Now(); x.open.Load() != 0; time.Sleep(time.Millisecond) {
+	for began := time.Now(); x.open.Load() != 0 || x.ledger.Totals().Connections != 0; time.Sleep(time.Millisecond) {
 		if time.Since(began) > patience {
-			x.t.Fatalf("%d more sessions were opened than closed", x.open.Load())
+			x.t.Fatalf("%d more sessions were opened than closed, and the ledger has %+v", x.open.Load(), x.ledger.Totals())
 		}
 	}
 }
@@ -115,6 +123,12 @@ func (e *echo) Receive(payload []byte) error {
 	if err := proto.Unmarshal(payload, m); err != nil {
 		return err
 	}
+	e.frames.Add(1)
+	if string(m.Value) == "hang up" {
+		time.Sleep(50 * time.Millisecond) // For the kernel to fill.
+		e.connection.HangUp()
+	}
+	e.connection.Account().Spend(time.Duration(e.cost.Load()))
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.received = append(e.received, func() { e.unsent = append(e.unsent, m); e.connection.Wake() })
@@ -224,11 +238,11 @@ func noise(messages, size int) (values [][]byte) {
 var greetings = [][]byte{[]byte("one"), nil, []byte("three")}
 
 func TestFramesThatComeWithThePrefaceAreAnswered(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *echoServer) { x.dial().converse(greetings...) })
+	bothWays(t, func(_ *testing.T, x *echoServer) { x.dial().converse(greetings...) })
 }
 
 func TestTheStreamMayBeCutAtAnyByte(t *testing.T) {
-	bothWays(t, 200, func(_ *testing.T, x *echoServer) {
+	bothWays(t, func(_ *testing.T, x *echoServer) {
 		var callers sync.WaitGroup
 		slow := x.dial().say(greetings...)
 		for cut := range slow.wire.held.Len() {
@@ -248,14 +262,14 @@ func TestTheStreamMayBeCutAtAnyByte(t *testing.T) {
 }
 
 func TestTheLargestFramesPassBothWays(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *echoServer) {
+	bothWays(t, func(_ *testing.T, x *echoServer) {
 		const overhead = 5 // The field's tag and length.
 		x.dial().converse(append(noise(2, pb.MaxMessageBytes-overhead), greetings...)...)
 	})
 }
 
 func TestACallerThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
-	bothWays(t, 200, func(t *testing.T, x *echoServer) {
+	bothWays(t, func(t *testing.T, x *echoServer) {
 		const messages, size = 32, 1 << 20 // Several times what the kernel buffers.
 		values := noise(messages, size)
 		stalled := x.dial().say(values...).sendAll()
@@ -270,9 +284,8 @@ func TestACallerThatStopsReadingHoldsUpOnlyItself(t *testing.T) {
 	})
 }
 
-// There is one slot, so each call also shows that the one before gave it back.
-func TestEveryEndingHangsUpAndFreesTheSlot(t *testing.T) {
-	bothWays(t, 1, func(_ *testing.T, x *echoServer) {
+func TestEveryEndingHangsUpAndLeavesTheLedger(t *testing.T) {
+	bothWays(t, func(_ *testing.T, x *echoServer) {
 		var notAMessage bytes.Buffer
 		_ = frame.Write(&notAMessage, []byte{0xff})
 		for why, b := range map[string][]byte{
@@ -295,6 +308,7 @@ func TestEveryEndingHangsUpAndFreesTheSlot(t *testing.T) {
 		x.refusing.Store(false)
 
 		x.dial().say(noise(16, 1<<20)...).sendAll().wire.Close() // While it is congested.
+		x.awaitAllClosed()
 		last := x.dial()
 		last.converse(greetings...)
 		x.stop()
@@ -304,7 +318,7 @@ func TestEveryEndingHangsUpAndFreesTheSlot(t *testing.T) {
 
 // Callers leave with answers on their way, and the kernel gives their descriptors to the next.
 func TestNoCallerHearsAnother(t *testing.T) {
-	bothWays(t, 8, func(_ *testing.T, x *echoServer) {
+	bothWays(t, func(_ *testing.T, x *echoServer) {
 		var callers sync.WaitGroup
 		for i := range 16 {
 			callers.Go(func() {
@@ -321,7 +335,7 @@ func TestNoCallerHearsAnother(t *testing.T) {
 }
 
 func TestGRPCSharesThePort(t *testing.T) {
-	bothWays(t, 2, func(t *testing.T, x *echoServer) {
+	bothWays(t, func(t *testing.T, x *echoServer) {
 		c := x.dial()
 		c.converse(greetings...)
 		handshake := insecure.NewCredentials()
@@ -334,5 +348,32 @@ func TestGRPCSharesThePort(t *testing.T) {
 			t.Error(err)
 		}
 		c.converse(greetings...)
+	})
+}
+
+func TestACallerInDebtIsServedInTurnAndLosesNothing(t *testing.T) {
+	bothWays(t, func(t *testing.T, x *echoServer) {
+		x.cost.Store(int64(300 * time.Millisecond)) // More than serving a message takes, even under the race detector.
+		var all sync.WaitGroup
+		for range 4 {
+			all.Go(func() { x.dial().converse(noise(5, 1<<20)...) })
+		}
+		all.Wait()
+		if x.ledger.Totals().Pauses == 0 {
+			t.Error("it never had to wait")
+		}
+
+		x.cost.Store(int64(time.Hour))
+		c := x.dial()
+		c.converse([]byte("dear"))
+		taken, pauses := x.taken.Load(), x.ledger.Totals().Pauses
+		c.say(greetings...).sendAll()
+		for began := time.Now(); x.ledger.Totals().Pauses == pauses && time.Since(began) < patience; {
+			time.Sleep(time.Millisecond)
+		}
+		x.stop()
+		if x.taken.Load() != taken {
+			t.Error("it was served with an hour's debt")
+		}
 	})
 }

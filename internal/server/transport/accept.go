@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"tenure/internal/certs"
@@ -17,21 +16,17 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
 	"tenure/internal/punctual"
+	"tenure/internal/server/callers"
 )
 
-const (
-	// maxLobby bounds the connections that have yet to greet us. Thirteen other servers with four
-	// lanes and three dials each need 156. One more pushes out the oldest, so that connections which
-	// say nothing cannot keep a server out.
-	maxLobby = 256
-	// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
-	// job, so this only has to free it in the end.
-	abandonAfter = 5 * maxSilence
-)
+// abandonAfter is how long a receiver keeps a silent connection. Replacing one is the sender's
+// job, so this only has to free it in the end.
+const abandonAfter = 5 * maxSilence
 
 func (l *Links) accept() {
+	listener := l.opts.Callers.Listen(l.opts.Listener)
 	for {
-		socket, err := l.opts.Listener.Accept()
+		socket, err := listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
@@ -39,29 +34,13 @@ func (l *Links) accept() {
 			l.warn("cannot accept on the Raft port", "error", err)
 			time.Sleep(redialAfter)
 		default:
-			l.enterLobby(socket)
-			l.running.Go(func() { l.serve(socket) })
+			l.running.Go(func() { l.serve(socket.(*callers.Conn)) })
 		}
 	}
 }
 
-func (l *Links) enterLobby(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.lobby) == maxLobby {
-		l.lobby[0].Close()
-		l.lobby = l.lobby[1:]
-	}
-	l.lobby = append(l.lobby, socket)
-}
-
-func (l *Links) leaveLobby(socket net.Conn) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lobby = slices.DeleteFunc(l.lobby, func(c net.Conn) bool { return c == socket })
-}
-
-func (l *Links) serve(socket net.Conn) {
+// serve treats a connection as any stranger's until it has greeted us, so that those which say nothing cannot keep a server out.
+func (l *Links) serve(socket *callers.Conn) {
 	ctx, hangUp := context.WithCancel(l.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -69,7 +48,9 @@ func (l *Links) serve(socket net.Conn) {
 	socket.SetDeadline(time.Now().Add(greetingTimeout))
 	conn, g, err := l.welcome(socket)
 	socket.SetDeadline(time.Time{})
-	l.leaveLobby(socket)
+	if err == nil {
+		socket.Trust()
+	}
 	switch {
 	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
 	case err != nil:

@@ -22,6 +22,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/callers"
 )
 
 // Options connect the links to their server. All but Dial and Certs are required.
@@ -31,6 +32,8 @@ import (
 type Options struct {
 	// Listener is the Raft port. Close closes it.
 	Listener net.Listener
+	// Callers has its connections until they have greeted us.
+	Callers *callers.Ledger
 	// Dial is nil for TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Certs is nil for plain text.
@@ -63,7 +66,6 @@ type Links struct {
 
 	mu       sync.Mutex
 	outgoing map[route]*link
-	lobby    []net.Conn           // Accepted and yet to greet us, oldest first.
 	controls map[uint64]net.Conn  // The newest Control connection from each server.
 	warnedAt map[string]time.Time // By message.
 }
@@ -93,6 +95,16 @@ func (l *Links) Close() {
 	l.mu.Unlock()
 	l.opts.Listener.Close()
 	l.running.Wait()
+}
+
+// Unsent is how many bytes wait on the link that Send would use.
+func (l *Links) Unsent(to uint64, address string, lane wire.Lane) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if k := l.outgoing[route{to, address, lane}]; k != nil {
+		return k.queue.Weight()
+	}
+	return 0
 }
 
 // Send queues an envelope for the server with that id and Raft address, or drops it. It never blocks.

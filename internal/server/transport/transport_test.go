@@ -18,6 +18,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/server/callers"
 )
 
 // patience is for things that take milliseconds on a machine with nothing else to do.
@@ -34,6 +35,8 @@ type end struct {
 	strangers chan *pb.Description
 }
 
+const maxStrangers = 256
+
 func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end {
 	listener := listen(t)
 	e := &end{
@@ -46,6 +49,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 	e.become(id, cluster)
 	e.Links = Start(Options{
 		Listener: listener,
+		Callers:  callers.NewLedger(callers.Limits{Cores: 1, Connections: maxStrangers, Bytes: 1 << 30}),
 		Certs:    store,
 		Log:      slog.New(slog.DiscardHandler),
 		Describe: e.own.Load,
@@ -321,7 +325,7 @@ func TestOnlyServersOfThisVersionAreWelcomed(t *testing.T) {
 func TestSilentConnectionsCannotKeepAServerOut(t *testing.T) {
 	t.Parallel()
 	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
-	silent := make([]net.Conn, maxLobby+1)
+	silent := make([]net.Conn, maxStrangers+1)
 	for i := range silent {
 		var err error
 		if silent[i], err = net.Dial("tcp", b.address); err != nil {

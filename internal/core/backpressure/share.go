@@ -1,0 +1,89 @@
+package backpressure
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// Credit asks every session for less, and the queues' bounds refuse whoever comes last. Neither stops one caller that
+// heeds nothing from taking all there is. So each caller has a share. One leader serves what a caller gets through every
+// server's door, so a caller that has its share at each of them must still leave one for the rest. That is plenty, since
+// most of a fleet use next to none of theirs. Package server/callers keeps the accounts.
+const shares = pb.MaxVoters + 1
+
+// Pace is how much of a core's time one of so many callers may cost a server that has so many cores. While they
+// are few they divide the cores, but the loop has only one.
+func Pace(cores, callers int) float64 {
+	return min(max(float64(cores)/float64(max(callers, 1)), 1.0/shares), 1)
+}
+
+const (
+	// Burst is how far a caller may get ahead of its pace: 5,000 calls, or 50 MB of values.
+	Burst = 100 * time.Millisecond
+	// StandBurst is the same for its candidacies, and is 65,000 of them. Harrowgate's nodes have 90.
+	StandBurst = time.Second
+)
+
+// What a caller is charged for each thing that it makes a server do. These are rough figures for a core of today. They are
+// fixed, and not timed, or a server that had been frozen would bill that to whoever it was serving.
+const (
+	PageCost     = time.Millisecond      // The metrics, a file of the status page, or a view of the store for a watcher.
+	RequestCost  = 30 * time.Microsecond // A unary call, or the opening of a stream.
+	TransferCost = 5 * time.Microsecond  // A read or a write of a socket.
+	ByteCost     = time.Nanosecond
+	FieldCost    = 100 * time.Nanosecond // Decoding one.
+	WeightCost   = time.Microsecond      // Answering a call, for each of its pb.Kind.Weight, even with a refusal.
+)
+
+// CostOf is the charge for a call that has been let in, for what it costs further on.
+func CostOf(kind pb.Kind) time.Duration {
+	const served = 8 * time.Microsecond // Relayed, judged by the leader, and answered.
+	size := time.Duration(kind.Weight) * WeightCost
+	switch {
+	case kind.Is(pb.ReadOnly):
+		return size // Its share of open calls holds it back, and its answer is charged.
+	case kind.Is(pb.Logged) && kind.Class == pb.Grants:
+		return 10 * size
+	}
+	return served + size
+}
+
+// CostOfStand is on top of that. Every server applies and stores each candidacy, and a vacant shard's sets off a canvass.
+func CostOfStand(kind pb.Kind) time.Duration { return 120 * time.Duration(kind.Weight) * WeightCost }
+
+// ShareWeight is what a call counts for in its caller's share. What a read will cost is known, and charged, only once it is
+// done. So a caller may have just 256 open, which are a quarter of a second's work if each fetches a megabyte.
+func ShareWeight(kind pb.Kind) int {
+	if kind.Is(pb.LargeAnswer) {
+		return max(kind.Weight, 16)
+	}
+	return kind.Weight
+}
+
+// Share is how much of a class one caller may have open at one server.
+func (p *Policy) Share(class pb.Class) int { return p.Open[class] / shares }
+
+// AtShare judges a call whose caller has so much of its class open.
+func (p *Policy) AtShare(class pb.Class, open int) *pb.Refusal {
+	if open >= p.Share(class) {
+		return p.refuse("this caller has its share of the calls of this kind open")
+	}
+	return nil
+}
+
+// AtStand judges a stand whose caller will have paid for its earlier ones after so long.
+func (p *Policy) AtStand(wait time.Duration) *pb.Refusal {
+	if wait > 0 {
+		return p.refuse("this caller is changing its candidacies faster than its share allows").After(wait + p.RetryHint())
+	}
+	return nil
+}
+
+// ShareWindow is the credit with which a caller keeps such reads or writes just within its share. A session that has been refused
+// one is given that for NarrowFor. An honest node then holds its calls back, where it would otherwise wait out a hint for each.
+func (p *Policy) ShareWindow(kind pb.Kind) uint32 {
+	return uint32(p.Share(kind.Class) * 7 / 8 * kind.Weight / ShareWeight(kind))
+}
+
+const NarrowFor = 10 * time.Second

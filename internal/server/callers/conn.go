@@ -1,0 +1,261 @@
+package callers
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
+)
+
+// A Conn is a connection that is charged to its caller. Read and Write pay for themselves, and wait to do so.
+type Conn struct {
+	net.Conn
+	ledger *Ledger
+	number uint64 // In the order of arrival.
+	ctx    context.Context
+	end    context.CancelFunc
+
+	account   atomic.Pointer[account]
+	trusted   atomic.Bool
+	handshake handshake
+	messages  messages
+
+	mu       sync.Mutex
+	held     int
+	open     [pb.Classes]int
+	released bool // It is out of the ledger, and holds nothing whatever it is told.
+}
+
+// A handshake lasts until Greet or Trust, and is charged to nobody: a stranger may share its address with a whole fleet.
+// It has a turn from when its caller has spoken until it next reads or writes, so a caller that is slow, or means to be,
+// holds up nobody.
+type handshake struct {
+	turns         turns
+	hasTurn, over atomic.Bool
+	bytes         atomic.Int64 // TLS keeps them, and would wait for a quarter of a megabyte.
+}
+
+func (h *handshake) endTurn() {
+	if h.hasTurn.CompareAndSwap(true, false) {
+		h.turns.end()
+	}
+}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	c.handshake.endTurn()
+	n, err := c.Conn.Read(b)
+	switch {
+	case n == 0, c.trusted.Load():
+	case !c.handshake.over.Load():
+		if !c.shakeHands(n) {
+			return 0, net.ErrClosed
+		}
+	case c.Pay(CostOfTransfer(n)) != nil:
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+// shakeHands waits for a turn in which to answer so many bytes.
+func (c *Conn) shakeHands(bytes int) bool {
+	h := &c.handshake
+	h.bytes.Add(int64(bytes))
+	c.Hold(bytes)
+	if !h.turns.take(c.ctx.Done()) {
+		return false
+	}
+	h.hasTurn.Store(true)
+	if h.over.Load() { // Another goroutine has greeted or closed it meanwhile, and found no turn to end.
+		h.endTurn()
+	}
+	return c.ctx.Err() == nil
+}
+
+// endHandshake reports whether it was still going on.
+func (c *Conn) endHandshake() bool {
+	if c.handshake.over.Swap(true) {
+		return false
+	}
+	c.handshake.endTurn()
+	c.Hold(-int(c.handshake.bytes.Load()))
+	return true
+}
+
+func (c *Conn) Write(b []byte) (int, error) {
+	c.handshake.endTurn()
+	if c.handshake.over.Load() && !c.trusted.Load() {
+		if err := c.Pay(CostOfTransfer(len(b))); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Write(b)
+}
+
+// CostOfTransfer is that of reading or writing so many bytes at once.
+func CostOfTransfer(bytes int) time.Duration {
+	return backpressure.TransferCost + time.Duration(bytes)*backpressure.ByteCost
+}
+
+// Greet says that the handshake is over, and what it proved, if anything. Only the first call counts.
+func (c *Conn) Greet(caller *certs.Caller) {
+	if c.endHandshake() && caller != nil {
+		c.name(key{caller.Role, caller.Name})
+	}
+}
+
+// Claim takes the word of a connection in plain text that it is that node's. Only the first call counts.
+func (c *Conn) Claim(node string) { c.name(key{certs.Node, node}) }
+
+// name moves the connection to a caller's account, and takes its open calls along.
+func (c *Conn) name(k key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.account.Load().key.named() || !c.ledger.join(c, k) {
+		return
+	}
+	for class, weight := range c.open {
+		c.account.Load().shares[class].add(weight)
+	}
+}
+
+// Trust takes the connection out of the ledger. It is another server's, and neither waits nor makes way.
+func (c *Conn) Trust() {
+	c.trusted.Store(true)
+	c.release()
+}
+
+// Spend charges the caller, and does not wait. Whoever uses it must see to it that a caller InDebt is served only InTurn.
+func (c *Conn) Spend(cost time.Duration) { c.account.Load().time.spend(cost) }
+
+func (c *Conn) InDebt() bool { return c.account.Load().time.overdrawnFor(c.ledger) > 0 }
+
+// Pay waits until the caller is out of debt, and charges it.
+func (c *Conn) Pay(cost time.Duration) error {
+	return c.InTurn(func() error {
+		c.Spend(cost)
+		return nil
+	})
+}
+
+// InTurn does some work, which should Spend what it costs, once the caller is out of debt. Connections that had to wait go one
+// at a time, or each of a hundred would overdraw the account before the first had been charged.
+func (c *Conn) InTurn(work func() error) error {
+	a := c.account.Load()
+	if a.time.overdrawnFor(c.ledger) == 0 {
+		return work()
+	}
+	c.ledger.pauses.Add(1)
+	c.ledger.warn(c, "time")
+	if !a.turn.take(c.ctx.Done()) {
+		return net.ErrClosed
+	}
+	defer a.turn.end()
+	for wait := a.time.overdrawnFor(c.ledger); wait > 0; wait = a.time.overdrawnFor(c.ledger) {
+		select {
+		case <-time.After(wait):
+		case <-c.ctx.Done():
+			return net.ErrClosed
+		}
+	}
+	return work()
+}
+
+// PayForStand charges for candidacies, or else returns how long the caller must wait. They have a bucket of their own,
+// because a large node's cost so much that its heartbeats must not be left unread until they are paid for.
+func (c *Conn) PayForStand(cost time.Duration) (wait time.Duration) {
+	stands := &c.account.Load().stands
+	if wait = stands.overdrawnFor(c.ledger); wait == 0 {
+		stands.spend(cost)
+	}
+	return wait
+}
+
+// Page reads one page of a long list. A caller reads one at a time, and so on one core, however many lists it has begun.
+func (c *Conn) Page(read func()) {
+	a := c.account.Load()
+	a.paging.Lock()
+	defer a.paging.Unlock()
+	read()
+}
+
+// Hold says that the server holds so many more bytes for the connection, or fewer. It never waits. If there is no room
+// for them, some connection is soon closed.
+func (c *Conn) Hold(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hold(bytes)
+}
+
+// hold and count need the lock.
+func (c *Conn) hold(bytes int) {
+	if bytes != 0 && !c.released {
+		c.held += bytes
+		c.ledger.hold(bytes)
+	}
+}
+
+func (c *Conn) count(class pb.Class, weight int) {
+	if weight != 0 {
+		c.open[class] += weight
+		c.account.Load().shares[class].add(weight)
+	}
+}
+
+func (c *Conn) holding() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held
+}
+
+// Open is how much of a class the caller has open.
+func (c *Conn) Open(class pb.Class) int { return int(c.account.Load().shares[class].open.Load()) }
+
+// WhenBelow calls submit once the caller has less than limit of a class open, or else when ctx ends. Those that wait go in order.
+func (c *Conn) WhenBelow(ctx context.Context, class pb.Class, limit int, submit func()) {
+	s := &c.account.Load().shares[class]
+	if s.next.take(ctx.Done()) {
+		defer s.next.end()
+	}
+	for c.Open(class) >= limit && ctx.Err() == nil {
+		select {
+		case <-s.freed:
+		case <-ctx.Done():
+		}
+	}
+	submit()
+}
+
+// Context ends when the connection is closed, by whomever.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+func (c *Conn) Close() error {
+	c.end()
+	c.release()
+	return c.Conn.Close()
+}
+
+func (c *Conn) release() {
+	c.endHandshake()
+	c.ledger.remove(c)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ledger.held.Add(int64(-c.held))
+	c.held = 0
+	c.released = true
+}
+
+// LocalAddr leads back to the connection. It is the one thing about it that both gRPC and net/http hand to a call.
+func (c *Conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
+
+type localAddr struct {
+	net.Addr
+	conn *Conn
+}
+
+// At returns the connection whose LocalAddr that is.
+func At(local net.Addr) *Conn { return local.(localAddr).conn }

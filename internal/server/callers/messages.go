@@ -1,0 +1,105 @@
+package callers
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"golang.org/x/net/http2"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+)
+
+// gRPC keeps what arrives on a stream until it has a whole message, and tells nobody. A thousand streams that each lack
+// a last byte would hold 4 GB. So we count the data that goes in, and the messages that come out.
+
+const (
+	grpcBytes   = 48 << 10 // Three goroutines, their buffers and their tables.
+	streamBytes = 12 << 10 // One more goroutine.
+	// StreamWindow is how much a stream may be sent beyond the message that is being read.
+	StreamWindow = 1 << 20
+
+	frameHeaderBytes, messageHeaderBytes = 9, 5
+)
+
+// messages is what gRPC holds of one connection's requests.
+type messages struct {
+	mu               sync.Mutex
+	streams, pending int
+}
+
+func (c *Conn) changeMessages(streams, bytes int) {
+	m := &c.messages
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	before := m.pending
+	m.streams += streams
+	m.pending = max(0, m.pending+bytes)
+	if streams < 0 {
+		// What a stream never delivered goes with it. We are not told how much that was, but the rest can have only so much.
+		m.pending = min(m.pending, m.streams*(pb.MaxMessageBytes+StreamWindow))
+	}
+	c.Hold(streams*streamBytes + m.pending - before)
+}
+
+// OpenStream counts a gRPC stream, and the headers that it keeps, until its context ends.
+func (c *Conn) OpenStream(ctx context.Context, headerBytes int) {
+	c.changeMessages(1, 0)
+	c.Hold(headerBytes)
+	context.AfterFunc(ctx, func() {
+		c.changeMessages(-1, 0)
+		c.Hold(-headerBytes)
+	})
+}
+
+// Delivered says that gRPC has handed over a message of that size.
+func (c *Conn) Delivered(bytes int) { c.changeMessages(0, -bytes-messageHeaderBytes) }
+
+// SpeakGRPC returns a reader of the connection's plain text, from its first byte, that counts the data in it.
+func (c *Conn) SpeakGRPC(plain io.Reader) io.Reader {
+	c.Hold(grpcBytes)
+	return &frameCounter{Reader: plain, conn: c, left: len(http2.ClientPreface)}
+}
+
+// A frameCounter follows the boundaries of HTTP/2's frames, and nothing else of it.
+type frameCounter struct {
+	io.Reader
+	conn   *Conn
+	header []byte // The part of the next frame's that has come.
+	left   int    // Of this frame's payload.
+	isData bool
+}
+
+func (f *frameCounter) Read(b []byte) (int, error) {
+	n, err := f.Reader.Read(b)
+	data := 0
+	for b = b[:n]; len(b) > 0; {
+		if f.left == 0 {
+			b = f.readHeader(b)
+			continue
+		}
+		part := min(f.left, len(b))
+		if f.isData {
+			data += part
+		}
+		f.left -= part
+		b = b[part:]
+	}
+	if data > 0 {
+		f.conn.changeMessages(0, data)
+	}
+	return n, err
+}
+
+func (f *frameCounter) readHeader(b []byte) (rest []byte) {
+	part := min(frameHeaderBytes-len(f.header), len(b))
+	f.header = append(f.header, b[:part]...)
+	if h := f.header; len(h) == frameHeaderBytes {
+		f.left = int(h[0])<<16 | int(h[1])<<8 | int(h[2])
+		f.isData = http2.FrameType(h[3]) == http2.FrameData
+		f.header = h[:0]
+		f.conn.Spend(backpressure.WeightCost)
+	}
+	return b[part:]
+}

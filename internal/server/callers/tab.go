@@ -1,0 +1,56 @@
+package callers
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/timing"
+)
+
+// A Tab is what one session has of its connection's open calls and held bytes. A gRPC connection outlives its sessions,
+// and must not be left with theirs. It is guarded by the connection's lock.
+type Tab struct {
+	conn   *Conn
+	open   [pb.Classes]int // By backpressure.ShareWeight.
+	held   int
+	closed bool
+}
+
+func (c *Conn) NewTab() Tab { return Tab{conn: c} }
+
+func (t *Tab) Conn() *Conn { return t.conn }
+
+// Add counts calls of one kind that have begun, or with a negative number ended, and bytes that are held, or no longer.
+func (t *Tab) Add(kind pb.Kind, calls, bytes int) {
+	t.conn.mu.Lock()
+	defer t.conn.mu.Unlock()
+	if t.closed {
+		return
+	}
+	weight := calls * backpressure.ShareWeight(kind)
+	t.open[kind.Class] += weight
+	t.conn.count(kind.Class, weight)
+	t.held += bytes
+	t.conn.hold(bytes)
+}
+
+// Close gives back what the session had. Its open calls go on without it, and count until they must have ended. Otherwise
+// a caller could have any number open by hanging up.
+func (t *Tab) Close() {
+	c := t.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.closed = true
+	c.hold(-t.held)
+	if t.open == [pb.Classes]int{} {
+		return
+	}
+	time.AfterFunc(timing.CallTimeout, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for class := range pb.Classes {
+			c.count(class, -t.open[class])
+		}
+	})
+}

@@ -36,8 +36,11 @@ const (
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
-// the message. Such a session is closed after a minute without a frame from the caller, or by a frame
-// of more than 32,768 calls.
+// the message. Such a session is closed after a minute without a frame from the caller.
+//
+// Any session is ended by a message of more than 32,768 calls, or of more than 262,144 fields and
+// elements at all depths. A server that is short of memory or connections ends those of the caller
+// that has most.
 type SessionServiceClient interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Delivery], error)
@@ -78,8 +81,11 @@ type SessionService_OpenClient = grpc.BidiStreamingClient[Calls, Delivery]
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,
 // after TLS (with the protocol "h2"), it sends "TENURE1\n", and then each message in either direction
 // is a frame: its length and the CRC-32C of length and message, in four big-endian bytes each, and then
-// the message. Such a session is closed after a minute without a frame from the caller, or by a frame
-// of more than 32,768 calls.
+// the message. Such a session is closed after a minute without a frame from the caller.
+//
+// Any session is ended by a message of more than 32,768 calls, or of more than 262,144 fields and
+// elements at all depths. A server that is short of memory or connections ends those of the caller
+// that has most.
 type SessionServiceServer interface {
 	// The first delivery is a view. Check its cluster id before sending anything.
 	Open(grpc.BidiStreamingServer[Calls, Delivery]) error

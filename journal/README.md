@@ -54,6 +54,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
+| [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 
 ## Disks

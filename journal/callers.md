@@ -35,6 +35,7 @@ These are of an earlier version, which was never released. The first four were m
 - **The share was divided by the callers at one server.** One that was alone at a follower had all of that follower's bound, which is also all of the leader's.
 - **Handshakes, and all of plain text, were charged to the address.** Then a stranger delays every node behind the same gateway, and all of one machine's scripts are one caller.
 - **Candidacies were paid from the same bucket as heartbeats.** A node with 30,000 shards would have been left unread for seconds by its own stands. They have a bucket of their own, and are refused.
+- **The burst was 100 ms.** The audit's flood of 40,000 writes to each server would have been left unread for up to 2.6 s on a fast machine, where a slow one refuses most of them at once.
 - **Each address had a claim to the room.** A stranger with a thousand addresses would have outlasted a node with two connections.
 
 ## What it does not do
@@ -45,4 +46,4 @@ These are of an earlier version, which was never released. The first four were m
 
 ## The price
 
-COST
+One node can no longer have a whole server.

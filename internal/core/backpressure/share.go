@@ -13,14 +13,17 @@ import (
 const shares = pb.MaxVoters + 1
 
 // Pace is how much of a core's time one of so many callers may cost a server that has so many cores. While they
-// are few they divide the cores, but the loop has only one.
+// are few they divide the cores, but the loop has only one. However many they are, each may have a sixteenth of a
+// small server, and a quarter of a core on one of four or more.
 func Pace(cores, callers int) float64 {
-	return min(max(float64(cores)/float64(max(callers, 1)), 1.0/shares), 1)
+	least := float64(min(max(cores, 2), 4)) / 16
+	return min(max(float64(cores)/float64(max(callers, 1)), least), 1)
 }
 
 const (
-	// Burst is how far a caller may get ahead of its pace: 5,000 calls, or 50 MB of values.
-	Burst = 100 * time.Millisecond
+	// Burst is how far a caller may get ahead of its pace: 30,000 small calls, or 150 MB of values. That is about what a class's
+	// bound holds, so one that sends too much all at once is refused promptly, and only one that goes on is left unread.
+	Burst = 300 * time.Millisecond
 	// StandBurst is the same for its candidacies, and is 65,000 of them. Harrowgate's nodes have 90.
 	StandBurst = time.Second
 )

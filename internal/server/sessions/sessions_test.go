@@ -25,6 +25,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/frame"
 	"tenure/internal/server/callers"
 )
@@ -353,10 +354,10 @@ func TestGRPCSharesThePort(t *testing.T) {
 
 func TestACallerInDebtIsServedInTurnAndLosesNothing(t *testing.T) {
 	bothWays(t, func(t *testing.T, x *echoServer) {
-		x.cost.Store(int64(300 * time.Millisecond)) // More than serving a message takes, even under the race detector.
+		x.cost.Store(int64(backpressure.Burst + 10*time.Millisecond)) // Each message overdraws the account.
 		var all sync.WaitGroup
 		for range 4 {
-			all.Go(func() { x.dial().converse(noise(5, 1<<20)...) })
+			all.Go(func() { x.dial().converse(noise(2, 1<<20)...) })
 		}
 		all.Wait()
 		if x.ledger.Totals().Pauses == 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
 
@@ -52,7 +54,7 @@ func run(self *pb.Server, certsDir string) error {
 	}
 	g := grpc.NewServer(grpc.Creds(poller.Credentials(handshake)))
 	pb.RegisterClusterServiceServer(g, e)
-	return g.Serve(sessions.Listen(listener, 1<<17))
+	return g.Serve(sessions.Listen(listener, callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: 1 << 17, Bytes: 1 << 40})))
 }
 
 // An echo claims to lead a cluster of one. All that it remembers is the last token that it gave.

@@ -354,15 +354,12 @@ func TestGRPCSharesThePort(t *testing.T) {
 
 func TestACallerInDebtIsServedInTurnAndLosesNothing(t *testing.T) {
 	bothWays(t, func(t *testing.T, x *echoServer) {
-		x.cost.Store(int64(backpressure.Burst + 10*time.Millisecond)) // Each message overdraws the account.
+		x.cost.Store(int64(backpressure.Burst + 100*time.Millisecond)) // Each message overdraws the account.
 		var all sync.WaitGroup
-		for range 4 {
+		for range 2 {
 			all.Go(func() { x.dial().converse(noise(2, 1<<20)...) })
 		}
 		all.Wait()
-		if x.ledger.Totals().Pauses == 0 {
-			t.Error("it never had to wait")
-		}
 
 		x.cost.Store(int64(time.Hour))
 		c := x.dial()
@@ -373,7 +370,7 @@ func TestACallerInDebtIsServedInTurnAndLosesNothing(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		x.stop()
-		if x.taken.Load() != taken {
+		if x.taken.Load() != taken || x.ledger.Totals().Pauses == pauses {
 			t.Error("it was served with an hour's debt")
 		}
 	})

@@ -24,6 +24,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{"a call outlasts the loss of a leader, just after another", silent + election, CallTimeout},
 		{"a call outlasts a leader that has gone deaf", silent + Gossip + 2*QuorumGrace + election, CallTimeout},
 		{"a call outlasts a leader that gets nothing done", Gossip + idle + election, CallTimeout},
+		{"the largest minority can be tried in turn, and get nothing done, within the promise", 3 * (Stall + election), Promise},
 		{"a call outlasts a transfer that fails, and the next", Stall + ElectionTimeout + TransferBackoff + TransferDrain + election, CallTimeout},
 		{"a call outlasts a power cut, and a server that is waited for in vain", RestartGrace + Live + election, CallTimeout},
 

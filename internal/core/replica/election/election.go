@@ -7,15 +7,16 @@
 //  1. It backs one server: a leader or candidate that it has not accused, or else the first in turn of those that a
 //     majority could elect. Its gossip gives that one its pre-vote.
 //  2. It campaigns when a majority backs it, and stands for as long as they can still vote for it.
-//  3. It accuses the server that it backs, if that falls silent, resigns, or finishes nothing for too long. The accused
-//     goes last in turn, everywhere.
-//  4. At every second accusation it doubles both limits, since a successor has done no better. A calm stretch halves them.
+//  3. It accuses the server that it backs, if that falls silent, resigns, or keeps work waiting for too long. The
+//     accused goes last in turn, everywhere, and is not backed again until the others have had a moment to come forward.
+//  4. Once it has accused more often than ill servers can explain, each accusation doubles the limit that was broken. A calm
+//     stretch brings it down again (backoff.go).
 //
 // Why an election ends: suppose that a majority stays up and connected, with bounded delays, and that nothing commits.
 // The one among them with the longest log could be elected, so each of them backs somebody, and every moment is charged
 // to the server that it backs. So accusations go on, and the limits come to exceed the delays. From then on only an ill
-// server fails its turn, and each that does goes behind that one. It is soon first in turn for all of the majority, and
-// has time to be elected and to commit. journal/slow-servers.md has the choices.
+// server fails its turn, and each that does goes behind that one, and waits for it to come forward. It is soon first in turn
+// for all of the majority, and has time to be elected and to commit. journal/slow-servers.md has the choices.
 //
 // This file is the decision, and knows nothing but its arguments. elector.go gathers those, and acts on the result.
 package election
@@ -36,10 +37,8 @@ import (
 
 const (
 	nobody = 0
-	// The limits are halved after this many times the longer of them, if a quarter would have done throughout.
-	calmStretch = 4
-	// Enough for delays of minutes. It only keeps the arithmetic in range.
-	maxDoublings = 10
+	// After an accusation, those that have been accused are benched for this part of our patience.
+	benchedFor = 5
 )
 
 // Health is all that the decision knows of a server, this one included.
@@ -119,19 +118,20 @@ type Judge struct {
 	standsUntil mono.Instant // As a candidate, in whatever term it has.
 	backed      Health       // As it was then.
 	accounts    map[uint64]account
-	doublings   int
-	// One accusation has been made since the limits last changed, and has not been withdrawn.
-	troubled bool
-	// For how long all has been well, and for how long we have led without a majority.
-	calm, alone time.Duration
+	// A server is electable only once a majority has left the leader. An ill one with the longest log needs only the first
+	// majority to do so, and a sound one may need all that are sound. Without a bench, two ill servers could take turns for ever.
+	benchedUntil mono.Instant
+	// Each limit has its own, so that a run of pauses earns an idle leader no time.
+	silence, idleness backoff
+	// For how long we have led without a majority.
+	alone time.Duration
 }
 
 // An account is what we hold against one server.
 type account struct {
-	// For how long we have backed it since it last finished anything, how much of that we have run for, and when we saw it do so.
+	// For how long it has kept us waiting, and how much of that we have run for and backed it.
 	owed, watched time.Duration
-	markedAt      mono.Instant
-	// The term that it was in when we accused it. Zero if we have not.
+	// The term that it was in when we accused it, or zero if we have not.
 	accusedIn uint64
 }
 
@@ -151,7 +151,7 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 	d := Decision{Claim: self.Claim, Backed: backed.ID, PreVote: preVote(v, backed), Accused: accused}
 	switch {
 	case role == wire.Gossip_LEADER:
-		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings
+		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings()
 	case backed.ID == self.ID:
 		self.PreVote = d.PreVote
 		d.Campaign = j.campaign(v)
@@ -181,11 +181,15 @@ func claim(v View) wire.Gossip_Claim {
 func (j *Judge) choose(v View) Health {
 	var best Health
 	for _, h := range v.Servers {
-		if h.available() && (best.ID == nobody || j.compare(v, h, best) < 0) {
+		if h.available() && !j.benched(v, h) && (best.ID == nobody || j.compare(v, h, best) < 0) {
 			best = h
 		}
 	}
 	return best
+}
+
+func (j *Judge) benched(v View, h Health) bool {
+	return v.Now < j.benchedUntil && h.Claim == wire.Gossip_ELECTABLE && j.accounts[h.ID].accusedIn != 0
 }
 
 // compare puts first the server that we would rather back.
@@ -252,34 +256,49 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.alone = 0
 	}
 	limit := j.limit(v)
+	if j.backed.ID != nobody && limit != membership.Forever {
+		j.debit(v.health(j.backed.ID), passed, ran)
+	}
 	for _, h := range v.Servers {
 		j.credit(v, h, limit)
 	}
 	if j.backed.ID == nobody || limit == membership.Forever { // Without a majority in sight, the fault may be ours.
-		j.calm = 0
 		return nobody
 	}
-	backed, a := v.health(j.backed.ID), j.accounts[j.backed.ID]
-	a.owed += passed
-	a.watched += ran
-	j.enter(backed.ID, a)
-
-	// To accuse the only one that could lead would double the limits for nothing. But rivals to a leader come
-	// forward only once it is accused.
-	sitting := backed.Claim == wire.Gossip_LEADER && !j.accused(backed)
-	rival := func(h Health) bool { return h.ID != backed.ID && h.available() }
-	overdue := a.owed > limit && a.watched > j.patience(v)
+	backed := v.health(j.backed.ID)
 	// A leader that has restarted or stepped down is as good as gone. One that hands over enters a later term.
 	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term == j.backed.Term
-	if !backed.there() || resigned || overdue && (sitting || slices.ContainsFunc(v.Servers, rival)) {
-		j.accuse(backed)
-		return backed.ID
+	switch {
+	case backed.Silence == membership.Forever: // A closed connection is no sign that a limit was too short.
+	case !backed.there():
+		j.silence.strike(j.backed, v.Applied)
+	case resigned, j.overdue(v, backed, limit):
+		j.idleness.strike(j.backed, v.Applied)
+	default:
+		j.relax(v, backed, ran)
+		return nobody
 	}
-	j.relax(v, sitting && a.owed < j.patience(v)/4 && backed.Silence < backed.Timeout/4, ran)
-	return nobody
+	j.accuse(v, backed)
+	return backed.ID
 }
 
-func (j *Judge) patience(v View) time.Duration { return v.Stall << j.doublings }
+func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
+
+func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
+	if a := j.accounts[h.ID]; a.owed <= limit || a.watched <= v.Stall {
+		return false
+	}
+	// To accuse the only one that could lead would double the limit for nothing. But rivals to a leader come
+	// forward only once it is accused.
+	return j.sitting(h) || slices.ContainsFunc(v.Servers, func(rival Health) bool { return rival.ID != h.ID && rival.available() })
+}
+
+// doublings is for the limit on silence, which follows the other a little. A candidate may be failing only because a voter seems to come and go.
+func (j *Judge) doublings() int {
+	return max(j.silence.doublings(), min(j.idleness.doublings(), maxFollowed))
+}
+
+func (j *Judge) patience(v View) time.Duration { return v.Stall << j.idleness.doublings() }
 
 // limit is for how long a server may finish nothing. It allows for the quickest majority that we know of, so when all
 // disks are slow alike, nobody is accused for that.
@@ -296,33 +315,43 @@ func (j *Judge) limit(v View) time.Duration {
 	return j.patience(v) + latency.SlowerBy*delay
 }
 
-// credit notes that a leader has finished all that it had when we last looked. One that keeps committing, but falls
-// further and further behind, does that ever less often.
-func (j *Judge) credit(v View, h Health, limit time.Duration) {
+// debit charges the server that we back for the time that has passed. To have gathered its pre-votes is progress.
+func (j *Judge) debit(h Health, passed, ran time.Duration) {
 	a := j.accounts[h.ID]
-	if h.Claim != wire.Gossip_LEADER || !h.there() || h.DoneAsOf <= a.markedAt {
-		return
+	if j.backed.Claim == wire.Gossip_ELECTABLE && h.Claim == wire.Gossip_CANDIDATE {
+		a.owed = 0
 	}
-	if v.Now.Sub(h.DoneAsOf) < limit/2 {
-		// If it keeps its term, we were alone in our doubts. But a slow rival that has campaigned will depose it, once it has synced.
-		rival := func(other Health) bool { return other.InTouch && other.Term > h.Term && other.Delay > v.Stall }
-		j.troubled = j.troubled && (a.accusedIn != h.Term || slices.ContainsFunc(v.Servers, rival))
-		a.accusedIn = 0
-	}
-	j.enter(h.ID, account{markedAt: v.Now, accusedIn: a.accusedIn})
+	a.owed += passed
+	a.watched += ran
+	j.enter(h.ID, a)
 }
 
-// accuse includes the first half of rule 4.
-func (j *Judge) accuse(h Health) {
-	if h.Silence != membership.Forever { // A closed connection is no sign that a limit was too short.
-		if j.troubled {
-			j.doublings = min(j.doublings+1, maxDoublings)
-		}
-		j.troubled = !j.troubled
+// credit takes a leader's word for how long its oldest work has waited. All hear the same figure, and so accuse together.
+func (j *Judge) credit(v View, h Health, limit time.Duration) {
+	if h.Claim != wire.Gossip_LEADER || !h.there() {
+		return
 	}
-	j.calm = 0
+	a := j.accounts[h.ID]
+	waited := v.Now.Sub(h.DoneAsOf)
+	a.watched = min(a.watched, waited)
+	a.owed = min(a.owed, waited)
+	if j.sitting(h) { // Otherwise it has answered for that wait already.
+		a.owed = waited
+	}
+	if waited < limit/2 {
+		a.accusedIn = 0
+	}
+	j.enter(h.ID, a)
+}
+
+func (j *Judge) accuse(v View, h Health) {
+	patience := j.patience(v)
+	if !h.there() { // What idle leaders have taught us must not delay a dead one's successor.
+		patience = v.Stall << j.doublings()
+	}
+	j.benchedUntil = v.Now.Add(patience / benchedFor)
 	id := h.ID
-	j.enter(id, account{markedAt: j.accounts[id].markedAt, accusedIn: max(h.Term, 1)})
+	j.enter(id, account{accusedIn: max(h.Term, 1)})
 	last := uint64(0)
 	for other, turn := range j.turns {
 		if other != id {
@@ -332,17 +361,14 @@ func (j *Judge) accuse(h Health) {
 	j.Hear(id, last+1)
 }
 
-// relax is the second half of rule 4.
-func (j *Judge) relax(v View, well bool, ran time.Duration) {
-	j.calm += ran
-	switch {
-	case !well:
-		j.calm = 0
-	case j.calm > calmStretch*j.patience(v):
-		j.calm = 0
-		j.doublings = max(j.doublings-1, 0)
-		j.troubled = false
-		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != j.backed.ID })
+// relax goes by leaders alone. The calm of each adds to the last one's, or a run of failed hand-overs would double the limits without end.
+func (j *Judge) relax(v View, backed Health, ran time.Duration) {
+	if !j.sitting(backed) {
+		return
+	}
+	j.silence.relax(backed.Silence, backed.Timeout, ran, v.Stall)
+	if j.idleness.relax(j.accounts[backed.ID].owed, j.patience(v), ran, v.Stall) {
+		maps.DeleteFunc(j.accounts, func(id uint64, _ account) bool { return id != backed.ID })
 	}
 }
 

@@ -178,23 +178,61 @@ func TestOneAccuserDeposesNobody(t *testing.T) {
 	b.want(Decision{Claim: electable, Backed: 2, PreVote: 6})
 	b.idle[1] = false
 	b.want(Decision{Claim: follower, Backed: 1})
-	if b.troubled {
-		t.Error("the accusation was not withdrawn")
+}
+
+// Otherwise a follower with a bad link would be slow to notice, once it is mended, that the leader has failed.
+func TestALeaderThatKeepsItsTermDoublesNothing(t *testing.T) {
+	b := newBench(t, 2, leader, none, follower)
+	for range 4 {
+		b.idle[1] = true
+		b.wantAccusationAfter(timing.Stall)
+		b.idle[1] = false
+		b.run(2 * timing.Tick)
 	}
 }
 
-// With slow disks, a leader may begin work between a rival's campaign and the news of it. Were that to clear it, the
-// limits would never double, and each successor would be accused just too soon.
-func TestAnAccusationStandsOnceARivalHasCampaigned(t *testing.T) {
-	b := newBench(t, 2, leader, none, follower)
+// A server that had been stuck for long as a follower is not given the whole limit again.
+func TestALeaderIsJudgedByTheAgeOfItsOldestWork(t *testing.T) {
+	b := newBench(t, 3, electable, electable, none)
+	b.of(2).Delay = time.Second
+	b.of(3).Delay = time.Second
+	b.idle[1] = true
+	b.of(1).Claim = leader
+	b.of(1).DoneAsOf = b.Now.Add(-time.Minute)
+	b.wantAccusationAfter(timing.Stall - timing.Tick)
+}
+
+func TestAnAccusedServerWaitsForOthersToComeForward(t *testing.T) {
+	b := newBench(t, 3, electable, leader, none)
+	b.accuse(b.View, *b.of(1))
+	b.of(3).Willing = false
+	b.run(time.Second)
+	b.lose(2)
+	b.want(Decision{Accused: 2})
+	b.run(timing.Stall / benchedFor)
+	b.want(Decision{Backed: 1, PreVote: 6})
+}
+
+func TestSilencesEarnAnIdleLeaderNoTime(t *testing.T) {
+	b := newBench(t, 3, leader, follower, none)
+	for range 4 {
+		b.of(1).Silence = time.Minute
+		b.wantAccusationAfter(timing.Tick)
+		b.of(1).Silence = 0
+		b.of(1).Term++
+		b.run(2 * timing.Tick)
+	}
+	if b.doublings() != 3 {
+		t.Errorf("the limit on silence has been doubled %d times", b.doublings())
+	}
 	b.idle[1] = true
 	b.wantAccusationAfter(timing.Stall)
-	b.of(3).Claim = candidate
-	b.of(3).Term = 6
-	b.of(3).Delay = 2 * time.Second
-	b.idle[1] = false
-	if b.run(timing.Tick); !b.troubled {
-		t.Error("the accusation was withdrawn")
+}
+
+func TestAWholeMinorityIsTriedBeforeAnyDoubling(t *testing.T) {
+	b := newBench(t, 7, electable, electable, electable, electable, electable, electable, none)
+	for _, doublings := range []int{0, 0, 0, 0, 1} {
+		b.wantAccusationAfter(timing.Stall << doublings)
 	}
 }
 
@@ -236,13 +274,17 @@ func TestALeaderWithoutAMajorityStepsDown(t *testing.T) {
 }
 
 func TestTheLimitsDoubleWhenSuccessorsDoNoBetterAndComeDownAgain(t *testing.T) {
-	b := newBench(t, 3, electable, electable, none)
-	for _, doublings := range []int{0, 0, 1, 1, 2, 2} {
+	b := newBench(t, 3, electable, electable, electable)
+	for _, doublings := range []int{0, 0, 1} {
 		b.wantAccusationAfter(timing.Stall << doublings)
+	}
+	for _, doublings := range []int{2, 3, 4} { // Each has now been accused before, and sits on the bench first.
+		limit := timing.Stall << doublings
+		b.wantAccusationAfter(limit + limit/benchedFor)
 	}
 	b.of(1).Claim = leader
 	b.of(1).Term = 6
-	b.run(time.Minute)
+	b.run(2 * time.Minute)
 	b.idle[1] = true
 	b.wantAccusationAfter(timing.Stall)
 }
@@ -266,7 +308,7 @@ func TestJudgesThatHaveHeardEachOtherBackTheSameServer(t *testing.T) {
 		for id := range uint64(5) {
 			b := newBench(t, id+1, electable, electable, electable, electable, electable)
 			for range random.IntN(4) {
-				b.accuse(*b.of(1 + random.Uint64N(5)))
+				b.accuse(b.View, *b.of(1 + random.Uint64N(5)))
 			}
 			benches = append(benches, b)
 		}
@@ -276,7 +318,7 @@ func TestJudgesThatHaveHeardEachOtherBackTheSameServer(t *testing.T) {
 					b.Hear(id, turn)
 				}
 			}
-			if b.run(timing.Tick); b.Backed != benches[0].Backed {
+			if b.run(timing.Stall / 2); b.Backed != benches[0].Backed {
 				t.Fatalf("seed %d: one backs %d, and another %d", seed, benches[0].Backed, b.Backed)
 			}
 		}

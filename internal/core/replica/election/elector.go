@@ -40,12 +40,12 @@ func (e *Elector) Decide(wait time.Duration) {
 	d := e.judge.Decide(v, e.peers.Ran()-e.decidedAt)
 	e.decision = d
 	e.decidedAt = e.peers.Ran()
-	e.peers.SetDoublings(e.judge.doublings)
+	e.peers.SetDoublings(e.judge.doublings())
 	if d.Claim != was.Claim || d.Backed != was.Backed || d.PreVote != was.PreVote {
 		e.peers.GossipNow()
 	}
 	if d.Accused != nobody {
-		e.noteAccusation(v.health(d.Accused))
+		e.noteAccusation(v, v.health(d.Accused))
 	}
 	e.forgetLostLeader(v)
 	switch {
@@ -56,7 +56,7 @@ func (e *Elector) Decide(wait time.Duration) {
 	}
 }
 
-func (e *Elector) noteAccusation(h Health) {
+func (e *Elector) noteAccusation(v View, h Health) {
 	why := "it gets nothing done"
 	switch {
 	case !h.there():
@@ -64,7 +64,7 @@ func (e *Elector) noteAccusation(h Health) {
 	case h.Claim < wire.Gossip_ELECTABLE:
 		why = "it has ceased to lead"
 	}
-	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "doublings", e.judge.doublings)
+	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "timeout", h.Timeout, "patience", e.judge.patience(v))
 }
 
 // forgetLostLeader keeps calls from being relayed to a server that has ceased to lead. If that is a mistake, its next

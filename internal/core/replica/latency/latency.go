@@ -41,6 +41,9 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 // Tick takes the time since the last tick, and how long our oldest work as leader has waited.
 func (g *Gauge) Tick(gap, leaderWait time.Duration) {
 	g.pauses.note(g.env.Now, gap)
+	if g.raft.SyncWait() == 0 {
+		g.syncs.age(g.env.Now)
+	}
 	if g.raft.Leads() {
 		g.usualCommit = g.commitTime(leaderWait)
 	}

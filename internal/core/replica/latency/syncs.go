@@ -42,6 +42,16 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 	return s.usual
 }
 
+// age lets the newest write speak for a disk that has had none for a while. Renewals need no sync, so a quiet cluster would
+// otherwise believe one slow sync at its start for ever, and allow a sick leader four times that.
+func (s *syncTimes) age(now mono.Instant) {
+	if s.recent[0] < s.usual && now.Sub(s.endedAt) > timing.Stall+2*s.usual {
+		endedAt := s.endedAt
+		*s = newSyncTimes(s.recent[0])
+		s.endedAt = endedAt
+	}
+}
+
 // twiceRunning is how long each of the last two writes took at least. It learns sooner than the median.
 func (s *syncTimes) twiceRunning() time.Duration { return min(s.recent[0], s.recent[1]) }
 

@@ -54,7 +54,7 @@ func (t *Table) Silence(id uint64) time.Duration {
 	}
 }
 
-// SetDoublings takes how many times the election has doubled its limits.
+// SetDoublings takes how many times the election has doubled its limit on silence.
 func (t *Table) SetDoublings(n int) { t.doublings = n }
 
 // Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.

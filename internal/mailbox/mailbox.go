@@ -82,12 +82,21 @@ func (b *Box[T]) Offer(item T, weight, limit int) bool {
 // Take moves the oldest items to the end of batch, until those moved weigh at least enough. It reports
 // whether any are left.
 func (b *Box[T]) Take(batch []T, enough int) (_ []T, more bool) {
+	return b.TakeWanted(batch, enough, func(T) bool { return true })
+}
+
+// TakeWanted is Take, but drops the items on its way that are not wanted. The box is locked while wanted runs.
+func (b *Box[T]) TakeWanted(batch []T, enough int, wanted func(T) bool) (_ []T, more bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	n := 0
 	for taken := 0; n < len(b.letters) && taken < enough; n++ {
-		batch = append(batch, b.letters[n].item)
-		taken += b.letters[n].weight
+		if l := &b.letters[n]; wanted(l.item) {
+			batch = append(batch, l.item)
+			taken += l.weight
+		} else {
+			b.lost++
+		}
 	}
 	b.removeOldest(n)
 	if len(b.letters) == 0 {

@@ -235,7 +235,7 @@ func (h *host) takeIn() (more bool) {
 	reading, writing := h.poller.Lag()
 	h.metrics.Lagging(reading, writing)
 	lag := max(reading, writing)
-	more = h.inbox.drain(h.shardsChanged, func(class pb.Class, arrivals []arrival) {
+	more = h.inbox.drain(now, h.shardsChanged, func(class pb.Class, arrivals []arrival) {
 		waited := now.Sub(arrivals[0].Arrived)
 		h.metrics.TookIn(class, waited)
 		lag = max(lag, waited)

@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
@@ -53,7 +54,7 @@ func (in *inbox) put(r replica.Request) *pb.Refusal {
 	return nil
 }
 
-// putRelayed queues an envelope. Like any other it may be lost, but only if its senders have overrun their own bounds.
+// putRelayed queues an envelope. Like any other it may be lost: if its senders have overrun their own bounds, or it waits too long.
 func (in *inbox) putRelayed(a arrival) {
 	class, weight := a.relayed.Relays()
 	in.classes[class].Offer(a, weight, policy.RelayedBound(class))
@@ -65,15 +66,16 @@ func (in *inbox) ring() { in.wake.Ring() }
 func retryHint() time.Duration { return policy.RetryHint() }
 
 // drain hands over one intake, each class's oldest first, and reports whether more is waiting.
-func (in *inbox) drain(shardsChanged int, take func(pb.Class, []arrival)) (more bool) {
+func (in *inbox) drain(now mono.Instant, shardsChanged int, take func(pb.Class, []arrival)) (more bool) {
 	var waiting [pb.Classes]int
 	for class := range waiting {
 		waiting[class] = in.classes[class].Weight()
 	}
 	quotas := policy.Quota(waiting, shardsChanged)
+	wanted := func(a arrival) bool { return !backpressure.Abandoned(a.relayed, now.Sub(a.Arrived)) }
 	for class := range pb.Classes {
 		var left bool
-		in.taken, left = in.classes[class].Take(in.taken[:0], quotas[class])
+		in.taken, left = in.classes[class].TakeWanted(in.taken[:0], quotas[class], wanted)
 		more = more || left
 		if len(in.taken) > 0 {
 			take(class, in.taken)

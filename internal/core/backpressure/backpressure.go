@@ -22,6 +22,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
 )
 
 // Bounds are the lengths at which queues are full.
@@ -53,8 +54,8 @@ var DefaultBounds = &Bounds{
 	// Half is for large reads. The rest holds small answers to twice the 16,384 calls that a node may have open.
 	UnsentBytes: 16 << 20,
 	// A few milliseconds' work for leases, so that a burst cannot keep the loop from Raft. A renewal waits through several turns,
-	// so each has only a little of the rest.
-	Intake: [pb.Classes]int{pb.Renewals: 2 << 10, pb.Grants: 2 << 10, pb.Metadata: 256},
+	// which at a starved server are fifty times as long, so each has only a little of the rest.
+	Intake: [pb.Classes]int{pb.Renewals: 512, pb.Grants: 2 << 10, pb.Metadata: 256},
 }
 
 const (
@@ -85,6 +86,12 @@ func (p *Policy) AtInbox(waiting int) *pb.Refusal {
 // RelayedBound is how much of a class may wait in the inbox before what other servers relay is dropped. Their callers
 // cannot be refused from there, so it is as much as they can all have open.
 func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * DefaultBounds.Open[class] }
+
+// Abandoned reports whether relayed calls have waited in the inbox for so long that their relay will give them up before they could be
+// answered. They are dropped unread. To refuse them costs as much as to serve them, so a queue that once stood at that age would stay there.
+func Abandoned(relayed *wire.Envelope, waited time.Duration) bool {
+	return waited > timing.CallTimeout*2/3 && relayed != nil && len(relayed.Replies) == 0
+}
 
 // Quota is how much of each class a turn takes, when so much is waiting. A starved server has few turns, and long ones. If each
 // took only a little metadata, all of it would expire in the inbox, behind what had expired already. So there is as much of that as of

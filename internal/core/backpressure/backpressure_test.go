@@ -46,7 +46,7 @@ func TestOnlyAReadIsRefusedAfterItWasCarriedOut(t *testing.T) {
 
 func TestMetadataHasAnEqualShareOfATurnOnlyWhileNoRenewalIsLeftWaiting(t *testing.T) {
 	p := Policy{Bounds: DefaultBounds}
-	for _, c := range []struct{ renewals, grants, want int }{{0, 0, 256}, {1000, 0, 1000}, {1000, 9000, 3048}, {9000, 0, 32}} {
+	for _, c := range []struct{ renewals, grants, want int }{{0, 0, 256}, {500, 0, 500}, {500, 9000, 2548}, {9000, 0, 32}} {
 		waiting := [pb.Classes]int{pb.Renewals: c.renewals, pb.Grants: c.grants, pb.Metadata: 9000}
 		if got := p.Quota(waiting, 0)[pb.Metadata]; got != c.want {
 			t.Errorf("with %v waiting, a turn takes %d of metadata, and not %d", waiting, got, c.want)

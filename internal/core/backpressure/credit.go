@@ -36,6 +36,9 @@ const (
 	// A gap of the most is gone again within two seconds.
 	minGap, maxGap     = 20 * time.Millisecond, pb.MaxGap
 	gapRises, gapFalls = 1.5, 0.8
+	// A starved server has few intervals, and its nodes hear of each late. So the gap starts from how far behind it is. Much more
+	// than this, and the brief lag of a failover would have every write held back for half a second.
+	gapPerLag = 2
 
 	// The first window must hold most nodes back soon, since all that gets in meanwhile is a backlog. The usual one of 4,000 has a
 	// few calls open when they take their target. Beyond the pb.WriteWindow there is no other limit.
@@ -120,8 +123,8 @@ func (g *Governor) Tick(now mono.Instant, usualCommit time.Duration) {
 }
 
 func (g *Governor) adjustGap() {
-	if g.lag.Duration > lagTarget {
-		g.gap = min(max(scale(g.gap, gapRises), minGap), maxGap)
+	if excess := g.lag.Duration - lagTarget; excess > 0 {
+		g.gap = min(max(scale(g.gap, gapRises), minGap, gapPerLag*excess), maxGap)
 	} else if g.gap = scale(g.gap, gapFalls); g.gap < minGap/2 {
 		g.gap = 0
 	}

@@ -54,6 +54,13 @@ func TestOnlyAQueueThatStandsCostsCredit(t *testing.T) {
 	}
 }
 
+func TestAServerThatIsFarBehindAsksForTheWholeGapAtOnce(t *testing.T) {
+	b := &bench{}
+	if credit := b.run(2*interval, func() { b.Lagging(200 * time.Millisecond) }); credit.Gap() != pb.MaxGap {
+		t.Errorf("the credit is {%v}", credit)
+	}
+}
+
 func TestDistanceCostsNoCreditButAQueueAmongTheServersDoes(t *testing.T) {
 	b := &bench{}
 	confirmedIn := func(roundTrip time.Duration) func() {

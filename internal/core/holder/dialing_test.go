@@ -67,3 +67,22 @@ func TestAServerAtTheEndOfALongListIsFound(t *testing.T) {
 		t.Error("it was never tried")
 	}
 }
+
+func TestAThirdFrozenServerDoesNotHoldUpANodeWhoseTwoHaveFrozen(t *testing.T) {
+	var slowest time.Duration
+	for seed := range uint64(40) {
+		w := warmedUp(t, seed, Config{})
+		w.configure(4, "s1", "s2", "s3", "s4", "s5", "s6", "s7")
+		w.advance(15 * time.Second)
+		frozen := w.sessions()
+		others := slices.DeleteFunc([]string{"s2", "s3", "s4", "s5"}, func(s string) bool { return slices.Contains(frozen, s) })
+		for _, server := range append(frozen, others[0]) {
+			w.states[server] = mute
+		}
+		w.elect(others[1])
+		slowest = max(slowest, w.timeToServe(time.Minute))
+	}
+	if slowest > 1400*time.Millisecond { // A heartbeat's interval, the allowance for an election, and one more dial.
+		t.Errorf("the slowest node was served after %v", slowest)
+	}
+}

@@ -103,6 +103,64 @@ func TestALateAnswerHasASlowFollowerTriedAgainAtOnce(t *testing.T) {
 	}
 }
 
+// Its stale round trips must not stretch the wait for a third server beyond what a short lease can bear.
+func TestANodeLeavesTwoDeadServersInTimeThoughOneHadBeenSlow(t *testing.T) {
+	const step, lag = 10 * time.Millisecond, 2 * time.Second
+	w, _ := newWorld(1, Config{Servers: []string{"s1"}, TTL: 2 * time.Second})
+	w.advance(20 * time.Second)
+	leader, follower := w.carriers()
+	w.states = map[string]string{"s1": down, "s2": down, "s3": down}
+	w.states[leader], w.states[follower] = "up", holding
+	arrived := map[*pb.Call]mono.Instant{}
+	for range 20 * time.Second / step {
+		w.advance(step)
+		w.answerLate(follower, lag, arrived)
+	}
+
+	w.states = map[string]string{"s1": "up", "s2": "up", "s3": "up"}
+	w.states[leader], w.states[follower] = silent, silent
+	renewed := false
+	w.tap = func(out *Effects) {
+		renewed = renewed || slices.ContainsFunc(out.Finished, func(op *Op) bool { return op.Err == nil })
+	}
+	if w.advance(1500 * time.Millisecond); !renewed {
+		t.Error("no heartbeat was answered in 1.5 s")
+	}
+}
+
+func TestARenewalDoesNotWaitForAWriteOnASuspectedSession(t *testing.T) {
+	w, _ := newWorld(1, Config{Servers: []string{"s1"}})
+	w.advance(20 * time.Second)
+	_, follower := w.carriers()
+	w.node.Submit(w.now, &Op{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Token: 1, Node: "n1", Incarnation: 1, Key: "k"})})
+	w.advance(time.Millisecond)
+	w.states = map[string]string{"s1": down, "s2": down, "s3": down}
+	w.states[follower] = holding
+	w.advance(time.Second)
+	for w.answer(follower, "heartbeat", pb.Refuse(pb.Reason_NO_QUORUM, "").Answer()) {
+	}
+	if w.advance(100 * time.Millisecond); !w.answer(follower, "heartbeat", nil) {
+		t.Error("no heartbeat was sent")
+	}
+}
+
+func TestANodeThatIsAnsweredAgainSparesAStarvedServerItsHandshake(t *testing.T) {
+	w, _ := newWorld(1, Config{Servers: []string{"s1"}})
+	w.credit = pb.NewCredit(1, pb.MaxGap)
+	w.advance(20 * time.Second)
+	leader, follower := w.carriers()
+	w.states = map[string]string{"s1": mute, "s2": mute, "s3": mute}
+	w.states[leader], w.states[follower] = holding, holding
+	dialing := func(l *link) bool { return l.view == "" }
+	if w.advance(2400 * time.Millisecond); !slices.ContainsFunc(w.links, dialing) {
+		t.Fatal("it has not dialed")
+	}
+	w.states[leader] = "up"
+	if w.advance(time.Millisecond); slices.ContainsFunc(w.links, dialing) {
+		t.Error("the handshake goes on")
+	}
+}
+
 // answerLate has a server that holds calls answer those that it has had for lag.
 func (w *world) answerLate(server string, lag time.Duration, arrived map[*pb.Call]mono.Instant) {
 	for _, l := range w.links {

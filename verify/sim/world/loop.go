@@ -92,7 +92,7 @@ func (l *loop) endTurn() {
 }
 
 func (l *loop) takeIn() (cost time.Duration, take func()) {
-	taken := l.h.intake.take(l.h.policy.Quota(l.h.intake.weight, l.shardsChanged))
+	taken := l.h.intake.take(l.h.Clock(), l.h.policy.Quota(l.h.intake.weight, l.shardsChanged))
 	l.shardsChanged = 0
 	l.rung = !l.h.intake.empty()
 	for _, a := range taken {

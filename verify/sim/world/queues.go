@@ -2,6 +2,8 @@ package world
 
 import (
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/backpressure"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
@@ -28,13 +30,16 @@ func (in *intake) add(class pb.Class, a arrival) {
 }
 
 // take returns about so much of each class, the more urgent first, so calls that were sent together change places.
-func (in *intake) take(enough [pb.Classes]int) (taken []arrival) {
+func (in *intake) take(now mono.Instant, enough [pb.Classes]int) (taken []arrival) {
 	for class := range in.classes {
 		waiting := &in.classes[class]
-		for left := in.weight[class] - enough[class]; len(*waiting) > 0 && in.weight[class] > left; {
+		for room := enough[class]; len(*waiting) > 0 && room > 0; {
 			a := queue.Shift(waiting)
-			taken = append(taken, a)
 			in.weight[class] -= a.weight
+			if !backpressure.Abandoned(a.relayed, now.Sub(a.Arrived)) {
+				taken = append(taken, a)
+				room -= a.weight
+			}
 		}
 	}
 	return taken
@@ -53,7 +58,7 @@ func (h *host) enqueue(req replica.Request) *pb.Refusal {
 	return nil
 }
 
-func (h *host) takeIn() { h.hand(h.intake.take(h.intake.weight)) }
+func (h *host) takeIn() { h.hand(h.intake.take(h.Clock(), h.intake.weight)) }
 
 func (h *host) hand(arrivals []arrival) {
 	lag := h.lag()

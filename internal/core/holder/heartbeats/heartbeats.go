@@ -35,6 +35,7 @@ type Sender struct {
 	next mono.Instant // Never, until Start.
 
 	openLists int
+	unkept    bool // The last answer kept none of the leases.
 	sums      comparison
 }
 
@@ -68,7 +69,7 @@ func (s *Sender) Tick(now mono.Instant) {
 		at := s.next
 		s.next = s.following(now, at, s.cfg.Interval)
 		s.beat(now, at, nil)
-		s.listLapsed(now)
+		s.listUnkept(now)
 	}
 	for _, at, _ := s.book.Next(); s.alarm.Due(now, at); _, at, _ = s.book.Next() {
 		due := s.book.TakeDue(at+1, s.following(now, at, s.cfg.RenewInterval))

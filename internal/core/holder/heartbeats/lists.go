@@ -13,7 +13,17 @@ import (
 // A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed,
 // to renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as
 // its own. A list costs the leader a step for each lease, so a node has only one open at a time, and a slow
-// leader is sent fewer.
+// leader is sent fewer. Lists that stand in for heartbeats may be two, as those may.
+
+// listUnkept sends a list beside a heartbeat that will probably keep nothing. To wait for that answer would cost the leases a second
+// round trip, and a new leader gives none until it has taken office.
+func (s *Sender) listUnkept(now mono.Instant) {
+	if s.unkept && s.openLists < 2 && !s.book.Empty() {
+		s.list(now, s.book.Tokens(), false)
+	} else {
+		s.listLapsed(now)
+	}
+}
 
 func (s *Sender) listLapsed(now mono.Instant) {
 	if !s.cfg.KeepAll || s.openLists > 0 {
@@ -26,13 +36,15 @@ func (s *Sender) listLapsed(now mono.Instant) {
 
 // reconcile takes the answer to a heartbeat that asked to keep all leases, and was sent at the given time.
 func (s *Sender) reconcile(now, sent mono.Instant, response *pb.HeartbeatResponse) {
+	newlyUnkept := !s.unkept && !response.GetKept()
+	s.unkept = !response.GetKept()
 	s.sums.add(sent, response.GetTokenSum()-s.book.TokenSum())
 	switch {
 	case s.openLists > 0:
 	case s.sums.unexplained(s.cfg.TTL):
 		s.sums.listed()
 		s.list(now, s.book.Tokens(), true)
-	case !response.GetKept() && !s.book.Empty():
+	case newlyUnkept && !s.book.Empty():
 		s.list(now, s.book.Tokens(), false)
 	default:
 		s.listLapsed(now)

@@ -74,13 +74,13 @@ func (r *Router) compareSoundings(now mono.Instant, s, other *session) {
 	}
 }
 
-// alternative returns a session that is above suspicion and could take the calls of s, or nil. There is none while any server
-// asks for a gap, for then calls are late for want of CPU. A narrow window is no such sign: a stuck follower's calls narrow it too.
+// alternative returns a session that is above suspicion and could take the calls of s, or nil. There is none while servers
+// are short of CPU. A narrow window is no such sign: a stuck follower's calls narrow it too.
 func (r *Router) alternative(s *session) (found *session) {
+	if r.squeezed() {
+		return nil
+	}
 	for _, other := range r.open {
-		if other.stream.Credit().Gap() > 0 {
-			return nil
-		}
 		if other != s && other.healthy() && !other.trial.open {
 			found = other
 		}

@@ -157,8 +157,8 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 			other.probeAt = now // Or an idle one could be dead for seconds, and found out only when it is needed.
 		}
 	}
-	if view.Term > s.view.GetTerm() {
-		s.reprobeAt = now // If it is suspected, the last leader may have been to blame.
+	if s.suspected && view.Term > s.view.GetTerm() {
+		s.acquit() // The last leader may have been to blame, and if it is dead its session must not outrank this one.
 	}
 	s.view = view
 	s.member = r.config.Server(view.Server)
@@ -185,7 +185,9 @@ func (r *Router) adopt(now mono.Instant, config *pb.Configuration) {
 	r.out.Save = config
 	r.listPlaces(now)
 	for _, s := range r.open {
-		s.member = config.Server(s.view.GetServer())
+		if s.member = config.Server(s.view.GetServer()); s.member == nil {
+			r.calls.Hedge(s.stream) // It may be switched off, and only a member's session is ever suspected.
+		}
 	}
 }
 
@@ -234,6 +236,9 @@ func (r *Router) needs() need {
 
 func (r *Router) tendDials(now mono.Instant) {
 	if need := r.needs(); need != r.need {
+		if r.need == needAny && r.squeezed() {
+			r.abandonDials()
+		}
 		r.need = need
 		r.dialAt = now
 		if need != needAny {
@@ -250,20 +255,42 @@ func (r *Router) tendDials(now mono.Instant) {
 		return
 	}
 	knownOnly := r.count((*session).onHearsay) >= maxHearsayDials
+	handshakes := 0
 	for _, s := range r.open {
 		switch {
 		case s.view != nil || r.alarm.Due(now, s.aloneUntil):
 		case s.place.known:
-			return
+			handshakes++
 		default:
 			knownOnly = true
 		}
+	}
+	if handshakes >= r.handshakesAtOnce() {
+		return
 	}
 	if p := r.pickPlace(now, knownOnly); p != nil && len(r.open) < calls.MaxStreams {
 		r.dial(now, p)
 		r.dialAt = now.Add(r.dialGap())
 		r.alarm.Set(r.dialAt)
 	}
+}
+
+// abandonDials is for a node that has an answer again. A starved server would otherwise owe the fleet seconds of handshakes when its CPU returns.
+func (r *Router) abandonDials() {
+	for _, s := range slices.Backward(r.open) {
+		if s.view == nil {
+			r.hangUp(s)
+		}
+	}
+}
+
+// handshakesAtOnce is one, unless two servers have fallen silent together. A third may then be frozen with them, and its
+// kernel accepts connections as a busy server's does. No more than three of seven can be, and the node needs two sessions anyway.
+func (r *Router) handshakesAtOnce() int {
+	if r.count(func(s *session) bool { return s.suspected }) >= 2 {
+		return 2
+	}
+	return 1
 }
 
 func (s *session) onHearsay() bool { return s.view == nil && !s.place.known }

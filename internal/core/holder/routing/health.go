@@ -51,11 +51,15 @@ type trial struct {
 
 // roundTrips follows how long a session's answers take. Slowness that lasts is believed after two answers, so that it is
 // not taken for a fault, and is forgotten as soon.
-type roundTrips struct{ average, last, beforeLast time.Duration }
+type roundTrips struct {
+	average, last, beforeLast time.Duration
+	answers                   int
+}
 
 func (t *roundTrips) add(took time.Duration) {
 	t.average += (min(took, maxRoundTrip) - t.average) / 8
 	t.last, t.beforeLast = took, t.last
+	t.answers++
 }
 
 func (s *session) roundTrip() time.Duration {
@@ -86,14 +90,45 @@ func (r *Router) tryAt(s *session) mono.Instant {
 }
 
 func (r *Router) suspectAt(s *session) mono.Instant {
-	allowance := electionAllowance + 2*r.slowest()
+	at, allowance := mono.Never, electionAllowance+2*r.slowest()
+	if most, limited := r.leasesAllow(); limited {
+		allowance = min(allowance, most)
+		if since, owes := s.stream.OwesRenewal(); owes && s.answering() {
+			at = since.Add(most) // It may be answering all else.
+		}
+	}
 	switch {
 	case s.healthy() && s.trial.open:
-		return min(s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(allowance))
+		return min(at, s.trial.lostAt, max(s.trial.began, s.stream.QuietSince()).Add(allowance))
 	case s.slow && !s.idle():
-		return s.stream.QuietSince().Add(allowance)
+		return min(at, s.stream.QuietSince().Add(allowance))
 	}
-	return mono.Never
+	return at
+}
+
+// leasesAllow is the longest wait that leaves a lease the time to try other servers. There is no use in that while any is short of CPU,
+// or sooner than the quickest could answer. A suspected session carries one renewal at a time, which a slow path cannot afford.
+func (r *Router) leasesAllow() (most time.Duration, limited bool) {
+	return max(electionAllowance, r.cfg.TTL/3, 2*r.quickest()), !r.squeezed()
+}
+
+// quickest is the shortest round trip of the sessions that have had enough answers to know theirs, or zero.
+func (r *Router) quickest() time.Duration {
+	var quickest *session
+	for _, s := range r.open {
+		if s.roundTrips.answers >= 2 && (quickest == nil || s.roundTrip() < quickest.roundTrip()) {
+			quickest = s
+		}
+	}
+	if quickest == nil {
+		return 0
+	}
+	return quickest.roundTrip()
+}
+
+// squeezed reports whether any server asks for a gap, in which case calls are late for want of CPU.
+func (r *Router) squeezed() bool {
+	return r.count(func(s *session) bool { return s.stream.Credit().Gap() > 0 }) > 0
 }
 
 func (s *session) deadAt() mono.Instant {
@@ -168,7 +203,6 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	s.slow = s.suspected
 	if s.suspected && r.acquits(took) {
 		s.acquit()
-		s.trial = trial{}
 	}
 	if refusal != nil { // A follower can refuse without asking the leader.
 		return
@@ -187,7 +221,10 @@ func (r *Router) acquits(took time.Duration) bool {
 	return rival == nil || !rival.healthy() || took <= r.patience(rival)
 }
 
-func (s *session) acquit() { s.suspected, s.slow = false, false }
+func (s *session) acquit() {
+	s.suspected, s.slow = false, false
+	s.trial = trial{}
+}
 
 func (r *Router) suspect(s *session) {
 	s.slow = false

@@ -190,10 +190,19 @@ func (r *Router) streamFor(now mono.Instant, c calls.Class) *calls.Stream {
 	switch {
 	case s == nil:
 		return nil
-	case !s.suspected, c.Vital() && s.idle() && r.alarm.Due(now, s.retryAt):
+	case !s.suspected, s.hasRoomFor(c) && r.alarm.Due(now, s.retryAt):
 		return s.stream
 	}
 	return nil
+}
+
+// hasRoomFor is for a suspected session. A renewal does not wait for a write or a probe, which an overloaded server serves last.
+func (s *session) hasRoomFor(c calls.Class) bool {
+	if c == calls.Renewing {
+		_, owes := s.stream.OwesRenewal()
+		return !owes
+	}
+	return c.Vital() && s.idle()
 }
 
 // HangUpAll ends every session.

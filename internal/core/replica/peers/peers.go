@@ -127,8 +127,8 @@ func (t *Table) Hear(e *wire.Envelope) (p *Peer, restarted bool) {
 	}
 	p.spokeAt = t.ran
 	p.signAt = t.ran
-	p.hungUp = false
 	if e.Gossip != nil {
+		p.hungUp = false // Any other envelope may have waited in the inbox since before it died.
 		p.gossipClock = e.Clock
 		t.hearGossip(p, e.Gossip)
 	}

@@ -1,0 +1,26 @@
+package peers
+
+import (
+	"testing"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// A starved server reads relayed replies long after they came. Its election would wait for the dead leader a second time.
+func TestOnlyGossipRevivesAServerThatHasHungUp(t *testing.T) {
+	table := New(&effects.Env{ID: 1}, &pb.Configuration{ClusterId: "c"}, nil, timing.ElectionTimeout)
+	table.Hear(&wire.Envelope{From: 2, Clock: 1, Gossip: &wire.Gossip{}})
+	table.HungUp(2)
+	table.Hear(&wire.Envelope{From: 2, Clock: 2, Replies: []*wire.RelayedReply{{}}})
+	if table.Silence(2) != membership.Forever {
+		t.Error("its replies have revived it")
+	}
+	table.Hear(&wire.Envelope{From: 2, Clock: 3, Gossip: &wire.Gossip{}})
+	if table.Silence(2) != 0 {
+		t.Error("its gossip has not")
+	}
+}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,11 @@ func TestAReaderSeesTheLeaderThroughAFollowerAndCanDoNoMore(t *testing.T) {
 	shows("POST", "/leader/v1/lease/list", `"db"`)
 	shows("GET", "/leader/metrics", "\ntenure_leases 1\n")
 	shows("GET", "/metrics", "\ntenure_certificate_expiry_timestamp_seconds ")
+
+	eventually(t, "the node's heartbeats to be counted in tenure_lease_used_ratio", func() bool {
+		_, body := m.browse(certs.Reader, "GET", "/leader/metrics", own)
+		return regexp.MustCompile(`\ntenure_lease_used_ratio_count [1-9]`).MatchString(body)
+	})
 
 	answers := func(want int, role certs.Role, method, path, origin string) {
 		if status, body := m.browse(role, method, path, origin); status != want {

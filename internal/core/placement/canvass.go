@@ -55,6 +55,8 @@ const (
 	passedOver // It was invited and did not answer. If it does after all, it is still the best.
 )
 
+func (b *bid) mayAccept() bool { return b != nil && (b.stage == invited || b.stage == passedOver) }
+
 func (b *bid) awaited() bool { return b.stage == asked || b.stage == invited }
 func (b *bid) running() bool { return b.awaited() || b.stage == offered }
 
@@ -186,12 +188,17 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s, n := c.office.Shard(shard), c.office.Node(node); s.Candidate(node) != nil && c.office.Draining(n) && !c.lastResort(now, s) {
 		return false
 	}
-	if b := v.bid(node); b != nil && (b.stage == invited || b.stage == passedOver) {
+	if b := v.bid(node); b.mayAccept() {
 		c.answered(now, b)
 		b.accepted = true
 		return true
 	}
 	return v != nil && v.ignored || !c.hasOther(now, c.office.Shard(shard))
+}
+
+// Invites reports whether an invitation that the node was sent for the shard still stands.
+func (c *Chooser) Invites(shard lease.ShardID, node lease.NodeID) bool {
+	return c.vacancies.at(shard).bid(node).mayAccept()
 }
 
 // canvass asks the candidates who have not been asked, and invites the best once all have answered.

@@ -96,6 +96,10 @@ func (s *script) call(node string, c command) *pb.Call {
 			r.Candidacies = append(r.Candidacies, &pb.Candidacy{Shard: fmt.Sprintf("%0250d", i), Unfit: true})
 		}
 		return &pb.Call{Request: &pb.Call_Stand{Stand: r}}
+	case "offer": // To be a candidate for the shard.
+		return pb.CallOf(&pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}})
+	case "poll": // A heartbeat that names no lease.
+		return pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation})
 	case "accept": // The first of the shards that it stands for.
 		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{fmt.Sprintf("%0250d", 0)}, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
 		return &pb.Call{Request: &pb.Call_Accept{Accept: r}}
@@ -137,6 +141,9 @@ func describeAnswer(a *pb.Answer) string {
 	case *pb.Answer_Heartbeat:
 		if r.Heartbeat.Interim {
 			return "ok, in the interim"
+		}
+		if notice := r.Heartbeat.Notice; notice != nil {
+			return fmt.Sprintf("canvassed for %v, invited to %v", notice.Canvass, notice.Invite)
 		}
 		return "stale"
 	case *pb.Answer_Accept:

@@ -82,7 +82,12 @@ func (d *desk) withMail(c *requests.Call, a *pb.Answer) *pb.Answer {
 	}
 	n := d.office.NodeNamed(c.GetHeartbeat().Node)
 	mail := d.routes[n.ID].mailbox
-	if len(mail.GetCanvass())+len(mail.GetInvite())+len(mail.GetYield()) == 0 {
+	if mail == nil {
+		return a
+	}
+	// A node that is back from a silence would otherwise spend its first moments asking for what has gone to others.
+	mail.Invite = slices.DeleteFunc(mail.Invite, func(shard string) bool { return !d.chooser.Invites(d.office.ShardNamed(shard), n.ID) })
+	if len(mail.Canvass)+len(mail.Invite)+len(mail.Yield) == 0 {
 		return a
 	}
 	d.routes[n.ID] = route{mailbox: &pb.Notice{}}

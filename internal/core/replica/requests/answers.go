@@ -36,6 +36,7 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	if refusal != nil && c.resent {
 		a = t.outcomeUnknown().Answer()
 	}
+	used := c.GetHeartbeat().GetUsedPercent() // Closing the call drops its request.
 	t.close(c)
 	if c.from.via != 0 {
 		t.relayBack(c, a)
@@ -44,7 +45,7 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	a.Id = c.id
 	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{
 		Session: c.from.session, Answer: a,
-		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: c.GetHeartbeat().GetUsedPercent(),
+		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: used,
 	})
 }
 

@@ -5,10 +5,12 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -121,6 +123,28 @@ func TestAServerMustAnswerAtTheAddressThatNodesAreTold(t *testing.T) {
 	moved.start()
 	c.tenure("cluster", "replace", "s3", moved.address()).fails("but is a member at " + at[2])
 	equal(t, c.status().Config, uint64(1))
+}
+
+// `tenure dev` prints two lines that start a server and name it at once.
+func TestReplaceWaitsForANewcomerThatIsStarting(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	c.settles(c.servers...)
+	front := must(net.Listen("tcp", c.subnet+"4:17500"))
+	defer front.Close()
+	c.env = append(c.env, "TENURE_ADVERTISE="+front.Addr().String())
+	newcomer := c.spares(1)[0]
+	go func() { // It is as if the newcomer began to listen a second after it was first wanted.
+		listening := sync.OnceValue(func() time.Time { return time.Now().Add(time.Second) })
+		for caller, err := front.Accept(); err == nil; caller, err = front.Accept() {
+			if time.Now().Before(listening()) {
+				caller.Close()
+			} else if server, err := net.Dial("tcp", newcomer.address()); err == nil {
+				go func() { io.Copy(server, caller); server.Close() }()
+				go func() { io.Copy(caller, server); caller.Close() }()
+			}
+		}
+	}()
+	c.tenure("cluster", "replace", "s1", front.Addr().String(), "--dry-run").succeeds("would change s1 s2 s3 -> s2 s3 s4")
 }
 
 // A stranger is a spare of another release.

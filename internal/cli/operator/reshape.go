@@ -54,6 +54,14 @@ func (o *Operator) outcome(ctx context.Context, change *pb.Change) (*pb.Change, 
 	return change, pb.Refuse(pb.Reason_NOT_FOUND, "change %d is no longer in the history", change.Id)
 }
 
+// startingTime is how long a server that was started just before the command may need to listen.
+const startingTime = 5 * time.Second
+
+// AwaitStarting gives servers that are still starting a moment to answer. Whether they must is for the leader to say.
+func (o *Operator) AwaitStarting(ctx context.Context, addresses []string) {
+	o.describe(ctx, addresses, startingTime)
+}
+
 // An Edit describes the voters that are wanted by how they differ from the present ones.
 type Edit struct {
 	Remove []string // Names or addresses.

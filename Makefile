@@ -5,7 +5,7 @@ INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get insta
 # Only a hang should use up the time that a package's tests are given, however crowded the machine.
 TIMEOUT := -timeout 40m
 
-.PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios
+.PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -50,7 +50,7 @@ sim: build
 # A fleet against simulated servers that are short of CPU. A seed takes about 2 s of one core.
 SQUEEZES ?= 40
 squeeze: build
-	bin/tenure-lab squeeze --reached --runs $(SQUEEZES)
+	bin/tenure-lab squeeze --runs $(SQUEEZES)
 
 # Clusters in which a minority is ill for good: about seven minutes on two cores.
 CLUSTERS ?= 10000
@@ -80,6 +80,10 @@ scenarios: build
 	@failed=; for w in $(SCENARIOS); do \
 		$$(sed -n 's/^#   //p' $$w | grep . || echo false) || failed="$$failed $$w"; \
 	done; test -z "$$failed" || { echo "did not pass:$$failed"; exit 1; }
+
+# The expected failures that are too slow for CI, with what each shows. The full-size one runs only as root on 32 cores.
+known: build
+	TENURE_KNOWN=all go test -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FrozenInTurn|FullSizeWorkloads|NoLargeReadWaits' ./client ./verify/e2e
 
 race:
 	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 ./...

@@ -10,7 +10,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [raft-library](raft-library.md) | etcd's library, with its timers and storage in our hands | stands |  |
 | [joint-consensus](joint-consensus.md) | every reshape goes through joint consensus, with barriers | stands |  |
 | [elections](elections.md) | voters take turns, after 100 ms | in part; see slow-servers | fixed timeout, `f5e6baf` |
-| [slow-servers](slow-servers.md) | a leader is judged by whether it is there and what it gets done, and the accused goes last in turn | stands | timed elections, `ad15999`; a list of causes, `254aa6c` |
+| [slow-servers](slow-servers.md) | a leader is judged by whether it is there and what it gets done, and the accused goes last in turn | stands; amended by accusations | timed elections, `ad15999`; a list of causes, `254aa6c` |
+| [accusations](accusations.md) | the accused sits out a moment, and a limit doubles only beyond what ill servers explain | stands |  |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
 | [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands; extended by in-flight | giving up on a stuck server, `cdf1e9e` |
@@ -96,3 +97,5 @@ in the words of the time. The last column names a commit that has the losing des
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
 | [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
+
+[The unreleased work](unreleased-work.md) says which features are in the history and not in the tree, and why.

@@ -88,7 +88,7 @@ A silent server is now sent it again (`TestANewcomerThatForgotItsInvitationIsInv
 
 **Handing over to the same server for ever.** The leader chose a successor that only it could hear. That one deposed
 it and lost, the old leader won again, and chose the same one. It now prefers those that it has tried least
-(`TestAHandoverThatFailsIsMadeToAnotherVoter`).
+(`TestATransferThatFailsIsMadeToAnotherVoter`).
 
 **A snapshot made a voter doubt its own disk.** It restarted as PROVING and waited half a second for a leader's word,
 while the leader waited for it. That took service past 2 s once in 20,000 seeds; with strict restarts it would have
@@ -119,7 +119,7 @@ only a lease that its holder did not know of. The audit's `acquire-acts-once` is
 
 ## A full disk at start could be a panic
 
-**How it showed.** `TestARefusalByTheSystemCondemnsNothing` panicked inside Pebble, in about half of its runs under the race detector on a busy machine.
+**How it showed.** `TestARefusalByTheSystemQuarantinesNothing` panicked inside Pebble, in about half of its runs under the race detector on a busy machine.
 
 **Cause.** Pebble's `Open` flushes, which can start a compaction. If a later step of `Open` fails, it frees its caches under that compaction.
 
@@ -266,7 +266,7 @@ first session is suspected grows with the slowest session too. So a node sent no
 
 **Fix.** A late answer has every suspected session probed at once. The test is `TestALateAnswerHasASlowFollowerTriedAgainAtOnce`.
 
-**What is left.** Three of the 400 still fail, so the search is not part of CI.
+**What is left.** Three of the 400 still failed, and later five. [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) has what became of them.
 
 - In seeds 221 and 335 the ill servers lose half of their messages. They answer some calls and refuse others late, and the node stays with them.
 - In seed 376 three servers of seven hang while their ports still accept connections. Each dial that is accepted gets about a second to itself, and the node drew one of those.

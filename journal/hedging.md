@@ -76,3 +76,19 @@ that waits for the budget holds up the very calls that would earn it. So a copy 
 and only those that were refused, lost or needless use it up. Heartbeats are exempt, and so is a call that was refused as overloaded, which has [its own backpressure](overload.md).
 
 With 200 writes open at a leader that answers every one with `OUTCOME_UNKNOWN`, a node sends fewer than 30 more copies in five seconds. When the leader dies, it moves all 200 without a pause (`budget_test.go`).
+
+## Three ways to wait for the dead
+
+With leases of 2 s on real machines, three stories failed, each for a few dozen or hundred nodes of 4,000 (runs 45, 47 and 50 of [the unreleased work](unreleased-work.md)). In each the cluster had a leader
+again within 0.3 s. The record has the time at which the copy that was answered had been sent, and for the slow nodes that was always the moment when some timer gave up on a dead server. That named the timer.
+
+| what we saw | why | now |
+|---|---|---|
+| All servers were replaced, and the old ones lost power at once. 162 heartbeats waited up to 3.7 s, while later ones of the same nodes were answered | A trial had put them on an old server alone. Then it was removed, and only a member's session is ever suspected | what a removed server owes is sent again at once |
+| The followers had 40% of their CPU, and the leader was lost. 37 nodes lost 1,587 leases | They had suspected their follower for being slower than the leader. The dead leader's session was merely of an older term, which ranks higher, and the follower's slowness lengthened its allowance | news of a term acquits the session that brings it. It used only to bring a probe, which a busy leader answers late or refuses |
+| Three of seven servers froze while a change was joint. Renewals waited 2 s, and 1,558 leases were lost | A quarter of the nodes had both sessions frozen, and waited 0.8 s as for an election. A fifth of those then dialed the third. Its kernel accepted, so it was given [a second to itself](rediscovery.md) | a node that suspects two sessions shakes hands with two servers at once |
+
+We had blamed the third on the joint configuration. It has nothing to do with it: with make-believe servers and no change in flight the slowest node took 2.15 s, and now takes under 1.4.
+Shortening the second for everybody would have been simpler, but it is what keeps a cold fleet from shaking hands with every server. With three servers the new rule changes nothing, since only one is left to dial.
+
+Each story passed in its one run since. The third has little to spare: a renewal waited 1.59 s, and a lease of 2 s survives 1.6 s at the least.

@@ -51,7 +51,7 @@ and merely backs another. Nothing happens until a majority does, and no message 
 **A backlog is not idleness.** We first counted the age of the oldest entry that was not yet stored. A leader in a storm of grants was then accused, and its successor had the same work to do. Entries that are committed no
 longer count, so long as the store keeps finishing some. The price is that a store which is steadily too slow is not a reason to change leaders.
 
-**A reshape waits for its links.** Gossip lists whom each server hears. The joint phase is entered only when every newcomer has links to a majority of both sets, and a leader hands over only to such a server. If that fails We tried asking for a link with every running new voter, since a swap with one link missing leaves three servers that cannot bear the loss of their leader. Seed 42 of the simulator then had a reshape that never ended, though a majority was well. So the change goes on, and the status names the link and counts one of its ends as failed.
+**A reshape waits for its links.** Gossip lists whom each server hears. The joint phase is entered only when every newcomer has links to a majority of both sets, and a leader hands over only to such a server. We tried asking for a link with every running new voter, since a swap with one link missing leaves three servers that cannot bear the loss of their leader. Seed 42 of the simulator then had a reshape that never ended, though a majority was well. So the change goes on, and the status names the link and counts one of its ends as failed.
 all the same, the next leader serves for longer before it tries, up to 8 s.
 
 | | at `254aa6c` | now |
@@ -146,7 +146,7 @@ There only the loss of all large packets deposed the leader.
 
 - A write that waits for a lossy leader to be replaced, and is then relayed by it, can still take over 2 s.
 - On a machine with far more runnable threads than cores, a healthy leader with one core was still sometimes replaced.
-- Two sick servers that are tried in a row cost half a second each, and a third costs a second.
+- Two sick servers that are tried in a row cost half a second each, and so does a third. [accusations.md](accusations.md) has since replaced rule 4 and the measure of idleness.
 - A leader whose messages all come late by a steady amount is accused that much later.
 - A server that has just restarted waits for a longer log that it can hear of, even if the link will not carry the entries.
 - The network's delay is not in a call's limit, so with round trips near a second most relayed writes are refused.

@@ -85,7 +85,7 @@ Of the first 200 seeds, 16 broke a rule after those changes.
 - **Two followed the election of a follower that had been starved to a fiftieth.** For 2 s after the CPU returned it answered renewals and no write, probably because its store was behind. It was then deposed for
   getting nothing done. In one, nodes sent 1.54 times their calm rate for a second, and in the other calm came 2 s late.
 
-So the search holds leases to six heartbeats unless it is given `--reached`, which holds them to twenty. CI runs that.
+So the search holds leases to six heartbeats unless it is given `--reached`, which holds them to twenty. CI ran that for a time.
 
 A review found two things more. On later code 7 of the first 100 seeds lose leases, and one of them, seed 25, has the CPU for 19 heartbeats. And the constant latency hides a miss. With
 100 to 400 µs again, and each lane kept in order, seeds 35 and 64 of the first 80 break the bound on the work that waits, with 35 and 37 calls for each node where 32 are allowed.
@@ -102,6 +102,51 @@ The window had begun at 512, where it holds back only the busiest node, and need
 First windows of 64 and 128 each left one of the two. The late one, seed 88, has an election just after its squeeze. The price is that the busiest node is held back harder by a brief queue.
 
 A write that may not be shed is not timed during the squeeze. If its node has no session that answers, it waits as it would in an outage, and that was seen to last 10 s.
+
+## A second attempt
+
+The figures from here to the next section but one are of [the unreleased branch](unreleased-work.md), from which these rules were taken.
+
+Of the 71 seeds among the first 300 that afford 6 to 19 heartbeats, 22 failed. Following single nodes showed six mechanisms.
+
+| mechanism | what was done |
+|---|---|
+| A turn of 2,048 renewals took 0.8 s, and a renewal needs two | a turn takes 512 |
+| The gap took nine intervals to reach its most, and a starved server has few | it starts from a multiple of the lag |
+| Relayed calls stood in the inbox at just the age at which they are refused, and refusing cost as much as serving | they are dropped unread after a second |
+| A suspected session took a renewal only when it owed nothing, so a starved write kept renewals back for 3 s | it waits only for another renewal |
+| Replies that had waited in the inbox revived a dead leader, which was waited for again | only gossip revives a server |
+| Ten thousand handshakes were waiting when the CPU returned | a node that is answered again abandons its dials |
+
+Of the first 120 seeds, 8 failed just before these, and 3 after: 47, 61 and 98. In each the leader is lost while servers afford ten heartbeats. In 61 the election alone takes 1.3 s, since each of its steps waits for a starved loop,
+and a lease of 4 s that is renewed by name has less than that in hand. Seeds beyond 120 fail more often: 123, 127, 173 and 190 did in the last run that had them.
+
+The margin is thin. Three shapes of the gap's first step failed 2, 5 and 3 of the 120, and one of those failed seed 26, which CI runs, by holding 32 calls for each node. We kept the one that is continuous.
+
+On real servers, one void run of `squeeze.yaml` with most of these changes lost no lease. `follower-lost.yaml` on a crowded machine had a median renewal of 87 to 115 ms in four runs with them, or with the
+first of them, and 80 ms in one run without. So they may cost something at a server that is only just too slow; we have not measured that on a quiet one.
+
+These were tried and left out:
+
+- **Letting a renewal keep its place for up to 8 s while credit is limited.** It helped as much as dropping does, but breaks the promise of an answer in 2 s.
+- **Holding a node's writes while its renewal is late, or while its session is on trial.** Each saved some leases, and no seed.
+- **Not dialing while a server is starved; resting between handshakes; a first window of one.** None made a difference that we could tell from chance.
+
+## What the gap costs a failover
+
+Starting the gap from four times the lag broke `fast-failover.yaml`. When a zone and the leader are lost, the new leader lags by tens of milliseconds for a moment. That became a gap of up to half a second, and every write waited for it.
+In a shortened run, three times in turn, the longest write took 0.25 to 0.44 s before the change. After it one run took 0.91 s, and two had writes refused.
+
+| the gap starts from | longest wait in a shortened run, ms | CI's 40 squeezes |
+|---|---|---|
+| 20 ms, as before | 308, 312, 333 | one fails |
+| the lag | 380, 409, 360 | one fails |
+| four times the lag beyond 110 ms | 653, 293, 281 | one fails |
+| **twice the lag** | 681, 513, 473 in the whole workload | pass; 4 of 120 fail |
+| four times the lag | 525, 496, 660 in the whole workload | pass; 3 of 120 fail |
+
+We kept twice, since a lease matters more than a write's wait. The whole workload does not show that it is any better than four times, and it still fails. **This is tuning, and the mechanism is wrong:** one number serves a
+server that is starved for a long time and one that is busy for a moment, and a single interval cannot tell them apart. The gap should start high only at a server that knows itself to be short of CPU.
 
 ## In the lab
 

@@ -38,6 +38,14 @@ func Sometimes(t testing.TB, name string) *Mark {
 	return mark(t, name, t.Logf, "%s did not show in this run")
 }
 
+// ByHand is Sometimes for a test that needs minutes or a quiet machine. It is skipped unless TENURE_KNOWN is set, as by `make known`.
+func ByHand(t testing.TB, name string) *Mark {
+	if os.Getenv("TENURE_KNOWN") == "" {
+		t.Skipf("%s takes too long to show; run it with `make known`", name)
+	}
+	return Sometimes(t, name)
+}
+
 func mark(t testing.TB, name string, report func(string, ...any), absent string) *Mark {
 	m := &Mark{t: t, name: name}
 	t.Cleanup(func() {

@@ -14,7 +14,7 @@ func TestEachExpectedFailureIsAKnownIssue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	mark := regexp.MustCompile(`known\.(?:Bug|Sometimes)\(\w+, "([^"]+)"\)`)
+	mark := regexp.MustCompile(`known\.(?:Bug|Sometimes|ByHand)\(\w+, "([^"]+)"\)`)
 	err = fs.WalkDir(project, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err

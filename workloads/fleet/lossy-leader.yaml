@@ -1,6 +1,6 @@
 # The leader loses one in twenty of the packets to and from the other servers, and then its successor loses all the large
 # ones. Each must give way to a server that can commit. Nodes must then write round it, since it would relay
-# over the same bad link. It has passed once at a tenth of this size, and has not been run in full.
+# over the same bad link. Its last run in full had a wait of 2.1 s, which fails it.
 #   bin/tenure-lab run workloads/fleet/lossy-leader.yaml --style riding
 name: lossy-leader
 seed: 1
@@ -27,7 +27,7 @@ timeline:
   - {at_s: 30, do: lose_packets, target: [leader], from: [servers], percent: 100, over_bytes: 1000, for_s: 10}
 pass:
   renew_p999_ms: 2000
-  wait_max_ms: 3000         # two seconds to find the leader out, and one to replace it
+  wait_max_ms: 2000
   lost_leases: 0
   unled_max_s: 12
   rejoin_max_s: 5

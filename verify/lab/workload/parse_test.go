@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tenure/verify/known"
 )
 
 const workloads = "../../../workloads"
@@ -19,6 +21,20 @@ func TestShippedWorkloadsParse(t *testing.T) {
 	for _, path := range append(paths, nested...) {
 		if _, err := Read(path); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// A majority is up and connected throughout each of these.
+func TestScenariosHoldWaitsToThePromise(t *testing.T) {
+	bug := known.Bug(t, "loosened-tests")
+	for _, name := range []string{"lossy-leader", "throttled-leader-lost", "slow-syncs", "slow-follower-leader-lost"} {
+		w, err := Read(filepath.Join(workloads, "fleet", name+".yaml"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if w.Pass.WaitMax > 2*time.Second {
+			bug.Errorf("%s allows a wait of %v", name, w.Pass.WaitMax)
 		}
 	}
 }

@@ -22,7 +22,7 @@ var (
 	// Aim is what the servers should bear. Half of six heartbeats is for Raft and for the work that is turned away, and
 	// three keep the leases.
 	Aim = Terms{Nodes: 100, Heartbeats: 6}
-	// Reached is what they do bear, and must go on bearing. journal/squeezes.md says what stands between the two.
+	// Reached leaves out the seeds that most often miss that, so that a long search shows the others. CI does not use it.
 	Reached = Terms{Nodes: 100, Heartbeats: 20}
 )
 

@@ -187,7 +187,9 @@ func (h *host) carryOut(fx replica.Effects) {
 	}
 	h.write()
 	for _, q := range fx.Queries {
-		h.read(State, func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
+		h.onDisk(State, h.w.Store.plus(h.SlowQueries), func() {
+			h.post(func() { h.replica.Queried(h.Clock(), q.Ticket, must(state.Query(h.store, q.Call))) })
+		})
 	}
 	for _, from := range fx.Fetches {
 		h.read(Log, func() { h.fetch(from) })

@@ -19,6 +19,8 @@ type Server struct {
 	Timeless bool
 	// Room is how many bytes its disk says that it has for puts, or nil. Nothing that is written changes it.
 	Room *int64
+	// SlowQueries is added to each read of its store that a caller has asked for.
+	SlowQueries Range
 
 	cpu       cpu
 	disk      *Disk

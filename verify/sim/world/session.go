@@ -62,7 +62,7 @@ func (h *host) checkCalls() {
 		return // Its time is not its own. Package squeeze times each call at its node instead.
 	}
 	// A write that is to be confirmed at all waits for a few syncs, and for the servers that make them to run.
-	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+6*(h.w.slowest+h.w.frozen) {
+	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+6*h.w.slowest+3*h.w.frozen {
 		h.w.Violate(answered, "%s has left %v unanswered for %v", h, h.calls[0].call, Promptly)
 	}
 }

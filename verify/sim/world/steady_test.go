@@ -11,35 +11,72 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
+	"tenure/verify/known"
 )
 
-var steadySeeds = flag.Uint64("steady", 0, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays")
+var steadySeeds = flag.Uint64("steady", 12, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays")
 
 // The other searches let a holder lose its lease, so long as nobody else gets it too soon. Here nothing is ever wrong with the
 // nodes, or with a majority of the servers. One fault follows another, so each finds whatever the last has taught the nodes.
 func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
-	if *steadySeeds == 0 {
-		t.Skip("this is a search, which some seeds still fail (journal/bugs.md); run it with -steady 400")
-	}
+	bug := known.Sometimes(t, "node-stays-with-a-bad-server") // In about one cluster of 400.
 	for seed := range *steadySeeds {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()
 			w, trace := New(seed+1), &strings.Builder{}
 			w.Trace = trace
-			if playSteadyHolders(w); w.Err() != nil {
-				t.Errorf("%v\n%s", w.Err(), trace)
+			startSteadyHolders(w, []int{3, 3, 5, 7}[w.Rand.IntN(4)])
+			for range 4 {
+				w.Run(w.Draw(Range{time.Second, 3 * time.Second}))
+				troubleAMinority(w)
+			}
+			if lostALease(t, w) {
+				bug.Errorf("%v\n%s", w.Err(), trace)
 			}
 		})
 	}
 }
 
-func playSteadyHolders(w *World) {
+// The lossy servers answer some calls, so no node gives them up, and a renewal by way of one has less than an even chance.
+func TestALossyMinorityCostsNoHealthyHolderItsLease(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "node-stays-with-a-bad-server")
+	for seed := uint64(1); seed <= 40 && !bug.Shown(); seed++ {
+		w := New(seed)
+		startSteadyHolders(w, 7)
+		for _, s := range w.Servers[:3] {
+			for _, n := range w.Nodes {
+				s.To(&n.Machine).Loss = 0.5
+				n.To(&s.Machine).Loss = 0.5
+			}
+			for _, other := range w.Servers {
+				s.To(&other.Machine).Loss = 0.3
+				other.To(&s.Machine).Loss = 0.3
+			}
+		}
+		if w.Run(10 * time.Second); lostALease(t, w) {
+			bug.Errorf("seed %d: %v", seed, w.Err())
+		}
+	}
+}
+
+const keepsItsLease = "a healthy holder keeps its lease"
+
+// lostALease fails the test if any other promise was broken.
+func lostALease(t *testing.T, w *World) bool {
+	if v, ok := w.Err().(*Violation); w.Err() != nil && (!ok || v.Promise != keepsItsLease) {
+		t.Fatal(w.Err())
+	}
+	return w.Err() != nil
+}
+
+func startSteadyHolders(w *World, servers int) {
 	w.Latency = Range{time.Millisecond / 5, time.Millisecond}
-	w.Found([]string{"s1", "s2", "s3", "s4", "s5", "s6", "s7"}[:[]int{3, 3, 5, 7}[w.Rand.IntN(4)]]...)
+	w.Found([]string{"s1", "s2", "s3", "s4", "s5", "s6", "s7"}[:servers]...)
 	w.Run(time.Second)
 	w.OnFlush = func(n *Node, fx *holder.Effects) {
 		if slices.ContainsFunc(fx.Leases, func(e holder.LeaseEvent) bool { return e.Change == holder.Lost }) {
-			w.Violate("a healthy holder keeps its lease", "%s has lost it", n)
+			w.Violate(keepsItsLease, "%s has lost it", n)
 		}
 	}
 	for i := range 6 {
@@ -48,10 +85,6 @@ func playSteadyHolders(w *World) {
 			cfg.RenewPhase = func(string) time.Duration { return 0 }
 		}
 		startSteadyHolder(w, cfg, i%2 == 1)
-	}
-	for range 4 {
-		w.Run(w.Draw(Range{time.Second, 3 * time.Second}))
-		troubleAMinority(w)
 	}
 }
 

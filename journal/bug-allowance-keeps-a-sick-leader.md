@@ -1,0 +1,12 @@
+# allowance-keeps-a-sick-leader: the allowance for slow disks kept a leader whose own was much the slowest
+
+**Partly fixed.** A leader with syncs of 2 s stayed beside followers with 0.3 s, and no write succeeded for 12 s. And a minute after one slow sync at a start, a leader that could not commit stayed for 4.6 s.
+
+**Cause.** A leader may keep work waiting for half a second, and four times what the disks of a majority need. The count began again whenever progress was seen, so work could wait for twice that.
+And the one sync that is timed at a start filled all nine samples, of which a quiet cluster takes no more.
+
+**Fix.** A leader is judged by the age of its oldest work ([accusations.md](accusations.md)). After a time with no write, the newest sample speaks for a disk (`syncTimes.age`). The tests are
+`TestALeaderWithMuchTheSlowestDiskIsReplaced` and `TestOneSlowSyncAtAStartIsForgotten` in `verify/sim/hostile`. No cost was seen.
+
+**What is left.** A leader with syncs of 1.2 s beside followers with 0.3 s is within the allowance, and stays, though its writes take over 2 s. A smaller factor than four has not been tried: equal disks can differ by two.
+`TestALeaderWithFourTimesTheOthersSyncsIsReplaced` shows it.

@@ -1,0 +1,17 @@
+# false-statements: the documents said things that were not true of the code
+
+**Fixed.** A reading of every page against the code found twelve. Where the code was at fault the promise stands, and the bug is fixed or is among [the known issues](../README.md#known-issues).
+
+| page | said | now |
+|---|---|---|
+| guarantees | that no simulated lease is lost with the CPU for 20 heartbeats, and that 3 of 400 clusters lose one to a minority | the figures are gone, and it names the open bugs |
+| guarantees | that any leader which cannot commit is replaced in half a second | it lists the bugs that break this |
+| guarantees | that a test adds up the budget of 2 s | it says that this assumes one doubling |
+| README, changelog | that each way to lost data was closed | they name the known issues, and the loss that only `--restart=strict` had closed |
+| guarantees, README, testing, reshaping | that one case of old disks remained, that a restored server needs no operator, and that no newcomer votes while it is behind | see `two-old-disks`, `own-old-disk-retires` and `early-vote` in [the index](README.md) |
+| `session.proto` | that every call is answered within 2 s | it names the bug on slow disks |
+| runbook | that leases are safe while writes are held back | it says when they are not |
+| audit | a list of changed checks, which lacked four | it leads to [all of them](bug-loosened-tests.md) |
+| several | two tests by old names, a broken sentence, two stale notes on runs, and that no test has a limit on time | corrected |
+
+No test reads prose. `TestEachExpectedFailureIsAKnownIssue` keeps the README's list from falling behind the tests.

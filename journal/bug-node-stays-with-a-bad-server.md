@@ -1,0 +1,23 @@
+# node-stays-with-a-bad-server: a minority's fault cost a healthy holder its lease
+
+**Partly fixed.** In 5 of 400 simulated clusters in which only a minority was ill, a healthy holder lost a lease of 2 s. Runs on real machines showed three more [ways to wait for the dead](hedging.md#three-ways-to-wait-for-the-dead).
+
+**Causes, and fixes.** All are in `holder/routing`.
+
+| the node | now |
+|---|---|
+| stayed with a server that lost its renewals while it answered other calls, or waited for as long as a dead session had once been slow | no renewal is waited for beyond a third of the ttl, 600 ms, or two round trips of the quickest session, unless a server is short of CPU |
+| stayed with a dead leader, because it had found its other server slower | news of a term acquits the session that brings it |
+| left a heartbeat with a server that had been removed and switched off | what a removed server owes is sent again at once |
+| gave the handshake of a third frozen server a second to itself | one that suspects two sessions shakes hands with two servers at once |
+
+**Tests.** `TestANodeLeavesTwoDeadServersInTimeThoughOneHadBeenSlow`, `TestAThirdFrozenServerDoesNotHoldUpANodeWhoseTwoHaveFrozen`, and the stories `hedging` and `reshape` of `holder`.
+The search, `go test ./verify/sim/world -run NoMinority -steady 400`, is no longer skipped: CI runs 12 of its clusters.
+
+**Cost.** A node with short leases dials sooner when its servers are late.
+
+**Wrong guesses.** That a third of the ttl could be the limit whatever the round trips. A node whose every answer took 1.1 s then suspected all its sessions, sent one renewal at a time, and lost a lease of 2 s that it used to keep.
+And that a trial should be begun again if its answer was to too early a call. That spares a write 0.5 s with a dead follower, but had squeezed nodes send 1.58 times their calm rate, so it was left out.
+
+**What is left.** Servers that lose half of their messages answer some calls, and a renewal by way of one has less than an even chance. `TestALossyMinorityCostsNoHealthyHolderItsLease` in `verify/sim/world` shows it.
+A rough trial that dialed every voter once no heartbeat had been served for two fifths of the ttl cured most, and also broke the squeezes' limit on load.

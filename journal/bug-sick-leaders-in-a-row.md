@@ -1,0 +1,11 @@
+# sick-leaders-in-a-row: each of several sick leaders has to be tried, and that can take over 2 s
+
+**Partly fixed.** Two or three sick leaders in a row took just over 2 s, and a server in a crash loop beside a slow voter used a run of terms.
+
+**Cause.** The second accusation doubled the limit, and each follower counted from the last progress that it had itself seen, so a leader that limped was given twice the limit.
+
+**Fix.** That of [sick-servers-take-turns](bug-sick-servers-take-turns.md). The twelve seeds of `tenure-lab hostile` that were known to fail now pass, and `TestSickLeadersInARowCostLittleTime` keeps six of them.
+No cure was aimed at the two with a crash loop, 115319 and 129652, so their passing may be luck.
+
+**What is left.** Nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
+`TestFourSickLeadersInARowCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.

@@ -1,0 +1,286 @@
+package hostile
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
+	"tenure/verify/sim/world"
+)
+
+// These are troubles that the search draws seldom or never.
+
+// idle returns a cluster of sound servers. A breach of safety in it fails the test.
+func idle(t *testing.T, seed uint64, servers int) *cluster {
+	c := &cluster{World: world.New(seed), plan: rand.New(rand.NewPCG(seed, 1))}
+	c.InOrder, c.Latency = true, world.Range{Min: ms / 10, Max: ms / 2}
+	c.Found(names(c.spares(servers))...)
+	c.sound = slices.Clone(c.Servers)
+	t.Cleanup(func() {
+		if err := c.World.Err(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	})
+	return c
+}
+
+// serving is idle, with a writer.
+func serving(t *testing.T, seed uint64, servers int) *cluster {
+	c := idle(t, seed, servers)
+	if !c.startWriting() {
+		t.Fatal("a healthy cluster does not serve")
+	}
+	c.Run(time.Second)
+	return c
+}
+
+func exactly(d time.Duration) world.Range { return world.Range{Min: d, Max: d} }
+
+// choked loses every write, and passes gossip.
+var choked = world.Link{MaxBytes: valueBytes * 3 / 4}
+
+func join(some, others []*world.Server, by world.Link) {
+	for _, a := range some {
+		for _, b := range others {
+			if a != b {
+				*a.To(&b.Machine), *b.To(&a.Machine) = by, by
+			}
+		}
+	}
+}
+
+// fallsIll takes servers from among the sound, and returns them.
+func (c *cluster) fallsIll(servers ...*world.Server) []*world.Server {
+	c.sound = slices.DeleteFunc(c.sound, func(s *world.Server) bool { return slices.Contains(servers, s) })
+	return servers
+}
+
+// outageWithin returns the longest time without a write in the time to come.
+func (c *cluster) outageWithin(d time.Duration) time.Duration {
+	c.troubleBegins()
+	c.Run(d)
+	return max(c.Outage, c.Now()-c.servedAt).Round(10 * ms)
+}
+
+// The leader and one follower of five have each other's entries, and can pass them to nobody else.
+func TestTwoSickServersDoNotTakeTurns(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		c := serving(t, seed, 5)
+		leader := c.fallsIll(c.Leader())
+		join(append(leader, c.fallsIll(pick(c, c.sound...))...), c.sound, choked)
+		if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+			t.Errorf("seed %d: no write for %v, in %d terms", seed, outage, c.term()-c.termBefore)
+		}
+	}
+}
+
+// The followers could commit in 0.6 s.
+func TestALeaderWithMuchTheSlowestDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := serving(t, 1, 3)
+	leader := c.Leader()
+	for _, s := range c.Servers {
+		s.SlowSyncs(exactly(300 * ms))
+	}
+	c.Run(5 * time.Second)
+	leader.SlowSyncs(exactly(2 * time.Second))
+	if c.Run(20 * time.Second); c.Now()-c.letDownAt < 5*time.Second {
+		t.Errorf("%v is the slow one, %v leads, and writes are still late", leader, c.Leader())
+	}
+}
+
+func TestALeaderWithFourTimesTheOthersSyncsIsReplaced(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "allowance-keeps-a-sick-leader")
+	c := serving(t, 1, 3)
+	leader := c.Leader()
+	for _, s := range c.Servers {
+		s.SlowSyncs(exactly(300 * ms))
+	}
+	c.Run(5 * time.Second)
+	leader.SlowSyncs(exactly(1200 * ms))
+	if c.Run(20 * time.Second); c.Leader() == leader && c.Now()-c.letDownAt < 5*time.Second {
+		bug.Errorf("it still leads after 20 s, and writes still take over 2 s")
+	}
+}
+
+// Renewals need no sync, so a quiet cluster takes no more samples of its disks.
+func TestOneSlowSyncAtAStartIsForgotten(t *testing.T) {
+	t.Parallel()
+	c := idle(t, 1, 3)
+	c.Run(time.Second)
+	for _, s := range c.Servers {
+		s.PowerOff()
+		s.SlowSyncs(exactly(time.Second))
+		s.Start()
+		s.SlowSyncs(world.Range{})
+	}
+	c.Run(20 * time.Second)
+	join(c.fallsIll(c.Leader()), c.sound, world.Link{NoEntries: true})
+	served := false
+	c.every(writeEvery, func() {
+		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: 1}), func(a *pb.Answer) { served = served || a.GetRegister() != nil })
+	})
+	if !c.RunUntil(world.Promptly, func() bool { return served }) {
+		t.Error("a leader that cannot commit has held up a write for over 2 s")
+	}
+}
+
+func TestSoundServersServeAfterARestartBesideASickLeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "restart-beside-a-sick-leader")
+	c := serving(t, 1, 3)
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	c.Run(200 * ms)
+	for _, s := range c.sound {
+		s.Kill()
+		s.Start()
+	}
+	if outage := c.outageWithin(10 * time.Second); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}
+
+// mended returns a cluster in which nothing could commit for 20 s, so that every leader failed, and which has just begun to serve again.
+func mended(t *testing.T) *cluster {
+	c := serving(t, 1, 3)
+	join(c.Servers, c.Servers, choked)
+	c.Run(20 * time.Second)
+	join(c.Servers, c.Servers, world.Link{})
+	if !c.RunUntil(world.Promptly, func() bool { return c.Now()-c.servedAt < writeEvery }) {
+		t.Fatal("the mended cluster does not serve")
+	}
+	return c
+}
+
+func TestADeadLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	c := mended(t)
+	c.fallsIll(c.Leader())[0].PowerOff()
+	if outage := c.outageWithin(3 * time.Second); outage > time.Second {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
+func TestASickLeaderIsReplacedInTimeTenSecondsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	c := mended(t)
+	c.Run(10 * time.Second)
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
+	}
+}
+
+func TestASickLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "patience-outlasts-its-cause")
+	c := mended(t)
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}
+
+// Under more load than they can carry, servers send their pulses 80 to 230 ms late now and then, though they run. All are alike in that.
+func TestALeaderThatIsAsLateAsTheOthersStays(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "overload-elects")
+	c := serving(t, 1, 3)
+	c.every(500*ms, func() {
+		for _, s := range c.Servers {
+			c.After(c.draw(world.Range{Max: 250 * ms}), func() {
+				s.Pause()
+				c.After(pick(c, 40*ms, 40*ms, 80*ms, 230*ms), s.Resume)
+			})
+		}
+	})
+	c.Run(5 * time.Second)
+	if c.outageWithin(10 * time.Second); c.term() > c.termBefore {
+		bug.Errorf("%d terms have begun in 10 s", c.term()-c.termBefore)
+	}
+}
+
+// Its store is never at a standstill, but falls further and further behind.
+func TestALeaderThatReadsTooSlowlyIsReplaced(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "leader-reads-slowly")
+	c := serving(t, 1, 3)
+	leader := c.Leader()
+	var readAt world.Time
+	c.every(50*ms, func() {
+		leader.SlowQueries = exactly(min(leader.SlowQueries.Max+50*ms, 3*time.Second))
+		c.door().Relay(pb.CallOf(&pb.GetMetaRequest{Shard: "orders", Key: "k"}), func(a *pb.Answer) {
+			if a.GetGetMeta() != nil {
+				readAt = c.Now()
+			}
+		})
+	})
+	if c.Run(10 * time.Second); readAt == 0 {
+		t.Fatal("no read ever succeeded")
+	}
+	if c.Now()-readAt > world.Promptly {
+		bug.Errorf("no read has succeeded for %v", c.Now()-readAt)
+	}
+}
+
+func TestWritesGoOnWhenAVoterThatLagsIsNeeded(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "lagging-voter")
+	c := serving(t, 1, 3)
+	leader := c.fallsIll(c.Leader())[0]
+	join(c.sound[:1], c.Servers, world.Link{BytesPerSecond: writtenPerSecond})
+	c.Run(10 * time.Second)
+	leader.PowerOff()
+	if outage := c.outageWithin(5 * time.Second); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}
+
+func TestACallIsAnsweredInTimeHoweverSlowTheDisks(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "held-open-on-slow-disks")
+	c := serving(t, 1, 3)
+	for _, s := range c.Servers {
+		s.SlowSyncs(exactly(1500 * ms))
+	}
+	c.Run(20 * time.Second)
+	answered := false
+	c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: 1}), func(*pb.Answer) { answered = true })
+	if !c.RunUntil(world.Promptly, func() bool { return answered }) {
+		bug.Errorf("it has been neither answered nor refused in 2 s")
+	}
+}
+
+// Each of these clusters once had a run of sick leaders.
+func TestSickLeadersInARowCostLittleTime(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{10637, 104528, 105620, 128278, 161474, 161938} {
+		if r := Run(seed, nil, false); r.Err != nil {
+			t.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)
+		}
+	}
+}
+
+// A joint configuration bears an ill minority of each set. Here they come first in turn, and each is tried for half a second.
+func TestFourSickLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "sick-leaders-in-a-row")
+	for seed := uint64(1); seed <= 6 && !bug.Shown(); seed++ {
+		c := serving(t, seed, 3)
+		leader, newcomers := c.Leader(), c.spares(7)
+		c.Sync = exactly(20 * ms)
+		if c.reshape(newcomers, world.Joint); c.Phase() != world.Joint {
+			t.Fatalf("the change is in the phase %q", c.Phase())
+		}
+		c.sound = slices.Clone(c.Servers)
+		join(c.fallsIll(leader, newcomers[0], newcomers[1], newcomers[2]), c.sound, choked)
+		if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+			bug.Errorf("seed %d: no write for %v, in %d terms", seed, outage, c.term()-c.termBefore)
+		}
+	}
+}

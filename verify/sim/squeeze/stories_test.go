@@ -1,0 +1,51 @@
+package squeeze
+
+import (
+	"testing"
+	"time"
+
+	"tenure/verify/known"
+)
+
+// play returns a whole run, in which no promise of safety was broken.
+func play(t *testing.T, p Plan) *Result {
+	r := Run(p, nil, "")
+	if len(r.Seconds) < r.squeezeEnd() {
+		t.Fatalf("the run ended early: %v", r.Broken)
+	}
+	return r
+}
+
+var smallFleet = Terms{Nodes: 50, Heartbeats: Aim.Heartbeats}
+
+// The leader and the other follower could carry the whole fleet.
+func TestAStarvedFollowerCostsNoRequest(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "relay-through-a-bad-server")
+	r := play(t, Plan{Terms: Aim, Seed: 1, Voters: 3, Cores: 2, TTL: 10 * time.Second, Victims: oneFollower, OneIn: 15, Lasts: 8 * time.Second})
+	var served, not int
+	for _, s := range r.Seconds[r.calmSeconds()+4 : r.squeezeEnd()] {
+		served += s.Served
+		not += s.Refused + s.Failed
+	}
+	if not > served/100 {
+		bug.Errorf("from 4 s into it, %d reads and writes are served, and %d are not", served, not)
+	}
+}
+
+func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "squeezes-lose-leases")
+	for seed := uint64(1); seed <= 8 && !bug.Shown(); seed++ {
+		r := play(t, Plan{
+			Terms: smallFleet, Seed: seed, Voters: 3, Cores: 2, TTL: 4 * time.Second, ByName: true,
+			Victims: allServers, OneIn: 15, Lasts: 6 * time.Second, Election: poweredOff, ElectionAt: 2 * time.Second,
+		})
+		if r.heartbeatsAfforded() < Aim.Heartbeats {
+			t.Fatalf("too little is left of the CPU: %v", r.Plan)
+		}
+		if r.Lapsed() > 0 {
+			bug.Errorf("%d leases lapse with %v", r.Lapsed(), r.Plan)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package world
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+	"tenure/verify/known"
+)
+
+// holding starts a node, and returns it with the token of each shard.
+func (s story) holding(cfg holder.Config, shards ...string) (n *Node, tokens []uint64) {
+	s.t.Helper()
+	cfg.Name, cfg.Known = "n", s.Config()
+	n = s.StartNode(cfg, 0)
+	s.await("a registration", Promptly, func() bool { return n.Incarnation() != 0 })
+	for _, shard := range shards {
+		var op *holder.Op
+		n.Do(func(h *holder.Node, now mono.Instant) { op = h.Acquire(now, shard) })
+		s.await("a grant", Promptly, func() bool { return op != nil && op.Done() && op.Token != 0 })
+		tokens = append(tokens, op.Token)
+	}
+	return n, tokens
+}
+
+// lapses reports whether a node has to stop acting on a shard in the time to come.
+func (s story) lapses(n *Node, shard string, within time.Duration) bool {
+	return s.RunUntil(within, func() bool {
+		return !slices.ContainsFunc(n.Acting(), func(t Tenure) bool { return t.Shard == shard })
+	})
+}
+
+func TestRevokingOneLeaseCostsANodeNoOther(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "one-lease-costs-the-others")
+	for slow, slowDown := range map[string]func(*Server, *Node, Range){
+		"answers": func(server *Server, n *Node, by Range) { server.To(&n.Machine).Delay = by },
+		"disks":   func(server *Server, _ *Node, by Range) { server.SlowSyncs(by.plus(by)) },
+	} {
+		s := newStory(t)
+		n, tokens := s.holding(holder.Config{TTL: 2 * time.Second}, "doomed", "other")
+		for by := 100 * time.Millisecond; by <= 1100*time.Millisecond; by += 100 * time.Millisecond {
+			for _, server := range s.Servers {
+				slowDown(server, n, Range{by, by})
+			}
+			s.Run(500 * time.Millisecond)
+		}
+		if s.lapses(n, "other", 6*time.Second) {
+			t.Fatalf("slow %s alone cost a lease", slow)
+		}
+		s.Leader().Call(pb.CallOf(&pb.RevokeRequest{Shard: "doomed", Token: tokens[0]}), func(*pb.Answer) {})
+		if s.lapses(n, "other", 6*time.Second) {
+			bug.Errorf("with slow %s, the lease that was not revoked has lapsed", slow)
+		}
+	}
+}
+
+// As in a quick rolling restart, no leader lasts for long enough to take the node for silent.
+func TestARunOfLeadersKeepsNoDeadNodesLease(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "rolling-restart-keeps-a-lease")
+	const ttl = 2 * time.Second
+	s := newStory(t)
+	n, _ := s.holding(holder.Config{TTL: ttl}, "orders")
+	n.Kill()
+	for diedAt := s.Now(); s.Now()-diedAt < 3*ttl; {
+		s.Run(700 * time.Millisecond)
+		old := s.Leader()
+		s.ask(old, pb.CallOf(&pb.TransferRequest{Name: s.followers()[0].Name}))
+		s.await("another leader", Promptly, func() bool { return s.Leader() != nil && s.Leader() != old })
+	}
+	if s.Leader().Status().Cluster.Leases > 0 {
+		bug.Errorf("it has its lease three ttls after its death")
+	}
+}
+
+// The shortest ttl that is accepted does not outlast the replacement of a leader that is stuck.
+func TestTheShortestLeaseOutlastsAStuckLeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "full-size-waits")
+	s := newStory(t)
+	n, _ := s.holding(holder.Config{TTL: pb.MinTTL}, "orders")
+	if s.lapses(n, "orders", 2*time.Second) {
+		t.Fatal("it lapses with no fault")
+	}
+	if s.Leader().Busy(time.Minute); s.lapses(n, "orders", 2*time.Second) {
+		bug.Errorf("a lease of %v has lapsed", pb.MinTTL)
+	}
+}

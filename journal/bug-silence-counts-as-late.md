@@ -6,3 +6,5 @@ A node's cable failed twice, with under a second between. The last that the lead
 had the lease revoked. To start the count again after a silence would spare a node that hears nothing and whose heartbeats come in bursts, so the time is added up instead.
 
 The story `late_after_silence` shows it. Such a node is revoked a little later than before.
+
+A second of any silence counts, however short the node's interval. One whose answers are late sends heartbeats only a round trip apart, and was revoked 1.5 s too late without that.

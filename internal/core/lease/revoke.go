@@ -97,9 +97,9 @@ type lateNode struct {
 }
 
 // by returns for how long the node has been late. A silence counts only until it is noticed: the node's cable may be out, and
-// it would resume when that is mended.
+// it would resume when that is mended. But a second always counts, since a node that waits for its answers sends nothing meanwhile.
 func (l lateNode) by(now mono.Instant, n *Node) time.Duration {
-	return l.lateFor + min(now.Sub(l.saidAt), n.patience())
+	return l.lateFor + min(now.Sub(l.saidAt), max(n.patience(), time.Second))
 }
 
 func (l *lateness) note(now mono.Instant, n *Node, late bool) {

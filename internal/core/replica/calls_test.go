@@ -103,8 +103,9 @@ func (s *script) call(node string, c command) *pb.Call {
 	case "accept": // The first of the shards that it stands for.
 		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{fmt.Sprintf("%0250d", 0)}, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
 		return &pb.Call{Request: &pb.Call_Accept{Accept: r}}
-	case "bid":
-		return &pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: 1}}}}}
+	case "bid": // [canvassed=REVISION]
+		at := s.number(cmp.Or(c.options["canvassed"], "1"))
+		return &pb.Call{Request: &pb.Call_Bid{Bid: &pb.BidRequest{Node: node, Incarnation: incarnation, Bids: []*pb.BidRequest_Bid{{Shard: shard, CanvassedAt: at}}}}}
 	case "holder":
 		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}}
 	case "put": // KEY VALUE [id=REQUEST] [pad=BYTES]

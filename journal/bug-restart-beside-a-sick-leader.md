@@ -1,11 +1,15 @@
-# restart-beside-a-sick-leader: a healthy majority that has restarted waits for a sick leader for ever
+# restart-beside-a-sick-leader: a healthy majority that had restarted waited for a sick leader for ever
 
-**Open.** The leader loses its large packets, and the voters that are needed restart. No write succeeds again, and the status is green. Renewals go on.
+**Partly fixed.** The leader lost its large packets, and a voter that was needed restarted. No write succeeded again, and the status was green. Renewals went on.
 
-**Cause.** A recovering server refuses every log that ends before that of a server which is present (`Life.Awaits`), with no limit in time. The only way out is that the holder of the longer log says that it is out of
-reach, and one whose small messages pass is electable, and so never says it. The hostile search restarts no sound server, and so missed this. With restarts added, 13 of 400 simulated clusters hung.
+**Cause.** A restarted server may have forgotten what it acknowledged, so it refused every log that ended before that of a server which was present, with no limit in time. The sick leader had the longest, and could pass it to nobody.
+The hostile search restarts no sound server, and so missed this.
 
-**What has been tried.** In a rough trial the holder said that it was out of reach once it had sent its log for a second in vain, and the recovering server kept such a count too. None of 2,000 clusters then hung, though a narrow
-link still cost 6.4 s. That is not in the tree: it changes when a restarted disk may vote, which bears on safety, and has had no argument or search for that.
+**Fix.** A server whose process restarts has [a witness](bug-old-disk-votes.md) that its disk is the one that it left, and takes part at once. The test is `TestSoundServersServeAfterARestartBesideASickLeader` in `verify/sim/hostile`.
 
-**Test.** `TestSoundServersServeAfterARestartBesideASickLeader` in `verify/sim/hostile`.
+**What is left.** A server whose machine has rebooted has no witness, and still waits for the sick one's longer log (`lifecycle/census.go`). `TestSoundServersServeAfterARebootBesideASickLeader` shows it.
+Mend the leader's link. If it cannot be mended, stop it and see [the runbook](../docs/operate/runbook.md#tenurenoleader).
+
+**What has been tried.** A rough trial gave up on the holder of the longer log after a second of sending in vain, and none of 2,000 clusters then hung. But with an old disk that loses a write, so it is not in the tree.
+Where the sick server is dead, or has itself rebooted, its tail cannot be told from one that was acknowledged. A leader that is still in office knows what it has counted, and could answer with that, if it then dropped the envelopes
+of the asker's earlier boot. That has not been tried.

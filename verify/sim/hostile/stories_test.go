@@ -130,17 +130,27 @@ func TestOneSlowSyncAtAStartIsForgotten(t *testing.T) {
 	}
 }
 
-func TestSoundServersServeAfterARestartBesideASickLeader(t *testing.T) {
-	t.Parallel()
-	bug := known.Bug(t, "restart-beside-a-sick-leader")
+// restartedBesideASickLeader returns the longest time without a write. The leader has entries that it can pass to nobody.
+func restartedBesideASickLeader(t *testing.T, stop func(*world.Server)) time.Duration {
 	c := serving(t, 1, 3)
 	join(c.fallsIll(c.Leader()), c.sound, choked)
 	c.Run(200 * ms)
-	for _, s := range c.sound {
-		s.Kill()
-		s.Start()
+	stop(c.sound[0])
+	c.sound[0].Start()
+	return c.outageWithin(10 * time.Second)
+}
+
+func TestSoundServersServeAfterARestartBesideASickLeader(t *testing.T) {
+	t.Parallel()
+	if outage := restartedBesideASickLeader(t, (*world.Server).Kill); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
 	}
-	if outage := c.outageWithin(10 * time.Second); outage > world.Promptly {
+}
+
+func TestSoundServersServeAfterARebootBesideASickLeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "restart-beside-a-sick-leader")
+	if outage := restartedBesideASickLeader(t, (*world.Server).PowerOff); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
 	}
 }

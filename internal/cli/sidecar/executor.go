@@ -47,6 +47,6 @@ func (e executor) withdraw(revision uint64) {
 	call, cancel := context.WithTimeout(context.Background(), callTime)
 	defer cancel()
 	_, _ = pb.NewMetaServiceClient(conn).Delete(call, &pb.DeleteRequest{ // As above. Or the keeper has done it.
-		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Key: intentKey, IfRevision: &revision,
+		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Key: pb.IntentKey, IfRevision: &revision,
 	})
 }

@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/core/mono"
 )
-
-// intentKey is where, in its shard's metadata, an intent is kept.
-const intentKey = "tenure-hold/promotion"
 
 // An intent tells the shard's later holders that a promotion may be under way. It is written before the hook begins, and
 // withdrawn once the promotion cannot take effect after a demotion. Whoever finds one waits it out before promoting.
@@ -52,7 +50,7 @@ func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) 
 		Undo:   checkEvery + checkTries*db.DemoteTime + db.StopTime, // The next keepDown, at its slowest.
 	})
 	return insist(ctx, lease, "record the promotion", func() error {
-		revision, err := lease.Put(lease.Context(), intentKey, value)
+		revision, err := lease.Put(lease.Context(), pb.IntentKey, value)
 		k.intents.ours = cmp.Or(revision, k.intents.ours)
 		return err
 	})
@@ -62,7 +60,7 @@ func (k *keeper) declare(ctx context.Context, db database, lease *client.Lease) 
 func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Lease) error {
 	var item client.Item
 	err := insist(ctx, lease, "look for an earlier promotion", func() (err error) {
-		item, err = k.node.Get(lease.Context(), db.Shard, intentKey)
+		item, err = k.node.Get(lease.Context(), db.Shard, pb.IntentKey)
 		return err
 	})
 	switch {
@@ -76,7 +74,7 @@ func (k *keeper) heedIntent(ctx context.Context, db database, lease *client.Leas
 	}
 	var found intent
 	if err := json.Unmarshal(item.Value, &found); err != nil {
-		return fmt.Errorf("the shard's key %s is not as tenure hold writes it: %w", intentKey, err)
+		return fmt.Errorf("the shard's key %s is not as tenure hold writes it: %w", pb.IntentKey, err)
 	}
 	if found.Database == db.identity() { // An earlier hold began it. It does no harm for as long as we keep the lease.
 		k.doubt(client.Now().Add(found.Within))
@@ -103,7 +101,7 @@ func (k *keeper) withdraw(ctx context.Context, lease *client.Lease) {
 	if k.intents.ours == 0 {
 		return
 	}
-	_, err := lease.Delete(ctx, intentKey, client.IfRevision(k.intents.ours))
+	_, err := lease.Delete(ctx, pb.IntentKey, client.IfRevision(k.intents.ours))
 	if err == nil || errors.Is(err, client.ErrConflict) {
 		k.intents.ours = 0
 	}

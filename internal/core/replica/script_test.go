@@ -23,7 +23,7 @@ import (
 // The commands are in play (time, faults), network_test.go and calls_test.go. "leader" stands for the
 // server in office. A story that fails prints the world's trace.
 //
-// A story in which a server starts is played twice: by default, and under --restart=majority with no witnesses. It must show the
+// A story in which a server starts, or that says so, is played twice: by default, and under --restart=majority with no witnesses. It must show the
 // same both times, unless it is founded as "strict" or as "majority". One for "majority" has the default for its twin, in which
 // servers may wait where the story has them serve, and every promise must hold all the same.
 //
@@ -44,7 +44,7 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-var hasTwin = regexp.MustCompile(`(?m)^start |^found .* majority`)
+var hasTwin = regexp.MustCompile(`(?m)^start |^found .* (majority|twice)`)
 
 type script struct {
 	*world.World
@@ -102,7 +102,7 @@ func (s *script) play(c command) {
 		return
 	}
 	switch c.verb {
-	case "found": // SERVER... [strict|majority] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
+	case "found": // SERVER... [strict|majority|twice] [keep=ENTRIES] [flush=EVERY] [cache=BYTES] [timeout=DURATION]. The first comes to lead.
 		s.found(c)
 	case "run": // DURATION
 		s.Run(s.duration(c.words[0]))
@@ -164,7 +164,7 @@ func (s *script) found(c command) {
 	if every := c.options["flush"]; every != "" {
 		s.FlushEvery = s.duration(every)
 	}
-	s.Found(slices.DeleteFunc(c.words, func(word string) bool { return word == "strict" || word == "majority" })...)
+	s.Found(slices.DeleteFunc(c.words, func(word string) bool { return slices.Contains([]string{"strict", "majority", "twice"}, word) })...)
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() == s.Servers[0] }) {
 		s.t.Fatalf("%s has not come to lead", s.Servers[0])
 	}

@@ -24,6 +24,8 @@ const (
 	walDir        = "data/pg_wal"
 	standbyFile   = "data/standby.signal"
 	controlFile   = "data/global/pg_control"
+	labelFile     = "data/backup_label"
+	promoteFile   = "data/promote"
 	charterFile   = "charter"
 	promiseFile   = "promise"
 	roleFile      = "role.conf"
@@ -170,7 +172,7 @@ func (n *node) hasWrittenAlone(h history) bool {
 		return false // It has never been a standby.
 	case last.To == n.Address && last.Token == h.last().Token:
 		return false // Whatever it adds to its own reign, no other node has anything else there.
-	case exists("data/backup_label"):
+	case exists(labelFile):
 		return false // A new clone has the primary's control file.
 	}
 	const shutDown, shuttingDown, inProduction = 1, 3, 6 // A standby is in none of these states.
@@ -182,7 +184,9 @@ func (n *node) hasWrittenAlone(h history) bool {
 type control struct {
 	SystemIdentifier uint64
 	_, _             uint32
-	State            int32
+	State, _         int32
+	_                int64
+	Checkpoint       lsn // Where the last one's record begins.
 }
 
 func readControl() (c control, err error) {

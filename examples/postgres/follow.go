@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 )
 
@@ -71,7 +72,7 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if err != nil {
 		return err
 	}
-	theirs, err := p.history(ctx)
+	theirs, err := n.awaitReign(ctx, p, at)
 	if err != nil {
 		return err
 	}
@@ -89,8 +90,20 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	return n.startFollowing(ctx, p)
 }
 
+// awaitReign is p's history. Until p has been promoted it may need our promise, which a server that was mute cannot show it.
+func (n *node) awaitReign(ctx context.Context, p primary, word promise) (history, error) {
+	if !n.running() {
+		stop, err := n.announce(ctx, word)
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
+	return p.history(ctx)
+}
+
 func (n *node) startFollowing(ctx context.Context, p primary) error {
-	if err := n.assume(following(p)); err != nil {
+	if err := errors.Join(n.start(ctx), n.assume(following(p))); err != nil {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)
@@ -105,10 +118,14 @@ func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	var replayed lsn
 	const starved = `select pg_last_wal_replay_lsn() - '0/0' from pg_stat_activity
 		where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval'`
-	if ask(ctx, n.Address, starved, &replayed) != nil {
+	err := ask(ctx, n.Address, starved, &replayed)
+	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+		replayed, err = n.replayed() // It may be mute for want of WAL.
+	}
+	if err != nil {
 		return n.catchUp(ctx, p) // It is streaming, replaying or starting.
 	}
-	err := p.hasWAL(ctx, replayed)
+	err = p.hasWAL(ctx, replayed)
 	if errors.Is(err, errWALGone) {
 		return n.clone(ctx, p, err)
 	}
@@ -151,6 +168,14 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	// pg_rewind takes each side's timeline from its last checkpoint, and does nothing if they are the same.
 	local := session{address: n.Address}
 	defer local.close()
+	if err := n.start(ctx); err != nil {
+		return err
+	}
+	waking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if until(waking, func() (bool, error) { return local.ask(waking, "select") == nil, nil }) != nil {
+		return n.clone(ctx, p, errors.New("its server is mute, and so cannot be readied for a rewind"))
+	}
 	if timeline, err := local.checkpoint(ctx); err != nil {
 		return err
 	} else if timeline != ours.timeline() {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,10 +24,23 @@ const (
 	gate     = `local_preload_libraries = '"` + gateName + `"'` + "\n"
 )
 
-// closeGate is for a standby whose role has just been given the gate. It returns when no application has a session.
-func (n *node) closeGate(ctx context.Context, local *session) error {
-	waiting, cancel := context.WithTimeoutCause(ctx, patience,
-		fmt.Errorf("applications are still let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile))
+var errGateOpen = fmt.Errorf("applications would be let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile)
+
+// closeGate gives a sealed standby a role with the gate. It returns when no application has a session, or can begin one.
+func (n *node) closeGate(ctx context.Context, r role) error {
+	if !n.running() { // It was mute.
+		if err := n.restart(ctx, r+gate); err != nil {
+			return err
+		}
+		if libraries, err := n.setting(ctx, "local_preload_libraries"); err != nil || !strings.Contains(libraries, gateName) {
+			return cmp.Or(err, errGateOpen)
+		}
+		return nil
+	}
+	if err := n.assume(r + gate); err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeoutCause(ctx, patience, errGateOpen)
 	defer cancel()
 	err := until(waiting, func() (bool, error) {
 		conn, err := pgx.Connect(waiting, plainConninfo(n.Address))
@@ -47,7 +61,7 @@ func (n *node) closeGate(ctx context.Context, local *session) error {
 	}
 	var spared []int
 	const query = `select array_agg(pid) from pg_stat_activity where backend_type <> 'client backend' or application_name = '` + ownName + `'`
-	if err := local.ask(ctx, query, &spared); err != nil {
+	if err := ask(ctx, n.Address, query, &spared); err != nil {
 		return err
 	}
 	for _, pid := range children {

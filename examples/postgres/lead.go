@@ -10,7 +10,10 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // These are the hooks of `tenure hold`.
@@ -27,14 +30,34 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 	var quorum string
 	const query = `select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
 		current_setting('synchronous_standby_names') where pg_is_in_recovery()`
-	if err := ask(ctx, n.Address, query, &end, &quorum); err != nil {
-		return 0, err
+	asking, cancel := context.WithTimeout(ctx, hintTime)
+	defer cancel()
+	if why := ask(asking, n.Address, query, &end, &quorum); why != nil {
+		if end, quorum, err = n.muteHint(ctx, why); err != nil {
+			return 0, errors.Join(why, err)
+		}
 	}
 	if err := checkQuorum(quorum); err != nil {
 		return 0, err
 	}
 	const lsnBits = 50 // A pebibyte of WAL.
 	return uint64(len(h.reached(end)))<<lsnBits + uint64(end), nil
+}
+
+// hintTime leaves most of the position hook's second for doing without the server.
+const hintTime = 400 * time.Millisecond
+
+// muteHint is for a standby that has failed to answer. It fails unless a promotion would cure that.
+func (n *node) muteHint(ctx context.Context, why error) (end lsn, quorum string, err error) {
+	var refusal *pgconn.PgError
+	if errors.As(why, &refusal) && refusal.Code != cannotConnectNow || mayLead() || !greets(ctx, n.Address) {
+		return 0, "", errNotStandby
+	}
+	if end, err = n.replayed(); err != nil {
+		return 0, "", err
+	}
+	quorum, err = n.setting(ctx, "synchronous_standby_names")
+	return end, quorum, err
 }
 
 func (n *node) printPosition(ctx context.Context) error {
@@ -119,7 +142,7 @@ func (n *node) fetch(ctx context.Context, h history, ours, theirs promise) (hist
 	slog.Info("fetching WAL", "from", theirs.from)
 	streaming, cancel := context.WithTimeout(ctx, answerTime) // What it gets by then counts in the next canvass.
 	defer cancel()
-	if err := n.assume(copying(theirs.from)); err != nil {
+	if err := errors.Join(n.start(ctx), n.assume(copying(theirs.from))); err != nil {
 		return nil, ours, err
 	}
 	_ = n.awaitReplay(streaming, theirs.End) // The seal says how far it got.
@@ -142,6 +165,9 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan promise 
 				p = promise{from: address}
 				var text string
 				err := peer.ask(ctx, "select pg_read_file('../"+promiseFile+"', 0, 1024, true)", &text)
+				if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
+					text, err = n.announced(ctx, address)
+				}
 				if err != nil || json.Unmarshal([]byte(text), &p) != nil {
 					return false, nil
 				}
@@ -156,12 +182,7 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan promise 
 }
 
 func (n *node) beginReign(ctx context.Context, h history, r reign) error {
-	if err := n.assume(leading(r.Token) + gate); err != nil {
-		return err
-	}
-	local := session{address: n.Address}
-	defer local.close()
-	if err := n.closeGate(ctx, &local); err != nil {
+	if err := n.closeGate(ctx, leading(r.Token)); err != nil {
 		return errors.Join(err, n.assume(sealed))
 	}
 	past, err := latestTimeline()
@@ -171,13 +192,7 @@ func (n *node) beginReign(ctx context.Context, h history, r reign) error {
 	if err := replace(timelineFile(h.timeline()), []byte(past+r.comment())); err != nil {
 		return err
 	}
-	err = local.ask(ctx, "select from pg_promote(wait => false)")
-	if err == nil {
-		err = until(ctx, func() (promoted bool, err error) {
-			err = local.ask(ctx, "select not pg_is_in_recovery()", &promoted)
-			return promoted, err
-		})
-	}
+	err = n.endRecovery(ctx)
 	if err == nil {
 		err = n.lowerLimits(ctx)
 	}
@@ -186,6 +201,23 @@ func (n *node) beginReign(ctx context.Context, h history, r reign) error {
 		return errors.Join(err, n.silence(ctx, killed, always))
 	}
 	return nil
+}
+
+// endRecovery asks as pg_ctl does, and again until it is heard, since a postmaster that is starting removes the file.
+func (n *node) endRecovery(ctx context.Context) error {
+	defer os.Remove(promoteFile) // It is PostgreSQL's to remove, unless we have written it once too often.
+	local := session{address: n.Address}
+	defer local.close()
+	return until(ctx, func() (bool, error) {
+		pid, running := n.postmaster()
+		switch {
+		case !running:
+			return false, errNotRunning
+		case mayLead():
+			return local.ask(ctx, "select where not pg_is_in_recovery()") == nil, nil
+		}
+		return false, errors.Join(os.WriteFile(promoteFile, nil, 0o600), syscall.Kill(pid, syscall.SIGUSR1))
+	})
 }
 
 // monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse.

@@ -37,12 +37,12 @@ func (n *node) raisedLimits(ctx context.Context) (options []string, err error) {
 		if !isLimit {
 			continue
 		}
-		value, err := n.output(ctx, "postgres", "-C", name, "-D", dataDir)
+		value, err := n.setting(ctx, name)
 		if err != nil {
 			return nil, err
 		}
 		theirs, _ := strconv.Atoi(line[2]) // They are digits.
-		if ours, _ := strconv.Atoi(string(value)); ours < theirs {
+		if ours, _ := strconv.Atoi(value); ours < theirs {
 			options = append(options, fmt.Sprintf("--%s=%d", name, theirs))
 		}
 	}

@@ -50,6 +50,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	if err := exclusively(ctx, attest); err != nil {
 		return err
 	}
+	_ = n.reload() // Our predecessor may have saved a role and died. There need be no server.
 
 	running, stop := context.WithCancel(context.Background())
 	holders := make(chan primary)

@@ -5,9 +5,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // seal ends this node's part in every reign before p's, and only then promises, with the WAL that it is left with.
@@ -42,6 +44,8 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 // Recovery goes round three sources: restore_command, its own pg_wal, and the primary; and then it waits. It may
 // wait with WAL that it has received and not read. But drainedFile shows that it has begun a round under the sealed
 // role, with no receiver, and a wait after that is for want of WAL.
+//
+// A server that is mute cannot say so, and is left stopped.
 func (n *node) drain(ctx context.Context) (end lsn, err error) {
 	if err := n.start(ctx); err != nil {
 		return 0, err
@@ -54,6 +58,7 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 	}
 	local := session{address: n.Address}
 	defer local.close()
+	heard := time.Now()
 	err = until(ctx, func() (bool, error) {
 		if !n.running() || mayLead() {
 			return false, errNotStandby
@@ -64,7 +69,18 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 				return false, err
 			}
 		}
-		if local.ask(ctx, clearTheWay, nil, nil) != nil || !begun {
+		why := local.ask(ctx, clearTheWay, nil, nil)
+		if why == nil {
+			heard = time.Now()
+		} else if time.Since(heard) > answerTime && ctx.Err() == nil {
+			heard = time.Now() // Reading the WAL is not cheap.
+			if _, err := n.replayed(); err == nil {
+				slog.Warn("stopping the server, to seal without it", "because", why)
+				end, err = n.haltAndRead(ctx)
+				return true, err
+			}
+		}
+		if why != nil || !begun {
 			return false, nil
 		}
 		// The questions fail while the server is starting, and the first also while it is replaying. They

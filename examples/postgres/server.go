@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,11 @@ func (n *node) start(ctx context.Context) error {
 	if n.running() {
 		return nil
 	}
+	return n.restart(ctx, "")
+}
+
+// restart runs a new standby in a role. With none, it has the saved one if that is to follow, and otherwise is sealed.
+func (n *node) restart(ctx context.Context, r role) error {
 	// What is left of a primary goes first, since demote takes standbyFile for proof that there is none.
 	if err := n.halt(ctx, killed); err != nil {
 		return err
@@ -82,8 +88,8 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	// A reign is over, for one. Were it promoted by hand in that role, standbys that have not heard so would acknowledge.
-	if !savedRole().outlastsRestart() {
-		if err := sealed.save(); err != nil {
+	if r != "" || !savedRole().outlastsRestart() {
+		if err := cmp.Or(r, sealed).save(); err != nil {
 			return err
 		}
 	}

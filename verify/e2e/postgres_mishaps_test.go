@@ -7,12 +7,16 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // idle is a whole database with no application, whose rows come from commit.
@@ -120,9 +124,6 @@ func TestAcceptancePostgresStopsAServerWhoseDataIsRenamed(t *testing.T) {
 	for _, n := range []*postgres{d.others(primary)[0], primary} {
 		postmaster := n.column(postmasterID)[0]
 		d.shell(n, "mkdir aside; mv data aside")
-		if n == primary {
-			d.tenure("lease", "move", "postgres", d.others(primary)[1].name).succeeds()
-		}
 		n.prints("(?s)msg=cloning.*msg=following")
 		if _, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", postmaster)); err == nil {
 			t.Fatalf("%s has been cloned, and its old server runs on", n.name)
@@ -266,7 +267,7 @@ func TestAcceptancePostgresFailsOverInTheMiddleOfARewind(t *testing.T) {
 func TestAcceptancePostgresDeposesAPrimaryThatCannotCommit(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
 	d.refuseStandbys(primary)
-	primary.prints("giving way")
+	eventually(t, "it to give way", func() bool { return !primary.leads() })
 	d.noRowIsLost(d.commit(d.others(primary)...).rows())
 }
 
@@ -323,4 +324,70 @@ func TestAcceptancePostgresClonesAStandbyThatHasBeenWrittenTo(t *testing.T) {
 	written.prints("something has written to it")
 	d.start(primary)
 	d.allAgree()
+}
+
+// reignsBeginWhereTimelinesDo compares what the nodes took for the end of their WAL with what PostgreSQL did.
+func (d *database) reignsBeginWhereTimelinesDo(primary *postgres) {
+	files := must(filepath.Glob(d.path(primary, "data/pg_wal/*.history")))
+	history := string(must(os.ReadFile(slices.Max(files))))
+	reigns := regexp.MustCompile(`from (\d+)\s+\d+\t(\w+)/(\w+)`).FindAllStringSubmatch(history, -1)
+	equal(d.t, len(reigns), strings.Count(history, "# reign"))
+	for _, r := range reigns {
+		equal(d.t, must(strconv.ParseUint(r[1], 10, 64)), must(strconv.ParseUint(r[2], 16, 32))<<32+must(strconv.ParseUint(r[3], 16, 32)))
+	}
+}
+
+// A server that restarts from such a checkpoint accepts no connection until it is sent more WAL, or is promoted.
+func TestAcceptancePostgresSealsWithNoServerThatAnswers(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s", "PROMOTE_TIME=1m")
+	batch := must(primary.connect(t.Context()))
+	defer batch.Close(t.Context())
+	must(batch.Exec(t.Context(), "begin; create table batch (i int);"+strings.Repeat("savepoint s; insert into batch values (1); release s;", 70)))
+	d.run(primary, "checkpoint")
+	d.commit(primary)
+	d.allAgree()
+	for _, n := range d.others(primary) {
+		d.run(n, "checkpoint")
+	}
+	d.run(primary, "select pg_switch_wal()", "select pg_logical_emit_message(true, 'ballast', repeat('x', 100000))")
+	d.commit(primary)
+	for _, n := range d.nodes {
+		d.crash(n)
+	}
+	d.startAll()
+	d.nodes[0].prints("to seal without it")
+	d.reignsBeginWhereTimelinesDo(d.commit(d.nodes...))
+	d.allAgree()
+}
+
+// The standbys keep the lock, and every login waits for it.
+func TestAcceptancePostgresFailsOverWhileACatalogIsLocked(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s", "PROMOTE_TIME=1m")
+	maintenance, bystander := must(primary.connect(t.Context())), must(primary.connect(t.Context()))
+	defer maintenance.Close(t.Context())
+	defer bystander.Close(t.Context())
+	var readers []*pgx.Conn
+	for _, n := range d.others(primary) {
+		reader := must(n.connect(t.Context()))
+		defer reader.Close(t.Context())
+		readers = append(readers, reader)
+	}
+	isLocked := func(reader *pgx.Conn) bool {
+		return reader.QueryRow(t.Context(), "select from pg_locks where relation = 1260 and mode = 'AccessExclusiveLock'").Scan() == nil
+	}
+	flush := func() { must(bystander.Exec(t.Context(), "select pg_switch_wal()")) }
+	for _, reader := range readers {
+		isLocked(reader) // With their caches filled, these need not read pg_authid.
+	}
+	flush()
+	must(maintenance.Exec(t.Context(), "begin; lock table pg_authid"))
+	flush()
+	eventually(t, "the lock to reach the standbys", func() bool { return isLocked(readers[0]) && isLocked(readers[1]) })
+	d.crash(primary)
+	eventually(t, "a standby to be promoted", func() bool {
+		return slices.ContainsFunc(d.others(primary), func(n *postgres) bool { return !d.has(n, "data/standby.signal") })
+	})
+	next := d.commit(d.others(primary)...)
+	d.reignsBeginWhereTimelinesDo(next)
+	d.noRowIsLost(next.rows())
 }

@@ -1,0 +1,177 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// This file finds the end of the WAL as recovery would, for a server that cannot be asked. A segment is a row of pages,
+// each with a header, and records run on from page to page:
+//
+//	page     magic:2 flags:2 timeline:4 address:8 remaining:4 :4, and 16 bytes more if it is a segment's first
+//	record   length:4 xid:4 previous:8 info:1 manager:1 :2 crc:4 data, padded to 8 bytes
+const (
+	pageSize, pageHeader, firstPageHeader, recordHeader = 8192, 24, 40, 24
+
+	continues  = 0x1 // The page begins with the rest of a record.
+	overwrites = 0x8 // It would have, but that record was torn and has been given up.
+
+	switchInfo = 0x40 // A record of manager zero, which leaves the rest of its segment unused.
+)
+
+var (
+	errEndOfWAL    = errors.New("there is no record")
+	errOverwritten = errors.New("the record has been given up")
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	native     = binary.NativeEndian
+)
+
+// A walReader goes forward through the WAL of a history.
+type walReader struct {
+	history     history
+	segmentSize lsn
+	at          lsn // The next byte.
+
+	segment  *os.File
+	from     lsn // Where that begins.
+	timeline int // Its timeline. No later segment is of an earlier one.
+	page     [pageSize]byte
+}
+
+// readEnd is the end of the last whole record. A file that cannot be read is an error, and never the end.
+// Only a server that is not running, and has no shadows, is sure to have nothing more.
+func readEnd(h history) (end, segmentSize lsn, err error) {
+	c, err := readControl()
+	if err != nil {
+		return 0, 0, err
+	}
+	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
+	if len(segments) == 0 || exists(labelFile) {
+		return 0, 0, errors.New("recovery has not begun")
+	}
+	info, err := os.Stat(segments[0])
+	if err != nil {
+		return 0, 0, err
+	}
+	r := &walReader{history: h, segmentSize: max(lsn(info.Size()), pageSize), at: c.Checkpoint, timeline: 1}
+	defer func() { r.segment.Close() }()
+	if err := r.load(r.at - r.at%pageSize); err != nil {
+		return 0, 0, fmt.Errorf("read the last checkpoint: %w", err)
+	}
+	for previous := lsn(0); ; {
+		start, err := r.record(previous)
+		switch {
+		case err == nil:
+			previous, end = start, r.at
+		case err == errOverwritten:
+		case err == errEndOfWAL && end != 0:
+			return end, r.segmentSize, nil
+		default:
+			return 0, 0, fmt.Errorf("read the WAL at %X/%X: %w", r.at>>32, uint32(r.at), err)
+		}
+	}
+}
+
+// record passes over one, and returns where it began. The one before it is not known if previous is zero.
+func (r *walReader) record(previous lsn) (start lsn, err error) {
+	if r.at%pageSize == 0 {
+		if err := r.turnPage(0); err != nil {
+			return 0, err
+		}
+	}
+	start = r.at
+	length := native.Uint32(r.page[start%pageSize:])
+	if length < recordHeader {
+		return 0, errEndOfWAL
+	}
+	var header []byte
+	var sum uint32
+	for left := length; left > 0; {
+		if r.at%pageSize == 0 {
+			if err := r.turnPage(left); err != nil {
+				return 0, err
+			}
+		}
+		part := r.page[r.at%pageSize:]
+		part = part[:min(uint32(len(part)), left)]
+		ofHeader := min(len(part), recordHeader-len(header))
+		header = append(header, part[:ofHeader]...)
+		sum = crc32.Update(sum, castagnoli, part[ofHeader:])
+		r.at += lsn(len(part))
+		left -= uint32(len(part))
+	}
+	if crc32.Update(sum, castagnoli, header[:20]) != native.Uint32(header[20:]) || previous != 0 && lsn(native.Uint64(header[8:])) != previous {
+		return 0, errEndOfWAL
+	}
+	unit := lsn(8)
+	if header[17] == 0 && header[16]&0xF0 == switchInfo {
+		unit = r.segmentSize
+	}
+	r.at = (r.at + unit - 1) / unit * unit
+	return start, nil
+}
+
+// turnPage passes over the header of a page, which must begin with that much of a record.
+func (r *walReader) turnPage(remaining uint32) error {
+	if err := r.load(r.at); err != nil {
+		return err
+	}
+	flags := native.Uint16(r.page[2:])
+	switch {
+	case remaining > 0 && flags&overwrites != 0:
+		return errOverwritten
+	case (flags&continues != 0) != (remaining > 0), remaining > 0 && native.Uint32(r.page[16:]) != remaining:
+		return errEndOfWAL
+	case r.at%r.segmentSize == 0:
+		r.at += firstPageHeader
+	default:
+		r.at += pageHeader
+	}
+	return nil
+}
+
+func (r *walReader) load(address lsn) error {
+	if from := address - address%r.segmentSize; r.segment == nil || from != r.from {
+		if err := r.open(from); err != nil {
+			return err
+		}
+	}
+	if _, err := r.segment.ReadAt(r.page[:], int64(address-r.from)); err != nil {
+		return err
+	}
+	if lsn(native.Uint64(r.page[8:])) != address {
+		return errEndOfWAL // It is new, or has been recycled.
+	}
+	return nil
+}
+
+// open takes the latest timeline that has the segment, of those that had begun by its end.
+func (r *walReader) open(from lsn) error {
+	for timeline := r.history.timeline(); timeline >= r.timeline; timeline-- {
+		if r.history[timeline-1].Start >= from+r.segmentSize {
+			continue
+		}
+		f, err := os.Open(fmt.Sprintf("%s/%08X%s", walDir, timeline, segmentNumber(from, r.segmentSize)))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		r.segment.Close() // It was only read, and may be nil.
+		r.segment, r.from, r.timeline = f, from, timeline
+		return err
+	}
+	return errEndOfWAL
+}
+
+// segmentNumber is the part of a segment's name that follows its timeline.
+func segmentNumber(at, segmentSize lsn) string {
+	return fmt.Sprintf("%08X%08X", at>>32, lsn(uint32(at))/segmentSize)
+}

@@ -1,10 +1,10 @@
 # pg-drained-standby: a drained standby that was ahead blocked the failover
 
-**Fixed.** A holder that is behind, and is chosen a second time, fetches the WAL from its peer.
+**Fixed.** By the cure of [drain-leaves-a-shard-unled](bug-drain-leaves-a-shard-unled.md): a shard that the others decline goes to a drained node.
 
 A drained standby goes on acknowledging. If it was a row ahead when the primary was lost, the other won the lease and gave it back for ever, in the hope that the one ahead would be chosen.
+Now the other declines for a second after it has given the lease back, and the drained one is promoted.
 
-The holder streams under token zero, which nobody counts, and seals again. It goes on only if it is then exactly where the peer promised to be (`fetch` in `lead.go`). If its own WAL is not a prefix of the peer's it cannot fetch, and the drain must be undone.
-Our first version fetched at once. That changed which node leads after ordinary crashes, for no need.
+We first had the holder stream what it lacked from its peer, and seal again. That worked, but not for a holder whose WAL had diverged, and it was a second way for a sealed node to gain WAL. It has been taken out.
 
-`TestAcceptancePostgresFetchesFromADrainedStandbyThatIsAhead` shows it. Such a failover takes a second longer than another.
+`TestAcceptancePostgresFailsOverThoughTheStandbyThatIsAheadIsDrained` shows it. It costs one promotion that is given up.

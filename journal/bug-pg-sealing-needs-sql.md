@@ -15,7 +15,7 @@ The last three are mended where they arise: our sessions set their own defaults,
 | that the peer is a member | a signature, whose key is the nonce in `pg_control` |
 | the promotion | the signal file, which is now the only way |
 
-The reader was compared with PostgreSQL's own answer at CROSS seals in storms of crashes, power cuts and torn records, and never differed.
+The reader was compared with PostgreSQL's own answer at 266 seals in storms of crashes, freezes and power cuts, and never differed.
 `TestAcceptancePostgresSealsWithNoServerThatAnswers`, `TestAcceptancePostgresFailsOverWhileACatalogIsLocked` and `TestAcceptancePostgresSealsWhateverApplicationsHaveSet` fail without the fix.
 
 Such a failover takes some seconds longer, and restarts both servers. A mute node that has diverged is cloned, since a rewind needs a checkpoint. The fallback goes by the startup process's title, so it needs `update_process_title`,

@@ -87,8 +87,6 @@ type promise struct {
 	// InDoubt means that the node may be an old copy of itself, which has less WAL than it has acknowledged.
 	InDoubt bool `json:"in_doubt,omitzero"`
 	position
-
-	from string // The address at which it was read.
 }
 
 // suffices is the rule of promotion: whether the holder, whose own promise this is, is known to have every commit.

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"slices"
 	"syscall"
@@ -93,15 +92,12 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last.Token)
 		}
 		h, ours, err := n.seal(ctx, primary{address: n.Address, token: token})
-		chosenAgain := last.To == n.Address && last.position == ours.position
-		for err == nil && !ours.suffices(theirs) {
-			ahead := slices.IndexFunc(theirs, func(p promise) bool { return !ours.covers(p.position) })
-			if ahead >= 0 && len(promises) == 0 {
-				if !chosenAgain {
-					return errBehind(ours, theirs[ahead])
-				}
-				h, ours, err = n.fetch(ctx, h, ours, theirs[ahead])
-				continue
+		if err != nil {
+			return err
+		}
+		for !ours.suffices(theirs) {
+			if len(promises) == 0 && slices.ContainsFunc(theirs, func(p promise) bool { return !ours.covers(p.position) }) {
+				return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours.position, theirs)
 			}
 			select {
 			case p := <-promises:
@@ -112,45 +108,12 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 				return ctx.Err()
 			}
 		}
-		if err != nil {
-			return err
-		}
 		// It has every commit, and is about to lead under the latest token.
 		if err := remove(doubtFile); err != nil {
 			return err
 		}
 		return n.beginReign(ctx, h, reign{Token: token, Start: ours.End})
 	})
-}
-
-func errBehind(ours, theirs promise) error {
-	return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and %s at %+v", ours.position, theirs.from, theirs.position)
-}
-
-// fetch streams what a sealed peer has and this node lacks, and seals again. It is for when leaving the shard to that
-// peer has not helped: one that is drained is never chosen.
-func (n *node) fetch(ctx context.Context, h history, ours, theirs promise) (history, promise, error) {
-	behind := errBehind(ours, theirs)
-	var text string
-	const query = `select pg_read_file('pg_wal/' || max(name)) from pg_ls_waldir() where name like '%.history'`
-	if err := ask(ctx, theirs.from, query, &text); err != nil {
-		return nil, ours, errors.Join(behind, err)
-	}
-	if source, err := parseHistory(text); err != nil || h.routeTo(source, ours.End) != byStreaming {
-		return nil, ours, errors.Join(behind, err)
-	}
-	slog.Info("fetching WAL", "from", theirs.from)
-	streaming, cancel := context.WithTimeout(ctx, answerTime) // What it gets by then counts in the next canvass.
-	defer cancel()
-	if err := errors.Join(n.start(ctx), n.assume(copying(theirs.from))); err != nil {
-		return nil, ours, err
-	}
-	_ = n.awaitReplay(streaming, theirs.End) // The seal says how far it got.
-	h, ours, err := n.seal(ctx, primary{address: n.Address, token: ours.Token})
-	if err == nil && ours.position != theirs.position { // Were it further, the peer would have gone on to a later token.
-		err = behind
-	}
-	return h, ours, err
 }
 
 // gatherPromises yields each peer's promise once it has sealed for the token.
@@ -162,7 +125,7 @@ func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan promise 
 			defer peer.close()
 			var p promise
 			err := until(ctx, func() (bool, error) {
-				p = promise{from: address}
+				p = promise{}
 				var text string
 				err := peer.ask(ctx, "select pg_read_file('../"+promiseFile+"', 0, 1024, true)", &text)
 				if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {

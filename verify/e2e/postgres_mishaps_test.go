@@ -282,7 +282,7 @@ func TestAcceptancePostgresLowersALimit(t *testing.T) {
 	d.allAgree()
 }
 
-func TestAcceptancePostgresFetchesFromADrainedStandbyThatIsAhead(t *testing.T) {
+func TestAcceptancePostgresFailsOverThoughTheStandbyThatIsAheadIsDrained(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
 	ahead, behind := d.others(primary)[0], d.others(primary)[1]
 	d.tenure("node", "drain", ahead.name).succeeds()
@@ -291,7 +291,7 @@ func TestAcceptancePostgresFetchesFromADrainedStandbyThatIsAhead(t *testing.T) {
 	d.commit(primary)
 	d.crash(primary)
 	check(t, syscall.Kill(receiver, syscall.SIGKILL))
-	d.noRowIsLost(d.commit(behind).rows())
+	d.noRowIsLost(d.commit(ahead, behind).rows())
 }
 
 func TestAcceptancePostgresSealsWhateverApplicationsHaveSet(t *testing.T) {

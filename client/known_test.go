@@ -13,7 +13,7 @@ import (
 )
 
 // The one server that is left refuses within 2 s, and with a hint. A Node must pass that on.
-func TestWithNoMajorityANodesCallsAreRefusedWithAHint(t *testing.T) {
+func TestANodePassesOnTheHintWhenThereIsNoMajority(t *testing.T) {
 	bug := known.Bug(t, "no-hint")
 	c := newCluster(t)
 	node := c.join(t, client.Config{Name: "n", OnLease: func(*client.Lease) {}})
@@ -42,7 +42,7 @@ func TestWithNoMajorityANodesCallsAreRefusedWithAHint(t *testing.T) {
 }
 
 // The answers to 64 readers do not fit in the leader's queue for the follower that relays, which then waits out its 1.5 s.
-func TestNoLargeReadWaitsForAnAnswerThatWasDropped(t *testing.T) {
+func TestManyLargeReadsAreAllAnsweredInTime(t *testing.T) {
 	bug := known.ByHand(t, "large-reads")
 	c := newCluster(t)
 	node := c.join(t, client.Config{Name: "n"})

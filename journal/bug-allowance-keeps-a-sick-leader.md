@@ -6,7 +6,7 @@
 And the one sync that is timed at a start filled all nine samples, of which a quiet cluster takes no more.
 
 **Fix.** A leader is judged by the age of its oldest work ([accusations.md](accusations.md)). After a time with no write, the newest sample speaks for a disk (`syncTimes.age`). The tests are
-`TestALeaderWithMuchTheSlowestDiskIsReplaced` and `TestOneSlowSyncAtAStartIsForgotten` in `verify/sim/hostile`. No cost was seen.
+`TestALeaderWithSevenTimesTheOthersSyncsIsReplaced` and `TestAQuietClusterForgetsOneSlowSync` in `verify/sim/hostile`. No cost was seen.
 
 **What is left.** A leader with syncs of 1.2 s beside followers with 0.3 s is within the allowance, and stays, though its writes take over 2 s. A smaller factor than four has not been tried: equal disks can differ by two.
 `TestALeaderWithFourTimesTheOthersSyncsIsReplaced` shows it.

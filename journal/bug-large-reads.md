@@ -6,4 +6,4 @@
 
 **What has been tried.** A queue of 256 MiB only moves the limit. The store's reads should be paced by the lane, or `OVERLOADED` sent in place of a large answer.
 
-**Test.** `TestNoLargeReadWaitsForAnAnswerThatWasDropped` in `client`. It needs half a minute and a quiet machine, so only `make known` runs it.
+**Test.** `TestManyLargeReadsAreAllAnsweredInTime` in `client`. It needs half a minute and a quiet machine, so only `make known` runs it.

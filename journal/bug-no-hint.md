@@ -6,4 +6,4 @@
 
 **What has been tried.** A rough trial ended the caller's wait with `NO_QUORUM` and a hint, and let the persistent calls go on behind it. It was not run against the project's tests.
 
-**Test.** `TestWithNoMajorityANodesCallsAreRefusedWithAHint` in `client`.
+**Test.** `TestANodePassesOnTheHintWhenThereIsNoMajority` in `client`.

@@ -7,4 +7,4 @@
 **What has been tried.** Rough trials left a follower that alone had asked for a gap for 500 ms, and began each term by going round the last leader. Both reproductions passed. But the patch that they were part of broke the squeezes' limit on load, and they
 were not tried alone.
 
-**Test.** `TestAStarvedFollowerCostsNoRequest` in `verify/sim/squeeze` shows the first.
+**Test.** `TestNodesGoRoundAStarvedFollower` in `verify/sim/squeeze` shows the first.

@@ -7,6 +7,6 @@
 **Fix.** A server that has been accused is benched for a fifth of the patience after each accusation, all judge a leader by the one figure that it reports, and no limit doubles until more leaders have failed than may be ill.
 [accusations.md](accusations.md) has the options and the wrong guesses.
 
-**Tests.** `TestTwoSickServersDoNotTakeTurns` and `TestSickLeadersInARowCostLittleTime` in `verify/sim/hostile`, `TestAnAccusedServerWaitsForOthersToComeForward`, and the planted bug `accused-not-benched`.
+**Tests.** `TestTwoSickServersGiveWayToASoundOne` and `TestSickLeadersInARowCostLittleTime` in `verify/sim/hostile`, `TestAnAccusedServerWaitsForOthersToComeForward`, and the planted bug `accused-not-benched`.
 
 **Cost.** A server that has been accused, and is the only one that can lead, waits 100 ms longer to be elected again. A hand-over that keeps failing is tried a little more often: 4 times in 30 s, where it was 3.

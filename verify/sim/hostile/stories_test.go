@@ -66,7 +66,7 @@ func (c *cluster) outageWithin(d time.Duration) time.Duration {
 }
 
 // The leader and one follower of five have each other's entries, and can pass them to nobody else.
-func TestTwoSickServersDoNotTakeTurns(t *testing.T) {
+func TestTwoSickServersGiveWayToASoundOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
 		c := serving(t, seed, 5)
@@ -79,7 +79,7 @@ func TestTwoSickServersDoNotTakeTurns(t *testing.T) {
 }
 
 // The followers could commit in 0.6 s.
-func TestALeaderWithMuchTheSlowestDiskIsReplaced(t *testing.T) {
+func TestALeaderWithSevenTimesTheOthersSyncsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := serving(t, 1, 3)
 	leader := c.Leader()
@@ -109,7 +109,7 @@ func TestALeaderWithFourTimesTheOthersSyncsIsReplaced(t *testing.T) {
 }
 
 // Renewals need no sync, so a quiet cluster takes no more samples of its disks.
-func TestOneSlowSyncAtAStartIsForgotten(t *testing.T) {
+func TestAQuietClusterForgetsOneSlowSync(t *testing.T) {
 	t.Parallel()
 	c := idle(t, 1, 3)
 	c.Run(time.Second)

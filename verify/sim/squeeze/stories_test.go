@@ -19,7 +19,7 @@ func play(t *testing.T, p Plan) *Result {
 var smallFleet = Terms{Nodes: 50, Heartbeats: Aim.Heartbeats}
 
 // The leader and the other follower could carry the whole fleet.
-func TestAStarvedFollowerCostsNoRequest(t *testing.T) {
+func TestNodesGoRoundAStarvedFollower(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "relay-through-a-bad-server")
 	r := play(t, Plan{Terms: Aim, Seed: 1, Voters: 3, Cores: 2, TTL: 10 * time.Second, Victims: oneFollower, OneIn: 15, Lasts: 8 * time.Second})

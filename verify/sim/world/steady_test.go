@@ -14,13 +14,16 @@ import (
 	"tenure/verify/known"
 )
 
-var steadySeeds = flag.Uint64("steady", 12, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays")
+var steadySeeds = flag.Uint64("steady", 0, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays, with no failure expected")
 
 // The other searches let a holder lose its lease, so long as nobody else gets it too soon. Here nothing is ever wrong with the
 // nodes, or with a majority of the servers. One fault follows another, so each finds whatever the last has taught the nodes.
 func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
-	bug := known.Sometimes(t, "node-stays-with-a-bad-server") // In about one cluster of 400.
-	for seed := range *steadySeeds {
+	seeds, report := *steadySeeds, t.Errorf
+	if seeds == 0 {
+		seeds, report = 12, known.Sometimes(t, "node-stays-with-a-bad-server").Errorf
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()
 			w, trace := New(seed+1), &strings.Builder{}
@@ -31,7 +34,7 @@ func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
 				troubleAMinority(w)
 			}
 			if lostALease(t, w) {
-				bug.Errorf("%v\n%s", w.Err(), trace)
+				report("seed %d: %v\n%s", seed+1, w.Err(), trace)
 			}
 		})
 	}
@@ -41,7 +44,7 @@ func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
 func TestALossyMinorityCostsNoHealthyHolderItsLease(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "node-stays-with-a-bad-server")
-	for seed := uint64(1); seed <= 40 && !bug.Shown(); seed++ {
+	for seed := uint64(1); seed <= 100 && !bug.Shown(); seed++ {
 		w := New(seed)
 		startSteadyHolders(w, 7)
 		for _, s := range w.Servers[:3] {

@@ -25,7 +25,7 @@ the buffers on the way out.
 
 ## What we got wrong
 
-These are of an earlier version, which was never released. The first four were measured, and the rest found by reading.
+The first four and the last were measured, and the rest found by reading.
 
 - **A read weighs nothing until it is done.** 4,096 open reads of a 1 MiB value deposed the leader, so a caller may have 256. The leader's link to a follower then filled, and dropped other nodes' answers with the
   flood's. Sessions already had the rule that large answers give way, and now links have.
@@ -37,6 +37,7 @@ These are of an earlier version, which was never released. The first four were m
 - **Candidacies were paid from the same bucket as heartbeats.** A node with 30,000 shards would have been left unread for seconds by its own stands. They have a bucket of their own, and are refused.
 - **The burst was 100 ms.** The audit's flood of 40,000 writes to each server would have been left unread for up to 2.6 s on a fast machine, where a slow one refuses most of them at once.
 - **Each address had a claim to the room.** A stranger with a thousand addresses would have outlasted a node with two connections.
+- **A caller took turns only while it was in debt.** 200 gRPC calls that ended at the same moment were all decoded before the first had been charged, and took 4.2 GB.
 
 ## What it does not do
 

@@ -38,7 +38,7 @@ type account struct {
 	forgetting *time.Timer
 
 	time   bucket
-	turn   turns // Held by the one connection that is next, while the caller is in debt.
+	turn   turns // See Conn.InTurn.
 	stands bucket
 	paging sync.Mutex
 

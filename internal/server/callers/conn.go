@@ -136,21 +136,24 @@ func (c *Conn) InDebt() bool { return c.account.Load().time.overdrawnFor(c.ledge
 
 // Pay waits until the caller is out of debt, and charges it.
 func (c *Conn) Pay(cost time.Duration) error {
-	return c.InTurn(func() error {
+	spend := func() error {
 		c.Spend(cost)
 		return nil
-	})
+	}
+	if c.InDebt() {
+		return c.InTurn(spend)
+	}
+	return spend()
 }
 
-// InTurn does some work, which should Spend what it costs, once the caller is out of debt. Connections that had to wait go one
-// at a time, or each of a hundred would overdraw the account before the first had been charged.
+// InTurn does some work, which should Spend what it costs, once the caller is out of debt. A caller's goroutines go one
+// at a time, or each of a thousand would be at work before the first had been charged.
 func (c *Conn) InTurn(work func() error) error {
 	a := c.account.Load()
-	if a.time.overdrawnFor(c.ledger) == 0 {
-		return work()
+	if a.time.overdrawnFor(c.ledger) > 0 {
+		c.ledger.pauses.Add(1)
+		c.ledger.warn(c, "time")
 	}
-	c.ledger.pauses.Add(1)
-	c.ledger.warn(c, "time")
 	if !a.turn.take(c.ctx.Done()) {
 		return net.ErrClosed
 	}

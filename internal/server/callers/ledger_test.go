@@ -147,6 +147,23 @@ func TestStrangersAtManyAddressesCostNoNodeAConnection(t *testing.T) {
 	})
 }
 
+// What a message will cost is known only once its work has begun.
+func TestACallersMessagesAreNotAllDecodedBeforeTheFirstIsCharged(t *testing.T) {
+	crowded(t, roomy, func(l *Ledger, _ []*Conn) {
+		var begun atomic.Int64
+		var streams sync.WaitGroup
+		charge := make(chan struct{})
+		for range 100 {
+			streams.Go(func() { _ = as(l, "flood").InTurn(func() error { begun.Add(1); <-charge; return nil }) })
+		}
+		if synctest.Wait(); begun.Load() != 1 {
+			t.Errorf("%d were begun at once", begun.Load())
+		}
+		close(charge)
+		streams.Wait()
+	})
+}
+
 func TestAUnaryCallWaitsForRoomInItsCallersShare(t *testing.T) {
 	crowded(t, roomy, func(l *Ledger, _ []*Conn) {
 		c, kind := as(l, "n"), pb.Kind{Class: pb.Metadata, Weight: 1}

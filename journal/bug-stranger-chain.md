@@ -7,7 +7,7 @@
 **The cause.** `x509.Verify` works upwards, and tries every offered certificate that has the issuer's name before it asks whether any is trusted. So the stranger chose both the number of checks and their price. And only the gRPC port
 limited how many handshakes worked at once.
 
-**The fix.** `credentials.verify` adds an intermediate to the pool only once it has itself been verified, and refuses a chain of more than six. The turns have moved from the gRPC port to `callers.Ledger.Listen`, which all ports use.
+**The fix.** `credentials.pathsUp` adds an intermediate to the pool only once it has itself been verified, and refuses a chain of more than six. The turns have moved from the gRPC port to `callers.Ledger.Listen`, which all ports use.
 
 **The tests.** `TestNoSignatureIsCheckedWithAStrangersKey` watches the stranger's keys, and needs no clock. `TestAChainMayHaveAFewIntermediatesInAnyOrder` and `TestAHandshakeKeepsItsTurnUntilItWaitsOrEnds` have the rest.
 With 400 strangers at each of three real servers no lease ended, and no write waited for more than 0.3 s.

@@ -179,6 +179,14 @@ func TestAChainMayHaveAFewIntermediatesInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestACertificateLastsNoLongerThanItsAuthority(t *testing.T) {
+	a := must(NewAuthority(t.TempDir()))
+	short, long := must(Load(issue(t, a, Request{Role: Server, Name: "s"}))), must(Load(issue(t, a, Request{Role: Server, Name: "s", Lifetime: 100 * 365 * 24 * time.Hour})))
+	if !short.Expires().Equal(short.Owner().Expires) || !long.Expires().Equal(a.own.Leaf.NotAfter) {
+		t.Errorf("they are said to expire at %v and %v, and their authority does at %v", short.Expires(), long.Expires(), a.own.Leaf.NotAfter)
+	}
+}
+
 func TestOrdinaryClientsCanVerifyAServerByHost(t *testing.T) {
 	a := must(NewAuthority(t.TempDir()))
 	server := must(Load(issue(t, a, Request{Role: Server, Name: "s1", Hosts: []string{"s1.example", "10.0.0.1"}})))

@@ -45,6 +45,7 @@ type credentials struct {
 	authorities *x509.CertPool
 	own         tls.Certificate
 	owner       Caller
+	expires     time.Time // The first of own and the authorities that vouch for it.
 }
 
 // Load opens a directory such as Authority.Issue writes.
@@ -60,6 +61,9 @@ func Load(dir string) (*Store, error) {
 
 // Owner returns whom the store's own certificate names.
 func (s *Store) Owner() Caller { return s.credentials().owner }
+
+// Expires returns when the store's own certificate will cease to be believed, which is sooner if its authority expires first.
+func (s *Store) Expires() time.Time { return s.credentials().expires }
 
 // ServerConfig returns a new configuration that accepts callers of every role; see CallerOf.
 func (s *Store) ServerConfig() *tls.Config {
@@ -154,7 +158,14 @@ func readCredentials(dir string) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}
-	return c, nil
+	paths, err := c.pathsUp(chain, x509.ExtKeyUsageClientAuth)
+	for _, path := range paths { // Any one will do.
+		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(c.expires) {
+			c.expires = first.NotAfter
+		}
+	}
+	return c, err
 }
 
 // parseAuthorities differs from CertPool.AppendCertsFromPEM in refusing a file that is cut short.
@@ -180,14 +191,21 @@ func parseAuthorities(text []byte) (*x509.CertPool, error) {
 // maxChain has room for an owner, its authority, and four between them.
 const maxChain = 6
 
-// verify checks no signature with a key that our authorities have not vouched for. Left to itself, package x509 works
-// upwards, and tries every key that a stranger offers for its issuer's, however many and however costly they are.
 func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Caller, error) {
+	if _, err := c.pathsUp(chain, usage); err != nil {
+		return Caller{}, err
+	}
+	return ownerOf(chain[0])
+}
+
+// pathsUp checks no signature with a key that our authorities have not vouched for. Left to itself, package x509 works
+// upwards, and tries every key that a stranger offers for its issuer's, however many and however costly they are.
+func (c *credentials) pathsUp(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	switch {
 	case len(chain) == 0:
-		return Caller{}, errors.New("no certificate was presented")
+		return nil, errors.New("no certificate was presented")
 	case len(chain) > maxChain:
-		return Caller{}, fmt.Errorf("the chain has %d certificates; the limit is %d", len(chain), maxChain)
+		return nil, fmt.Errorf("the chain has %d certificates; the limit is %d", len(chain), maxChain)
 	}
 	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	vouched := func(cert *x509.Certificate) bool {
@@ -201,8 +219,5 @@ func (c *credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) 
 		before = len(doubted)
 		doubted = slices.DeleteFunc(doubted, vouched)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return Caller{}, err
-	}
-	return ownerOf(chain[0])
+	return chain[0].Verify(options)
 }

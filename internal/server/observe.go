@@ -46,7 +46,7 @@ func (s *server) otherLeader() string {
 func (s *server) reading() metrics.Reading {
 	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count()}
 	if s.Certs != nil {
-		r.Expires = s.Certs.Owner().Expires
+		r.Expires = s.Certs.Expires()
 	}
 	return r
 }

@@ -153,7 +153,7 @@ func (s scrape) server(r Reading) {
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {
-		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires.", float64(r.Expires.Unix()))
+		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires, or its authority if that is sooner.", float64(r.Expires.Unix()))
 	}
 }
 

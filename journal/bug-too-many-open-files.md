@@ -8,6 +8,6 @@
 
 **The fix.** `server/files.go` has the whole budget: 512 for the state and 74 for the log. A process that may open 65,536, as under the shipped unit, keeps 4,000 for the state, and takes the difference from its callers' share.
 
-**The test** is `TestAnAgedStateKeepsToItsOpenFiles`.
+**The test** is `TestAStateWithManyFilesKeepsFewOpen`.
 
 **What it cost.** Under a lower limit a cold read of an aged state must often open a file first. That was not measured.

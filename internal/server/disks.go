@@ -205,7 +205,7 @@ func (h *host) order(order *replica.SnapshotOrder) {
 		return
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
-	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), h.dialer(order.Sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
+	d := &download{snapshot.NewFetcher(h.disk, h.dir.DownloadDir(), dialer(h.links, order.Sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate)), order.Sources, cancel}
 	h.download = d
 	h.Log.Info("fetching a snapshot", "from", order.Sources[0].Name)
 	h.workers.Go(func() {

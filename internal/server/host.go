@@ -80,6 +80,9 @@ type ending struct {
 
 // nextHost starts a replica from whatever is in the directory, setting aside what cannot be trusted.
 func (s *server) nextHost() (*host, error) {
+	if s.dir.OnlyStateDamaged() {
+		return nil, errStateDamaged
+	}
 	if reason := s.dir.Quarantined(); reason != "" {
 		s.Log.Error("setting this server's data aside; it will rejoin under a new id", "reason", reason)
 		if err := s.dir.SetAside(reason); err != nil {
@@ -89,7 +92,7 @@ func (s *server) nextHost() (*host, error) {
 	h := &host{server: s, log: s.dir.Log(), store: s.dir.Store(), events: make(chan event, maxEvents)}
 	image, err := h.load()
 	if corrupt(err) {
-		s.dir.Quarantine(err.Error())
+		s.condemn(err)
 		return s.nextHost()
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
@@ -140,7 +143,7 @@ func (h *host) load() (image replica.Disk, err error) {
 func (s *server) settle(e *ending) error {
 	switch {
 	case corrupt(e.fault):
-		s.dir.Quarantine(e.fault.Error())
+		s.condemn(e.fault)
 	case e.fault != nil:
 		return e.fault
 	case e.End != nil && e.Quarantined:

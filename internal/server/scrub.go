@@ -14,6 +14,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/server/transport"
 	"tenure/internal/storage/snapshot"
 	"tenure/internal/storage/store"
 )
@@ -24,7 +25,7 @@ const refetchEvery = time.Second
 // scrub looks for rot in the state, and when it finds some ends the replica in favour of another server's.
 //
 // The server keeps its id, and votes meanwhile. It installs only a snapshot whose last entry is in its own log,
-// which therefore stays as it is. To Raft that is a restart from a state that was flushed at another moment.
+// which therefore stays as it is. To Raft that is a restart.
 func (h *host) scrub() {
 	for {
 		rot := h.dir.Scrub(h.ctx)
@@ -60,7 +61,7 @@ func (h *host) refetch(dir string) (staged string, err error) {
 		return "", err
 	}
 	h.refetchFrom.Store(began.AppliedIndex)
-	fetcher := snapshot.NewFetcher(h.disk, dir, h.dialer(sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate))
+	fetcher := snapshot.NewFetcher(h.disk, dir, dialer(h.links, sources), cmp.Or(h.SnapshotRate, DefaultSnapshotRate))
 	if staged, err = fetcher.Fetch(ctx, raftAddresses(sources), began.AppliedIndex); err != nil {
 		return "", err
 	}
@@ -103,9 +104,9 @@ func (h *host) needed() uint64 {
 	return min(byOthers, cmp.Or(h.refetchFrom.Load(), byOthers))
 }
 
-func (h *host) dialer(sources []*pb.Server) snapshot.Dial {
+func dialer(links transport.SnapshotDialer, sources []*pb.Server) snapshot.Dial {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		return h.links.DialSnapshot(ctx, sourceAt(sources, address).Id, address)
+		return links.DialSnapshot(ctx, sourceAt(sources, address).Id, address)
 	}
 }
 

@@ -111,11 +111,19 @@ func Run(ctx context.Context, opts Options) error {
 			opts.Witness = folder
 		}
 	}
-	s, err := open(opts)
-	if err != nil {
-		return err
+	for mended := 0; ; mended++ {
+		s, err := open(opts)
+		if err != nil {
+			return err
+		}
+		if err := s.serveOrMend(ctx, mended < maxMends); !errors.Is(err, errStateDamaged) {
+			return errors.Join(err, s.dir.Close())
+		}
+		_ = s.dir.Close() // It would repeat the damage.
+		if ctx.Err() != nil {
+			return nil
+		}
 	}
-	return errors.Join(s.serve(ctx), s.dir.Close())
 }
 
 // openWitness returns nil if none was asked for and the system has no place for one.

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/storage/datadir"
 )
@@ -155,5 +156,46 @@ func TestARenewedServerCertificateKeepsItsHosts(t *testing.T) {
 	} {
 		launch(t, nil, append(strings.Fields("certs "+step.command), "--dir", dir)...).succeeds()
 		equal(t, fmt.Sprint(must(certs.HostsIn(filepath.Join(dir, step.holder)))), step.want)
+	}
+}
+
+// With the third server dead, there is no majority to admit the damaged one under a new id.
+func TestADamagedStateDoesNotCostABareMajority(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(m *member){
+		"met by a read": func(m *member) { m.rot('b') },
+		"met by a start": func(m *member) {
+			for _, table := range must(filepath.Glob(filepath.Join(m.dir, "data", "state", "*.sst"))) {
+				check(m.t, os.Remove(table))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t).steady().founded()
+			c.settles(c.servers...)
+			_, lease := c.holder("n", time.Minute)
+			for _, mark := range []byte("abc") {
+				must(lease.Put(within(t, patience), string(mark), bytes.Repeat([]byte{mark}, 100_000)))
+			}
+			damaged, others := c.roles()
+			id := damaged.describe().Server.Id
+			damaged.signal(syscall.SIGTERM)
+			damaged.succeeds()
+			damage(damaged)
+			c.status() // Another leads by now.
+			leader, _ := c.roles()
+			others[1-slices.Index(others, leader)].kill()
+			damaged.start()
+			stillHeld(t, lease)
+
+			eventually(t, "the damaged server to give the right value", func() bool {
+				c.tenure("cluster", "transfer", damaged.name).exitCode()
+				meta := pb.NewMetaServiceClient(must(c.operator().Conn.Server(damaged.address())))
+				got, _ := meta.Get(within(t, patience), &pb.GetMetaRequest{Shard: "n", Key: "b"})
+				return bytes.Equal(got.GetValue(), bytes.Repeat([]byte("b"), 100_000)) && strings.Contains(damaged.stderr.String(), "state is damaged")
+			})
+			equal(t, damaged.describe().Server.Id, id)
+			stillHeld(t, lease)
+		})
 	}
 }

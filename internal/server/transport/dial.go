@@ -59,6 +59,24 @@ func (l *Links) DialSnapshot(ctx context.Context, id uint64, address string) (ne
 	return c.Conn, nil
 }
 
+// A SnapshotDialer is as much of Links as a download needs.
+type SnapshotDialer interface {
+	DialSnapshot(ctx context.Context, id uint64, address string) (net.Conn, error)
+}
+
+// Dialer is for a server that is not listening, and only fetches a snapshot. It needs only the options that are for dialling,
+// and dials from the host of the given address, which is how firewalls know it.
+func Dialer(opts Options, address string) SnapshotDialer {
+	if opts.Dial == nil {
+		own, err := net.ResolveTCPAddr("tcp", address)
+		if err != nil {
+			own = new(net.TCPAddr)
+		}
+		opts.Dial = dialFrom(own)
+	}
+	return &Links{opts: opts}
+}
+
 // dial completes the greeting with who this server is, and returns once it has been welcomed.
 func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)

@@ -3,7 +3,7 @@
 //	tenure-format-N    empty; its name is the format's version, and its lock is the directory's
 //	data/              everything that belongs to one server id
 //	  identity         the id, and a seal that a copy of the file does not match
-//	  log/  state/     state/ is absent until the server founds or joins a cluster
+//	  log/  state/     state/ is absent until the server founds or joins a cluster, and may have a verdict of its own
 //	  incoming/        a state that is being installed
 //	  download/        as much of a snapshot as has arrived
 //	  quarantined        why the data must not be used again
@@ -70,6 +70,7 @@ type Dir struct {
 	quarantining sync.Mutex
 	verdict      atomic.Pointer[string]
 	onlyCopied   bool // The verdict is that of the seal.
+	onlyState    atomic.Bool
 	damaged      chan struct{}
 }
 
@@ -107,7 +108,7 @@ func (d *Dir) path(elem ...string) string {
 // scratch returns an unused path under scratch/.
 func (d *Dir) scratch() string { return d.path(scratchDir, fmt.Sprintf("%016x", rand.Uint64())) }
 
-// watched is the disk for the log and the state: damage that Pebble finds in them quarantines the data.
+// watched is the disk for the log: damage that Pebble finds in it quarantines the data.
 func (d *Dir) watched() disk.Disk {
 	watched := d.disk
 	watched.Corrupt = func(err error) { d.Quarantine(err.Error()) }
@@ -186,12 +187,10 @@ func (d *Dir) openState() error {
 	} else if !exists {
 		return checkNeedsNoState(d.Log())
 	}
-	s, err := store.Open(d.watched(), d.path(dataDir, stateDir))
-	if err != nil {
-		return err
+	head, err := d.openStore()
+	if errors.Is(err, disk.ErrCorrupt) {
+		d.condemnState(err)
 	}
-	d.store.Store(s)
-	head, err := s.Head()
 	if err != nil {
 		return err
 	}
@@ -199,6 +198,20 @@ func (d *Dir) openState() error {
 		return err
 	}
 	return d.dropSeed()
+}
+
+func (d *Dir) openStore() (*wire.Head, error) {
+	if err := d.checkVerdict(d.disk.FS.PathJoin(dataDir, stateDir)); err != nil {
+		return nil, err
+	}
+	watched := d.disk
+	watched.Corrupt = d.condemnState
+	s, err := store.Open(watched, d.path(dataDir, stateDir))
+	if err != nil {
+		return nil, err
+	}
+	d.store.Store(s)
+	return s.Head()
 }
 
 func (d *Dir) checkVerdict(home string) error {

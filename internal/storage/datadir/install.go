@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
+	"tenure/internal/storage/raftlog"
 	"tenure/internal/storage/store"
 )
 
@@ -24,11 +26,12 @@ func (d *Dir) Install(staged string) error {
 }
 
 func (d *Dir) install(staged string) error {
-	if objection := d.vet(staged); errors.Is(objection, disk.ErrCorrupt) {
-		// The fault is the snapshot's, so the error must not pass for a verdict on this directory.
-		return errors.Join(fmt.Errorf("%w: %v", ErrUnusable, objection), d.remove(staged))
-	} else if objection != nil {
-		return objection
+	var outgoing *wire.Head
+	if s := d.Store(); s != nil {
+		outgoing, _ = s.Head() // One that cannot be read sets no mark.
+	}
+	if err := d.prepare(staged, d.Log(), outgoing.GetApplied().GetIndex()); err != nil {
+		return err
 	}
 	if err := d.closeStore(); err != nil {
 		return err
@@ -43,17 +46,88 @@ func (d *Dir) install(staged string) error {
 	return d.openState()
 }
 
+// prepare readies a staged store to take the place of one that has applied so many entries, or deletes it.
+func (d *Dir) prepare(staged string, log *raftlog.Log, applied uint64) error {
+	head, err := d.vet(staged, log, applied)
+	if err == nil && head.Applied.GetIndex() < applied {
+		err = d.catchUp(staged, log, head.Applied.GetIndex()+1, applied)
+	}
+	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt) {
+		// The fault is the snapshot's, so the error must not pass for a verdict on this directory.
+		return errors.Join(fmt.Errorf("%w: %v", ErrUnusable, err), d.remove(staged))
+	}
+	return err
+}
+
 // vet refuses a store that is damaged, or that is older than the log's base: the entries between the
-// two would be lost, though this server may have acknowledged them.
-func (d *Dir) vet(staged string) error {
+// two would be lost, though this server may have acknowledged them. So would those that it has applied, if
+// the store is of another history than theirs.
+func (d *Dir) vet(staged string, log *raftlog.Log, applied uint64) (*wire.Head, error) {
 	head, err := store.Inspect(d.disk, staged)
+	if err != nil {
+		return nil, err
+	}
+	if base, _ := log.Bounds(); head.Applied.GetIndex() < base.Index {
+		return nil, disk.Corruptf("it is at entry %d, and the log starts after %d", head.Applied.GetIndex(), base.Index)
+	}
+	if head.Applied.GetIndex() <= applied {
+		return head, checkHolds(log, head)
+	}
+	return head, nil
+}
+
+// catchUp applies entries to a staged store, so that no install takes a state back. One that is fetched in place of
+// a damaged state is behind by as long as it took to come.
+func (d *Dir) catchUp(staged string, log *raftlog.Log, next, last uint64) (err error) {
+	const batchBytes = 32 << 20
+	s, err := store.Open(d.disk, staged)
 	if err != nil {
 		return err
 	}
-	if base, _ := d.Log().Bounds(); head.Applied.GetIndex() < base.Index {
-		return disk.Corruptf("it is at entry %d, and the log starts after %d", head.Applied.GetIndex(), base.Index)
+	defer func() { err = errors.Join(err, s.Close()) }()
+	for next <= last {
+		entries, err := log.Read(next, batchBytes)
+		if err != nil {
+			return err
+		} else if len(entries) == 0 {
+			return disk.Corruptf("the log ends before entry %d", next)
+		}
+		entries = entries[:min(uint64(len(entries)), last+1-next)]
+		if err := s.Update(func(w state.Writer) error { return state.Replay(w, entries) }); err != nil {
+			return err
+		}
+		next += uint64(len(entries))
 	}
 	return nil
+}
+
+// Mend is the way on from OnlyStateDamaged that keeps the id. It has fetch bring a state, at or after an index, into a directory, and
+// leaves that for the next Open to install. The Dir is then good only for Close, or for SetAside if Mend has failed.
+//
+// It writes nothing to the log, so that the next Open can still judge whether that has been rolled back.
+func (d *Dir) Mend(fetch func(dir string, minIndex uint64) (staged string, err error)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_ = d.closeData() // It would repeat the damage.
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(dataDir, logDir))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	base, last := log.Bounds()
+	staged, err := fetch(d.DownloadDir(), base.Index)
+	if err != nil {
+		return err
+	}
+	outgoing, _ := store.Inspect(d.disk, d.path(dataDir, stateDir)) // One that cannot be read sets no mark.
+	applied := outgoing.GetApplied().GetIndex()
+	if applied > last.Index {
+		return disk.Corruptf("the state is at entry %d, and the log ends at %d", applied, last.Index)
+	}
+	if err := d.prepare(staged, log, max(applied, min(last.Index, log.HardState().GetCommit()))); err != nil {
+		return err
+	}
+	return d.disk.Move(staged, d.path(dataDir, incomingDir))
 }
 
 // finishInstall makes incoming/ the state, if it is there. Each step may be repeated.

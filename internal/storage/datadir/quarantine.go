@@ -8,7 +8,7 @@ import (
 )
 
 // Quarantined says why the data must not be used under its id again, or is empty. The way on from
-// there is SetAside.
+// there is SetAside, unless OnlyStateDamaged.
 func (d *Dir) Quarantined() string {
 	if reason := d.verdict.Load(); reason != nil {
 		return *reason
@@ -21,20 +21,48 @@ func (d *Dir) Quarantined() string {
 func (d *Dir) Damaged() <-chan struct{} { return d.damaged }
 
 // Quarantine records a verdict against the data, so that it holds even if the process dies before
-// SetAside. It is safe while the log and the store are in use. The first reason is the one kept.
+// SetAside. It is safe while the log and the store are in use. The first reason is the one kept, unless
+// that was against the state alone.
 func (d *Dir) Quarantine(reason string) {
 	d.quarantining.Lock()
 	defer d.quarantining.Unlock()
-	if !d.verdict.CompareAndSwap(nil, &reason) {
+	if d.onlyState.Swap(false) {
+		d.verdict.Store(&reason)
+	} else if !d.verdict.CompareAndSwap(nil, &reason) {
 		return
 	}
 	if err := d.disk.WriteMessage(d.path(dataDir, quarantinedFile), &wrapperspb.StringValue{Value: printable(reason)}); err != nil {
 		d.disk.Log.Error("cannot record that the data is quarantined", "reason", reason, "err", err)
 	}
+	d.signalDamage()
+}
+
+func (d *Dir) signalDamage() {
 	select {
 	case d.damaged <- struct{}{}:
 	default:
 	}
+}
+
+// OnlyStateDamaged reports whether the verdict is against the state alone. The log and the identity, which hold
+// all that the server has promised, are then as good as ever, and Mend can save the id.
+func (d *Dir) OnlyStateDamaged() bool { return d.onlyState.Load() }
+
+// condemnState is Quarantine for damage that is known to be in the state's files. It is recorded among them, and so
+// goes when they do. If it cannot be, it is a verdict like any other.
+func (d *Dir) condemnState(damage error) {
+	d.quarantining.Lock()
+	defer d.quarantining.Unlock()
+	if d.verdict.Load() != nil {
+		return
+	}
+	err := d.disk.WriteMessage(d.path(dataDir, stateDir, quarantinedFile), wrapperspb.String(printable(damage.Error())))
+	if err != nil {
+		d.disk.Log.Error("cannot record that the state is damaged", "reason", damage, "err", err)
+	}
+	d.onlyState.Store(err == nil)
+	d.verdict.Store(new(damage.Error()))
+	d.signalDamage()
 }
 
 // printable makes a reason fit a protobuf string, though it may quote a damaged file.
@@ -62,6 +90,7 @@ func (d *Dir) startAfresh(dispose func() error) error {
 	}
 	d.verdict.Store(nil)
 	d.onlyCopied = false
+	d.onlyState.Store(false)
 	select {
 	case <-d.damaged:
 	default:

@@ -1,12 +1,14 @@
 package datadir
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -48,5 +50,99 @@ func TestAScrubFindsRotAndQuarantinesNothing(t *testing.T) {
 			t.Errorf("%s: the scrub gave %v, and the verdict is %q", name, err, dir.Quarantined())
 		}
 		_ = dir.Close()
+	}
+}
+
+// fetchFrom returns what Mend needs, of a server that has applied so much of a history.
+func fetchFrom(t *testing.T, d disk.Disk, history string, applied int) func(string, uint64) (string, error) {
+	return func(dir string, _ uint64) (string, error) {
+		source := open(t, disktest.On(vfs.NewMem()), "source")
+		defer source.Close()
+		live(t, source, "ours", history, applied)
+		_, err := source.Checkpoint("checkpoint", 0)
+		must(t, errors.Join(err, d.MakeDir(dir)))
+		_, err = vfs.Clone(source.disk.FS, d.FS, "checkpoint", dir+"/files", vfs.CloneSync)
+		return dir + "/files", errors.Join(err, d.SyncDir(dir))
+	}
+}
+
+// A mark is what a server has promised, and how far its state has come.
+type mark struct{ id, term, last, applied uint64 }
+
+func markOf(t *testing.T, dir *Dir) mark {
+	t.Helper()
+	if reason := dir.Quarantined(); reason != "" {
+		t.Fatal(reason)
+	}
+	head, err := dir.Store().Head()
+	must(t, err)
+	_, last := dir.Log().Bounds()
+	return mark{dir.Identity().Id, dir.Log().HardState().GetTerm(), last.Index, head.Applied.Index}
+}
+
+func TestADamagedStateIsMendedUnderItsIDWhereverThatCrashes(t *testing.T) {
+	const history = "2- 2a 2a 3- 3b 3b"
+	var want mark
+	crashes := disktest.Crashes(func(d disk.Disk, acknowledge func()) {
+		dir := open(t, d, "dir")
+		live(t, dir, "ours", history, 5)
+		want = markOf(t, dir)
+		dir.condemnState(disk.Corruptf("a test"))
+		must(t, dir.Close())
+		acknowledge()
+		dir = open(t, d, "dir")
+		must(t, errors.Join(dir.Mend(fetchFrom(t, d, history, 2)), dir.Close()))
+		must(t, open(t, d, "dir").Close())
+	})
+	for i, c := range crashes {
+		if c.Acknowledged == 0 || i%4 != 0 && i != len(crashes)-1 { // Each way of crashing in turn.
+			continue
+		}
+		dir := open(t, c.Disk, "dir")
+		if dir.OnlyStateDamaged() {
+			must(t, c.FS.RemoveAll(dir.DownloadDir()))
+			must(t, errors.Join(dir.Mend(fetchFrom(t, c.Disk, history, 2)), dir.Close()))
+			dir = open(t, c.Disk, "dir")
+		}
+		if got := markOf(t, dir); got != want {
+			t.Fatalf("%s: the directory is at %+v, want %+v", c.Name, got, want)
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestOnlyDamageToTheStateCanBeMended(t *testing.T) {
+	for part, want := range map[string]bool{stateDir: true, logDir: false} {
+		mem, _ := worked(t)
+		for _, path := range disktest.Files(t, mem, "dir/data/"+part) {
+			if disk.Immutable(path) {
+				must(t, mem.Remove(path))
+			}
+		}
+		dir := open(t, disktest.On(mem), "dir")
+		if dir.Quarantined() == "" || dir.OnlyStateDamaged() != want {
+			t.Errorf("without the files of its %s the verdict is %q, and against the state alone: %t", part, dir.Quarantined(), !want)
+		}
+		dir.Quarantine("another server has seen it hold more")
+		must(t, dir.Close())
+		if dir = open(t, disktest.On(mem), "dir"); dir.OnlyStateDamaged() {
+			t.Errorf("damage to the %s has outranked a verdict on the whole", part)
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestAnInstallNeitherTakesAStateBackNorChangesItsHistory(t *testing.T) {
+	for history, want := range map[string]error{"2- 2a 2a": nil, "2- 4- 4c": ErrUnusable} {
+		d := disktest.On(vfs.NewMem())
+		dir := open(t, d, "dir")
+		live(t, dir, "ours", "2- 2a 2a 3- 3b 3b", 5)
+		before := markOf(t, dir)
+		staged, err := fetchFrom(t, d, history, all)(dir.DownloadDir(), 0)
+		must(t, err)
+		if err := dir.Install(staged); !errors.Is(err, want) || markOf(t, dir) != before {
+			t.Errorf("a state of %q gave %v, and took the directory from %+v to %+v", history, err, before, markOf(t, dir))
+		}
+		must(t, dir.Close())
 	}
 }

@@ -40,7 +40,7 @@ func (f countedFile) Close() error {
 }
 
 // Each flush leaves another file of values, so a server that has run for hours has thousands.
-func TestAnAgedStateKeepsToItsOpenFiles(t *testing.T) {
+func TestAStateWithManyFilesKeepsFewOpen(t *testing.T) {
 	const files, allowed = 300, 100
 	fs := countingFS{vfs.NewMem(), new(atomic.Int64)}
 	d := disktest.On(fs)

@@ -156,7 +156,11 @@ func (s *Store) use(f func() error) error {
 	if s.closing.Load() {
 		return ErrClosed
 	}
-	return f()
+	err := f()
+	if errors.Is(err, disk.ErrCorrupt) && s.disk.Corrupt != nil {
+		s.disk.Corrupt(err) // Pebble reports a bad block of a table, and not one of a file of values.
+	}
+	return err
 }
 
 // Update applies everything that the function writes as one step, or nothing if it fails.

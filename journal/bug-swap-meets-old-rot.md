@@ -31,6 +31,8 @@ The scrub reads through the page cache, so it sees rot under a cached page only 
 `TestRotInAFollowersStateCostsNeitherASwapNorItsID`, `TestADamagedStateDoesNotCostABareMajority`, `TestAScrubFindsRotAndQuarantinesNothing`, `TestADamagedStateIsMendedUnderItsIDWhereverThatCrashes` and
 `TestAnInstallNeitherTakesAStateBackNorChangesItsHistory`. The planted bugs are `source-quarantined-for-cold-rot` and `install-takes-a-state-back`.
 
+The power cuts required every rotted disk to lose its id. They now also accept that one whose state alone was damaged starts soundly under it, and then check that state against every acknowledged write.
+
 ## What it cost
 
 Up to 2 MB/s of reads on each server, and a checkpoint every ten minutes. A repair needs room for a second state, and ends with a restart of the replica. A server that is mending answers nothing, so only its log says what it is doing, and if no other is there it is two minutes later in setting its data aside. If every server's state has rotted, each goes on asking the others until an operator restores a backup.

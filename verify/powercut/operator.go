@@ -107,7 +107,7 @@ func (r *run) status() *pb.StatusResponse {
 func (r *run) awaitWhole() (voters []*pb.Server) {
 	r.await("the cluster is whole", func() bool {
 		status := r.status()
-		spoilt := func(s *pb.Server) bool { _, is := r.spoilt.Load(s.Id); return is }
+		spoilt := func(s *pb.Server) bool { _, is := r.spoilt.Load(s.Id); return is && !r.hasMended(s.Id) }
 		if status != nil && status.Change == nil && !slices.ContainsFunc(status.Servers, spoilt) {
 			voters = status.Servers
 		}
@@ -215,10 +215,35 @@ func (r *run) rot(dice *rand.Rand, voters []*pb.Server) {
 			return newVolume()
 		}
 		r.count(RotFound)
+		if onlyStateDamaged(left) {
+			r.mending.Store(victim.Id, m)
+		}
 		return left
 	})
 	r.spoilt.Store(victim.Id, true)
 	m.start()
+}
+
+func onlyStateDamaged(v *volume) bool {
+	dir, err := datadir.Open(v.afterPowerCut(0).quiet(), dataDir)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	return loadAll(dir) != nil && dir.OnlyStateDamaged()
+}
+
+// hasMended reports whether a server whose state alone was found to have rotted would now start from a sound one,
+// under its id. Its disk is then no longer spoilt, and must hold every acknowledged write at the end, like any other.
+func (r *run) hasMended(id uint64) bool {
+	m, may := r.mending.Load(id)
+	if !may || !r.isInUse(m.(*machine), m.(*machine).image(), id) {
+		return false
+	}
+	r.mending.Delete(id)
+	r.spoilt.Delete(id)
+	r.count(RotMended)
+	return true
 }
 
 // isInUse reports whether a server would start from a disk under the given id.

@@ -111,6 +111,7 @@ type run struct {
 	load
 	autopsyTurns    chan struct{}
 	excused, spoilt sync.Map                // Sets of server ids.
+	mending         sync.Map                // The machine of each spoilt id that may keep it by replacing its state.
 	openedIDs       sync.Map                // Every id that a process has had.
 	emptied         atomic.Pointer[machine] // Whose disk the present errand has emptied.
 

@@ -20,6 +20,7 @@ const (
 	Partitions              Event = "partitions"
 	FailedDisks             Event = "failed disks"
 	DisksRotted             Event = "disks rotted"
+	RotMended               Event = "disks rotted and mended"
 	RotFound                Event = "disks rotted and found out"
 	GrantsWatched           Event = "grants seen by a watch"
 	SlowDisks               Event = "slow disks"

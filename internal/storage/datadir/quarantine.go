@@ -56,7 +56,11 @@ func (d *Dir) condemnState(damage error) {
 	if d.verdict.Load() != nil {
 		return
 	}
-	err := d.disk.WriteMessage(d.path(dataDir, stateDir, quarantinedFile), wrapperspb.String(printable(damage.Error())))
+	path := d.path(dataDir, stateDir, quarantinedFile)
+	recorded, err := d.disk.Exists(path)
+	if !recorded {
+		err = d.disk.WriteMessage(path, wrapperspb.String(printable(damage.Error())))
+	}
 	if err != nil {
 		d.disk.Log.Error("cannot record that the state is damaged", "reason", damage, "err", err)
 	}

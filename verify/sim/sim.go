@@ -49,6 +49,11 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 		again, err = play(seed, cramped, trace, verbose)
 		tally.Checked[world.NoRoom] += again.Checked[world.NoRoom]
 	}
+	if err == nil && seed%20 == 10 {
+		var again Tally
+		again, err = play(seed, crowded, trace, verbose)
+		tally.Evicted += again.Evicted
+	}
 	if v, twice := map[uint64]variant{3: forgetful, 8: lagging}[seed%10]; err == nil && twice {
 		var again Tally
 		again, err = play(seed, v, trace, verbose)
@@ -69,13 +74,15 @@ const (
 	stranded          // See stranded.go.
 	cramped           // See cramped.go.
 	lagging           // See laggards.go.
+	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
 )
 
 func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) {
 	r := &run{World: world.New(seed), tally: Tally{Runs: 1}}
 	r.Trace, r.Verbose = trace, verbose
 	r.drawKnobs()
-	if v == brief {
+	r.Replica.Crowded = v == crowded
+	if v == brief || v == crowded {
 		r.shortestTTL = pb.MinTTL
 	}
 	if v == slow {

@@ -28,6 +28,9 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	if tally.Checked[world.NoRoom] == 0 {
 		t.Error("no put was ever refused for want of room")
 	}
+	if tally.Evicted == 0 {
+		t.Error("no node was ever evicted")
+	}
 	for _, message := range backpressure.Messages {
 		if tally.Overloads[message] == 0 {
 			t.Errorf("no node was ever told that %s", message)

@@ -25,6 +25,8 @@ type Tally struct {
 	Done, Repairs, Swaps, Cancelled int
 	// Shapes counts those done by their number of voters, before and after.
 	Shapes [pb.MaxVoters + 1][pb.MaxVoters + 1]int
+	// Evicted counts the dead nodes that were.
+	Evicted int
 	// Met counts how often each fault struck in each phase.
 	Met map[string][world.Phases]int
 	// Overloads counts the refusals for load, by their message.
@@ -51,6 +53,7 @@ func (r *run) count() {
 	t.Simulated, t.Grants = r.Now(), r.Grants()
 	t.Overloads = r.Overloads
 	t.Checked = r.Checked
+	t.Evicted = r.Spec().Evicted
 	for _, c := range r.Changes() {
 		if c.Phase == pb.Change_CANCELLED {
 			t.Cancelled++
@@ -73,6 +76,7 @@ func (t *Tally) add(o Tally) {
 	t.Runs, t.Simulated, t.Answers, t.Grants = t.Runs+o.Runs, t.Simulated+o.Simulated, t.Answers+o.Answers, t.Grants+o.Grants
 	t.Done, t.Repairs, t.Swaps, t.Cancelled = t.Done+o.Done, t.Repairs+o.Repairs, t.Swaps+o.Swaps, t.Cancelled+o.Cancelled
 	t.Excused += o.Excused
+	t.Evicted += o.Evicted
 	t.Rollbacks, t.Slowest = t.Rollbacks+o.Rollbacks, max(t.Slowest, o.Slowest)
 	for from := range o.Shapes {
 		for to, n := range o.Shapes[from] {

@@ -29,7 +29,7 @@ type RegisterRequest struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Optional; random, and the same in every copy of a request. A copy that comes after 16 other registrations is TOO_OLD.
-	// Without if_none_since, that holds only until 1,024 more have followed it.
+	// Without if_none_since, that holds only until 1,024 more have followed it, or if the node has been forgotten, 262,144 of other such nodes.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. A node counts as silent after two of these, or after one and 250 ms if that is longer. The
 	// default is 500 ms.

@@ -36,7 +36,9 @@ const (
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
 // 16,777,216 candidacies, 64 to a shard. One node may have 131,072 leases, and as many candidacies.
-// A Register, Stand or Acquire that would pass a limit is INVALID.
+// A Register, Stand or Acquire that would pass a limit is INVALID, unless dead nodes can make room for it: those
+// that have fallen silent or been deregistered, and have no lease. Such a node's incarnation is ended, and if its name
+// is needed it is forgotten, with its drain. Should it come back, it is told STALE_INCARNATION.
 //
 // Some small calls go through all of a node's leases: Register, Deregister, Drain, and a Heartbeat with a complete
 // range. A node with thousands that sends these without a pause is told OVERLOADED, as it is for Stands that change
@@ -150,7 +152,9 @@ func (c *nodeServiceClient) Drain(ctx context.Context, in *DrainRequest, opts ..
 //
 // A cluster keeps at most 131,072 nodes, 4,194,304 shards that have a holder or a candidate, and
 // 16,777,216 candidacies, 64 to a shard. One node may have 131,072 leases, and as many candidacies.
-// A Register, Stand or Acquire that would pass a limit is INVALID.
+// A Register, Stand or Acquire that would pass a limit is INVALID, unless dead nodes can make room for it: those
+// that have fallen silent or been deregistered, and have no lease. Such a node's incarnation is ended, and if its name
+// is needed it is forgotten, with its drain. Should it come back, it is told STALE_INCARNATION.
 //
 // Some small calls go through all of a node's leases: Register, Deregister, Drain, and a Heartbeat with a complete
 // range. A node with thousands that sends these without a pause is told OVERLOADED, as it is for Stands that change

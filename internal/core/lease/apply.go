@@ -34,6 +34,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.warn(k.Warn)
 	case *wire.Command_Clear:
 		t.clear(k.Clear)
+	case *wire.Command_Evict:
+		t.evict(now, k.Evict)
 	case *wire.Command_RaiseRevision:
 		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
 		t.restored.firstRevision = t.Revision()

@@ -13,16 +13,24 @@ import (
 
 // A disk keeps a table's records, as package state does.
 type disk struct {
-	nodes  map[string]*wire.Node
-	shards map[string]*wire.Shard
-	pages  map[string]*wire.CandidacyPage
+	nodes     map[string]*wire.Node
+	shards    map[string]*wire.Shard
+	pages     map[string]*wire.CandidacyPage
+	forgotten map[uint64]*wire.Forgotten
 }
 
 func newDisk() disk {
-	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.CandidacyPage{}}
+	return disk{map[string]*wire.Node{}, map[string]*wire.Shard{}, map[string]*wire.CandidacyPage{}, map[uint64]*wire.Forgotten{}}
 }
 
 func (d disk) store(c Changes) {
+	for _, f := range c.Forgotten {
+		delete(d.nodes, f.Node)
+	}
+	for _, f := range c.Remains {
+		d.forgotten[f.Revision] = f
+	}
+	maps.DeleteFunc(d.forgotten, func(_ uint64, f *wire.Forgotten) bool { return len(f.Requests) == 0 })
 	for _, n := range c.Nodes {
 		d.nodes[n.Name] = n
 	}
@@ -52,6 +60,9 @@ func (d disk) load(t *testing.T, like *Table) *Table {
 		if !table.LoadPage(d.pages[key]) {
 			t.Fatalf("page %s does not load", key)
 		}
+	}
+	for _, revision := range slices.Sorted(maps.Keys(d.forgotten)) {
+		table.LoadForgotten(d.forgotten[revision])
 	}
 	return table
 }

@@ -20,14 +20,16 @@ const (
 // been followed by the process that is live. A sender that still lives is told so, and can ask again.
 func (t *Table) RefuseRegister(r *pb.RegisterRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
-	case n == nil, n.begunBy(r) != 0:
+	case n == nil:
+		return t.forgotten.refuseRegister(r, false)
+	case n.begunBy(r) != 0:
 		return nil
 	case r.IfNoneSince != nil && n.Incarnation > *r.IfNoneSince:
 		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered since revision %d; ask again with a later one", r.Node, *r.IfNoneSince)
 	case slices.Contains(n.RetiredRequestIds, r.RequestId):
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d began an incarnation of node %s that has long ended; ask with a new id", r.RequestId, r.Node)
 	}
-	return nil
+	return t.forgotten.refuseRegister(r, true)
 }
 
 // begunBy returns the incarnation that a copy of the request is remembered to have begun, or zero.
@@ -59,7 +61,7 @@ func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64) (recent []
 func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
-		n = t.LoadNode(&wire.Node{Name: r.Node})
+		n = t.LoadNode(&wire.Node{Name: r.Node, DrainedAt: t.forgotten.revision}) // It may have been drained, and forgotten.
 	}
 	if begun := n.begunBy(r); begun != 0 {
 		return begun
@@ -92,11 +94,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 		return pb.Refuse(pb.Reason_NOT_FOUND, "node %s has had no incarnation %d", r.Node, r.Incarnation)
 	}
 	if r.Incarnation == n.Incarnation && !n.Deregistered {
-		t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
-		t.withdrawAll(n)
-		t.editNode(n).Deregistered = true
-		n.usable = 0
-		t.survey(n)
+		t.endIncarnation(now, n)
 	}
 	released := slices.DeleteFunc(slices.Clone(n.Held), func(id ShardID) bool { return !t.Shard(id).releasedBy(r) })
 	// Every server must number the changes alike, and Held is in another order on one that has restarted.
@@ -106,6 +104,15 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 		t.vacate(id, 0)
 	}
 	return nil
+}
+
+// endIncarnation leaves the node's leases to run out.
+func (t *Table) endIncarnation(now mono.Instant, n *Node) {
+	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
+	t.withdrawAll(n)
+	t.editNode(n).Deregistered = true
+	n.usable = 0
+	t.survey(n)
 }
 
 // releasedBy is the rule that a proof speaks only for the incarnation that it names, however late it comes.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/queue"
 	"tenure/internal/core/wire"
 )
 
@@ -16,15 +17,39 @@ type nodeIndex struct {
 	byName     []*Node
 	nodeIDs    map[string]NodeID
 	dirtyNodes []NodeID
+
+	freeNodes []NodeID // The ids of those that were forgotten, oldest first.
+	resting   int      // So many of them are not used again yet.
 }
+
+// restingIDs gives a leader time to drop what it knew under an id, such as the node's part in a canvass.
+const restingIDs = 4096
 
 func (x *nodeIndex) LoadNode(record *wire.Node) *Node {
 	n := &Node{Node: record, ID: NodeID(len(x.nodes)), horizon: noHorizon}
-	x.nodes = append(x.nodes, n)
+	if len(x.freeNodes) > x.resting {
+		free := x.nodes[queue.Shift(&x.freeNodes)]
+		free.Node = record
+		n = free
+	} else {
+		x.nodes = append(x.nodes, n)
+	}
 	x.nodeIDs[n.Name] = n.ID
 	x.byName = slices.Insert(x.byName, x.placeOf(n.Name), n)
 	return n
 }
+
+// removeNode takes a node that has no shards. Whoever still has its id finds one with no name, which has been deregistered.
+func (x *nodeIndex) removeNode(n *Node) {
+	place := x.placeOf(n.Name)
+	x.byName = slices.Delete(x.byName, place, place+1)
+	delete(x.nodeIDs, n.Name)
+	x.freeNodes = append(x.freeNodes, n.ID)
+	*n = Node{Node: &wire.Node{Deregistered: true}, ID: n.ID, horizon: noHorizon, visit: n.visit}
+}
+
+// NodeCount leaves out those that were forgotten.
+func (x *nodeIndex) NodeCount() int { return len(x.byName) }
 
 // NodesFrom returns the nodes in the order of their names, from the first whose name is not below the one given.
 func (x *nodeIndex) NodesFrom(name string) []*Node { return x.byName[x.placeOf(name):] }
@@ -34,7 +59,7 @@ func (x *nodeIndex) placeOf(name string) int {
 	return place
 }
 
-// Nodes returns every node, in the order of their ids.
+// Nodes returns what is at each id, in order.
 func (x *nodeIndex) Nodes() []*Node { return x.nodes[1:] }
 
 func (x *nodeIndex) Node(id NodeID) *Node { return x.nodes[id] }
@@ -60,8 +85,10 @@ func (x *nodeIndex) editNode(n *Node) *Node {
 // takeNodes returns the records that have changed.
 func (x *nodeIndex) takeNodes() (records []*wire.Node) {
 	for _, id := range x.dirtyNodes {
-		x.nodes[id].dirty = false
-		records = append(records, proto.CloneOf(x.nodes[id].Node))
+		if n := x.nodes[id]; n.dirty { // Otherwise it has been forgotten.
+			n.dirty = false
+			records = append(records, proto.CloneOf(n.Node))
+		}
 	}
 	x.dirtyNodes = x.dirtyNodes[:0]
 	return records

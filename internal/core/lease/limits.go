@@ -1,11 +1,16 @@
 package lease
 
-import pb "tenure/api/tenure/v1"
+import (
+	"strings"
 
-// Every server keeps the whole table in memory, so a call that would take it past one of these is refused.
+	pb "tenure/api/tenure/v1"
+)
+
+// Every server keeps the whole table in memory, so a call that would take it past one of these is refused,
+// unless dead nodes can be evicted (evict.go).
 // They decide what a command does, so servers that differed on them would come to differ on the table.
 const (
-	maxNodes       = 1 << 17       // Ten times a fleet of 12,000. A node is never forgotten.
+	maxNodes       = 1 << 17       // Ten times a fleet of 12,000.
 	maxShards      = 1 << 22       // Three times that fleet's 1.2 million; about 2 GB with the longest names.
 	maxCandidacies = 4 * maxShards // At 20 bytes each, 340 MB.
 	maxCandidates  = 64            // For one shard, which bounds its canvass. No database keeps so many replicas.
@@ -16,8 +21,13 @@ const (
 
 type limits struct{ nodes, shards, candidacies, share int }
 
+const noRoom = "there is no room: "
+
+// crowdedOut reports whether a call was refused for what other nodes have.
+func crowdedOut(r *pb.Refusal) bool { return strings.HasPrefix(r.GetMessage(), noRoom) }
+
 func full(of string, limit int) *pb.Refusal {
-	return pb.Refuse(pb.Reason_INVALID, "the cluster would have more than its limit of %d %s", limit, of)
+	return pb.Refuse(pb.Reason_INVALID, noRoom+"the cluster would have more than its limit of %d %s", limit, of)
 }
 
 func overShare(n *Node, of string, limit int) *pb.Refusal {
@@ -25,7 +35,7 @@ func overShare(n *Node, of string, limit int) *pb.Refusal {
 }
 
 func (t *Table) roomForNode(name string) *pb.Refusal {
-	if t.NodeNamed(name) == nil && len(t.Nodes()) >= t.limits.nodes {
+	if t.NodeNamed(name) == nil && t.NodeCount() >= t.limits.nodes {
 		return full("nodes", t.limits.nodes)
 	}
 	return nil
@@ -64,7 +74,7 @@ func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Ref
 		case s.Candidate(n.ID) != nil:
 			continue
 		case len(s.Candidates) >= maxCandidates:
-			return pb.Refuse(pb.Reason_INVALID, "shard %s already has %d candidates", s.Name, maxCandidates)
+			return pb.Refuse(pb.Reason_INVALID, noRoom+"shard %s already has %d candidates", s.Name, maxCandidates)
 		case s.unused():
 			shards++
 		}

@@ -27,14 +27,15 @@ type Office struct {
 
 	// How many proposals that are not yet applied may end each lease, or change each node's standing.
 	// A renewal waits for those, and for no others, so it does not wait for a disk.
-	ending   map[Token]int
-	changing map[string]int
-	dying    map[process]int // By incarnation, since a proof of death may come when its successor is leading.
-	warning  map[string]int  // Warn and Clear, for which only the sweep waits.
-	draining map[string]int  // Drains, which hold up grants.
-	lifting  bool
-	backlog  backlog
-	lateness lateness
+	ending    map[Token]int
+	changing  map[string]int
+	dying     map[process]int // By incarnation, since a proof of death may come when its successor is leading.
+	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
+	draining  map[string]int  // Drains, which hold up grants.
+	lifting   bool
+	backlog   backlog
+	lateness  lateness
+	evictions evictions
 
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name.
@@ -118,6 +119,11 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetRevoke() != nil:
 		add(o.changing, cmd.GetRevoke().Node, by)
+	case cmd.GetEvict() != nil:
+		o.evictions.proposed += by
+		for _, node := range cmd.GetEvict().Nodes {
+			add(o.changing, node, by)
+		}
 	case cmd.GetWarn() != nil:
 		add(o.warning, cmd.GetWarn().Node, by)
 	case cmd.GetClear() != nil:

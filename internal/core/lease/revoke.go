@@ -20,6 +20,9 @@ import (
 // revoke applies the command.
 func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 	n := t.NodeNamed(m.Node)
+	if n == nil {
+		return // It has been forgotten, so its leases have ended.
+	}
 	for _, token := range m.Tokens {
 		id := t.tokens.shard(Token(token))
 		if id == 0 || t.Shard(id).revoked {

@@ -110,8 +110,9 @@ type Candidate struct {
 //   - no token is above the revision;
 //   - a node is among a shard's Candidates just if the shard is in its Stands.
 type Table struct {
-	revision Revision
-	restored restoration
+	revision  Revision
+	restored  restoration
+	forgotten forgotten
 
 	nodeIndex
 	shardIndex
@@ -133,6 +134,10 @@ type Changes struct {
 	Shards  []*wire.Shard
 	Pages   []*wire.CandidacyPage
 	Removed []string
+	// The nodes whose records to delete, in order, and before any is stored.
+	Forgotten []Forgetting
+	// What is kept of those, in order. An empty record is deleted.
+	Remains []*wire.Forgotten
 	// Every change of holder, in order.
 	Holders []HolderChange
 	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
@@ -154,12 +159,13 @@ func (c HolderChange) Lease() *pb.Lease {
 	return Describe(&wire.Shard{Name: c.Shard, Holder: c.Holder, Token: c.Token, TtlNs: int64(c.TTL), Address: c.Address})
 }
 
-// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, fill it.
+// NewTable starts a table at the Clock's zero. LoadNode, LoadShard and LoadPage, in that order, and LoadForgotten fill it.
 func NewTable(head *wire.Head) *Table {
 	return &Table{
 		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
 		restored:   restorationOf(head),
-		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}},
+		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
+		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
@@ -202,7 +208,7 @@ func (t *Table) Leases() int      { return t.tokens.count }
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.Revision(),
+		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
 }
@@ -293,7 +299,7 @@ func (t *Table) TakeChanges() Changes {
 		s.dirty = false
 		s.touched = false
 	}
-	c.Pages = t.takePages()
+	c.Pages = append(c.Pages, t.takePages()...)
 	c.Touched = slices.Clone(t.touched)
 	t.changes = Changes{}
 	t.touched = t.touched[:0]

@@ -23,6 +23,8 @@ type Options struct {
 	BareMajority bool
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
 	Linger time.Duration
+	// A leader evicts dead nodes as if the table were full, so that a test need not fill it.
+	Crowded bool
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
 	// When calls are refused for load. Nil means the default.

@@ -85,7 +85,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 	}
 	r.post = &leader.Post{
 		Env: env, Peers: r.peers, Raft: r.raft, State: r.state, Disks: r.disks, Election: r.election, Requests: r.requests,
-		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger,
+		Wall: func() time.Time { return opts.Wall.Add(env.Since(now)) }, Linger: opts.Linger, Crowded: opts.Crowded,
 	}
 	return r
 }

@@ -11,6 +11,7 @@
 //	s SHARD              wire.Shard
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
 //	r NODE               the outcomes of the node's recent writes; see receipts
+//	f REVISION           wire.Forgotten; the revision is 16 hexadecimal digits
 //	p TERM               the last wire.Proposal of that term
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
 package state
@@ -36,12 +37,13 @@ var ErrCorrupt = errors.New("the state is corrupt")
 var membershipKey = []byte("c")
 
 const (
-	nodePrefix     = "n"
-	shardPrefix    = "s"
-	pagePrefix     = "t"
-	receiptsPrefix = "r"
-	proposalPrefix = "p"
-	metaPrefix     = "m"
+	nodePrefix      = "n"
+	shardPrefix     = "s"
+	pagePrefix      = "t"
+	receiptsPrefix  = "r"
+	forgottenPrefix = "f"
+	proposalPrefix  = "p"
+	metaPrefix      = "m"
 )
 
 // Memory is the part of the state that a replica keeps in memory.
@@ -87,6 +89,9 @@ func Load(r Reader) (*Memory, error) {
 	}
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
+		return nil, err
+	}
+	if err := scan(r, forgottenPrefix, "", func(f *wire.Forgotten) bool { m.Leases.LoadForgotten(f); return true }); err != nil {
 		return nil, err
 	}
 	if err := loadAll(r, shardPrefix, m.Leases.LoadShard); err != nil {

@@ -24,7 +24,10 @@ func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}} }
 
 // Store writes an update, and returns the answers to its awaited writes, in order.
 func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
+	forgotten := u.Forgotten
 	for _, write := range u.Writes {
+		// Servers cut the log into updates at different places, so this must keep the log's order.
+		forgotten = s.forgetBefore(w, write.Revision, forgotten)
 		revision, refusal, err := s.finish(w, write)
 		switch {
 		case err != nil:
@@ -35,6 +38,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 			answers = append(answers, &pb.Answer{Response: &pb.Answer_Write{Write: &pb.WriteResponse{Revision: revision}}})
 		}
 	}
+	s.forgetBefore(w, math.MaxUint64, forgotten)
 	for _, r := range s.dirty {
 		s.value = r.encode(s.value[:0])
 		w.Set(r.key, s.value)
@@ -52,7 +56,28 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	return answers, nil
 }
 
+// forgetBefore deletes the nodes that were forgotten below a revision, and returns the rest.
+func (s *Storer) forgetBefore(w Writer, revision uint64, forgotten []lease.Forgetting) []lease.Forgetting {
+	for ; len(forgotten) > 0 && forgotten[0].Revision < revision; forgotten = forgotten[1:] {
+		node := forgotten[0].Node
+		if r := s.receipts[node]; r != nil && r.dirty {
+			s.dirty = slices.DeleteFunc(s.dirty, func(other *receipts) bool { return other == r })
+		}
+		delete(s.receipts, node)
+		w.Delete([]byte(receiptsPrefix + node))
+		w.Delete([]byte(nodePrefix + node))
+	}
+	return forgotten
+}
+
 func (s *Storer) storeChanges(w Writer, c lease.Changes) {
+	for _, f := range c.Remains {
+		if key := fmt.Appendf(nil, "%s%016x", forgottenPrefix, f.Revision); len(f.Requests) == 0 {
+			w.Delete(key)
+		} else {
+			w.Set(key, wire.Encode(f))
+		}
+	}
 	for _, n := range c.Nodes {
 		w.Set([]byte(nodePrefix+n.Name), wire.Encode(n))
 	}

@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -215,6 +215,7 @@ type Command struct {
 	//	*Command_RaiseRevision
 	//	*Command_Revoke
 	//	*Command_Warn
+	//	*Command_Evict
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
@@ -341,6 +342,15 @@ func (x *Command) GetWarn() *Warn {
 	return nil
 }
 
+func (x *Command) GetEvict() *Evict {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Evict); ok {
+			return x.Evict
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
@@ -390,6 +400,10 @@ type Command_Warn struct {
 	Warn *Warn `protobuf:"bytes,20,opt,name=warn,proto3,oneof"`
 }
 
+type Command_Evict struct {
+	Evict *Evict `protobuf:"bytes,31,opt,name=evict,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -407,6 +421,8 @@ func (*Command_RaiseRevision) isCommand_Kind() {}
 func (*Command_Revoke) isCommand_Kind() {}
 
 func (*Command_Warn) isCommand_Kind() {}
+
+func (*Command_Evict) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -684,6 +700,60 @@ func (x *Revoke) GetLate() bool {
 	return false
 }
 
+// Evict makes room in the table. It ends the incarnation of each of the nodes that has no lease and is suspected.
+type Evict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// All that is known of those goes too, as it does of any that has no lease and has ended already.
+	Forget        bool `protobuf:"varint,2,opt,name=forget,proto3" json:"forget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evict) Reset() {
+	*x = Evict{}
+	mi := &file_wire_disk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evict) ProtoMessage() {}
+
+func (x *Evict) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evict.ProtoReflect.Descriptor instead.
+func (*Evict) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Evict) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Evict) GetForget() bool {
+	if x != nil {
+		return x.Forget
+	}
+	return false
+}
+
 // RaiseRevision takes a restored cluster's revision past every one that an earlier cluster issued.
 type RaiseRevision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -694,7 +764,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +776,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +789,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -738,7 +808,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +820,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +833,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -783,7 +853,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +865,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +878,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -870,7 +940,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +952,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +965,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -923,13 +993,15 @@ type Head struct {
 	BackupTakenAtUnix int64 `protobuf:"varint,4,opt,name=backup_taken_at_unix,json=backupTakenAtUnix,proto3" json:"backup_taken_at_unix,omitempty"`
 	// Where RaiseRevision put the revision. Those below it may have been issued by another cluster.
 	FirstRevision uint64 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	// The revision of the last registration or drain of any node that has been forgotten.
+	Forgotten     uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1013,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1026,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -992,6 +1064,13 @@ func (x *Head) GetFirstRevision() uint64 {
 	return 0
 }
 
+func (x *Head) GetForgotten() uint64 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return 0
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. The last configuration is in force; the last change may be in flight.
@@ -1005,7 +1084,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1096,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1109,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1082,7 +1161,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1173,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1186,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetName() string {
@@ -1208,6 +1287,59 @@ func (x *Node) GetWarned() bool {
 	return false
 }
 
+// Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
+type Forgotten struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Requests      []uint64               `protobuf:"fixed64,2,rep,packed,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgotten) Reset() {
+	*x = Forgotten{}
+	mi := &file_wire_disk_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgotten) ProtoMessage() {}
+
+func (x *Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
+func (*Forgotten) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Forgotten) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Forgotten) GetRequests() []uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // A Shard is recorded while it has a holder or a candidate.
 type Shard struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1228,7 +1360,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1372,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1385,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shard) GetName() string {
@@ -1339,7 +1471,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1483,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1496,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1403,7 +1535,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1547,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1560,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1474,7 +1606,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1618,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1631,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1542,7 +1674,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1686,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1699,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1602,7 +1734,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xe3\x03\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8f\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1612,7 +1744,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04step\x18\x06 \x01(\v2\x11.tenure.wire.StepH\x00R\x04step\x12C\n" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
 	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
-	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12\x17\n" +
+	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
+	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12\x17\n" +
 	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
@@ -1630,7 +1763,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12\x12\n" +
-	"\x04late\x18\x03 \x01(\bR\x04late\"+\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\"5\n" +
+	"\x05Evict\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
+	"\x06forget\x18\x02 \x01(\bR\x06forget\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
@@ -1653,13 +1789,14 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05LEAVE\x10\x06\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc4\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe2\x01\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
 	"\aembargo\x18\x03 \x01(\bR\aembargo\x12/\n" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
-	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\"\xa7\x01\n" +
+	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12\x1c\n" +
+	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\"\xa7\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
@@ -1687,7 +1824,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05dated\x18\x03 \x01(\bR\x05dated\"\x8e\x02\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\"C\n" +
+	"\tForgotten\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\x8e\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1729,7 +1869,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -1740,52 +1880,55 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Warn)(nil),              // 6: tenure.wire.Warn
 	(*Clear)(nil),             // 7: tenure.wire.Clear
 	(*Revoke)(nil),            // 8: tenure.wire.Revoke
-	(*RaiseRevision)(nil),     // 9: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 10: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 11: tenure.wire.Step
-	(*EntryID)(nil),           // 12: tenure.wire.EntryID
-	(*Head)(nil),              // 13: tenure.wire.Head
-	(*Membership)(nil),        // 14: tenure.wire.Membership
-	(*Node)(nil),              // 15: tenure.wire.Node
-	(*Shard)(nil),             // 16: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 17: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 18: tenure.wire.Identity
-	(*HighWater)(nil),         // 19: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 20: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 21: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 22: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 23: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 24: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 25: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 26: tenure.v1.Candidacy
+	(*Evict)(nil),             // 9: tenure.wire.Evict
+	(*RaiseRevision)(nil),     // 10: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 11: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 12: tenure.wire.Step
+	(*EntryID)(nil),           // 13: tenure.wire.EntryID
+	(*Head)(nil),              // 14: tenure.wire.Head
+	(*Membership)(nil),        // 15: tenure.wire.Membership
+	(*Node)(nil),              // 16: tenure.wire.Node
+	(*Forgotten)(nil),         // 17: tenure.wire.Forgotten
+	(*Shard)(nil),             // 18: tenure.wire.Shard
+	(*CandidacyPage)(nil),     // 19: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 20: tenure.wire.Identity
+	(*HighWater)(nil),         // 21: tenure.wire.HighWater
+	(*Node_Registration)(nil), // 22: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 23: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 24: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 25: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 26: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 27: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 28: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	21, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	23, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	7,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	10, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	11, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	9,  // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	11, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	12, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	10, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	8,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	6,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	0,  // 10: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	22, // 11: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	23, // 12: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	12, // 13: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	24, // 14: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	25, // 15: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	12, // 16: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	20, // 17: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	26, // 18: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	24, // 19: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	19, // 20: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
+	0,  // 11: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	24, // 12: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	25, // 13: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	13, // 14: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	26, // 15: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	27, // 16: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	13, // 17: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	22, // 18: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	28, // 19: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	26, // 20: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	21, // 21: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1803,6 +1946,7 @@ func file_wire_disk_proto_init() {
 		(*Command_RaiseRevision)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_Warn)(nil),
+		(*Command_Evict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1810,7 +1954,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

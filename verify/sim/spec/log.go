@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -21,7 +22,10 @@ type memory struct {
 	settledBelow  map[process]uint64
 }
 
-type registration struct{ id, incarnation uint64 }
+type registration struct {
+	id, incarnation uint64
+	dated           bool
+}
 
 type numbered struct {
 	process
@@ -63,6 +67,7 @@ func (s *Spec) Commit(at time.Duration, cmd *wire.Command) {
 	for _, token := range cmd.GetRevoke().GetTokens() {
 		s.revoke(token, cmd.GetRevoke().Late)
 	}
+	s.evict(cmd.GetEvict())
 	for _, granted := range grants {
 		s.grant(cmd.GetCall(), granted.Shard, granted.Token)
 		s.promise(granted.Token, at) // So that heartbeats keep it while the answer is on its way.
@@ -124,31 +129,53 @@ func (s *Spec) register(r *pb.RegisterRequest) outcome {
 	told := func(incarnation uint64) func(*pb.Answer) bool {
 		return func(a *pb.Answer) bool { return a.GetRegister().GetIncarnation() == incarnation }
 	}
-	remembered := s.registrations[r.Node]
+	st := s.latest()
+	remembered, _ := s.registeredIn(st, r.Node)
 	for _, earlier := range remembered[max(0, len(remembered)-rememberedRegistrations):] {
 		if earlier.id == r.RequestId {
 			return outcome{allows: told(earlier.incarnation)}
 		}
 	}
-	st := s.latest()
 	if s.late(st, r) {
 		return refusedAs(pb.Reason_TOO_OLD)
 	}
 	if r.RequestId != 0 {
-		s.registrations[r.Node] = append(remembered, registration{r.RequestId, st.revision})
+		s.registrations[r.Node] = append(s.registrations[r.Node], registration{r.RequestId, st.revision, r.IfNoneSince != nil})
 	}
-	st.nodes[r.Node] = node{incarnation: st.revision, address: r.Address, zone: r.Zone, drained: st.nodes[r.Node].drained, drainedAt: st.nodes[r.Node].drainedAt}
+	was, known := st.nodes[r.Node]
+	if !known {
+		was = node{since: st.revision, drainedAt: st.forgotten}
+	}
+	st.nodes[r.Node] = node{incarnation: st.revision, since: was.since, address: r.Address, zone: r.Zone, drained: was.drained, drainedAt: was.drainedAt}
 	st.withdrawAll(r.Node)
 	return outcome{true, told(st.revision)}
 }
 
 // late reports whether a registration must supersede nobody in a state.
 func (s *Spec) late(st *state, r *pb.RegisterRequest) bool {
-	earlier := slices.DeleteFunc(slices.Clone(s.registrations[r.Node]), func(e registration) bool { return e.incarnation > st.revision })
+	earlier, forgotten := s.registeredIn(st, r.Node)
 	if i := slices.IndexFunc(earlier, func(e registration) bool { return e.id == r.RequestId }); i >= 0 {
 		return i < len(earlier)-rememberedRegistrations
 	}
-	return r.IfNoneSince != nil && st.nodes[r.Node].incarnation > *r.IfNoneSince
+	if slices.ContainsFunc(forgotten, func(e registration) bool { return e.id == r.RequestId && !e.dated }) {
+		return true
+	}
+	return r.IfNoneSince != nil && cmp.Or(st.nodes[r.Node].incarnation, st.forgotten) > *r.IfNoneSince
+}
+
+// registeredIn returns a node's registrations up to a state: those since it was last forgotten, and those before.
+func (s *Spec) registeredIn(st *state, name string) (since, before []registration) {
+	n, known := st.nodes[name]
+	for _, r := range s.registrations[name] {
+		switch {
+		case r.incarnation > st.revision:
+		case known && r.incarnation >= n.since:
+			since = append(since, r)
+		default:
+			before = append(before, r)
+		}
+	}
+	return since, before
 }
 
 func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {

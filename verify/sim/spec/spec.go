@@ -52,6 +52,8 @@ type Spec struct {
 	copies   map[string]*copies // By request.
 	saidLate map[process]bool   // At any time.
 	told     uint64             // The highest revision in any answer.
+
+	Evicted int // How many nodes have been.
 }
 
 // A step is a command, and the state that it left.

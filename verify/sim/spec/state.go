@@ -16,6 +16,7 @@ import (
 // A state is all that callers can find out, as of one revision.
 type state struct {
 	revision   uint64
+	forgotten  uint64 // The last registration or drain of any node that has been.
 	nodes      map[string]node
 	leases     map[string]held    // By shard.
 	successors map[string]string  // By shard.
@@ -32,6 +33,7 @@ type process struct {
 
 type node struct {
 	incarnation   uint64
+	since         uint64 // Its first, since it was last forgotten.
 	address, zone string
 	drained       bool
 	drainedAt     uint64
@@ -58,11 +60,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, map[string]node{}, map[string]held{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
 }
 
 func actor(call *pb.Call) process {

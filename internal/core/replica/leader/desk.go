@@ -54,6 +54,9 @@ func (d *desk) tick(slowLog bool) {
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())
 	d.room.tick()
+	if d.Crowded {
+		d.office.EvictOldest(d.now(), d.Env.Rand.IntN(2) == 0)
+	}
 	d.unblock = true
 }
 
@@ -173,15 +176,25 @@ func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*
 		case answers[i] == nil: // An acquire of a lease that the node turns out to hold.
 			c.InDoubt = false
 			d.readIndex.add(c)
+		case d.office.MakeRoom(d.now(), c.Call, answers[i].GetRefusal()):
+			c.InDoubt = false
+			d.readIndex.add(c)
 		case c.GetDrain() != nil && answers[i].GetRefusal() == nil:
-			n := d.office.NodeNamed(c.GetDrain().Node)
-			drain := &pb.DrainResponse{Leases: uint32(len(n.Held)), Stranded: uint32(d.chooser.Drain(d.now(), n))}
-			d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}})
+			d.Requests.Answer(c, d.drained(c.GetDrain()))
 		default:
 			d.Requests.Answer(c, answers[i])
 		}
 	}
 	return writes
+}
+
+func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
+	drain := &pb.DrainResponse{}
+	if n := d.office.NodeNamed(req.Node); n != nil { // The same entry may have forgotten it.
+		drain.Leases = uint32(len(n.Held))
+		drain.Stranded = uint32(d.chooser.Drain(d.now(), n))
+	}
+	return &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}}
 }
 
 // needNotCatchUp reports whether a confirmed call may be decided before the store has reached its batch's
@@ -271,7 +284,15 @@ func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {
 	case d.office.Grantable(d.now(), req):
 		d.Requests.Refuse(c, d.reserved(req))
 	default:
-		d.answerOrBlock(c, d.office.Acquire(d.now(), req))
+		d.answerOrMakeRoom(c, d.office.Acquire(d.now(), req))
+	}
+}
+
+func (d *desk) answerOrMakeRoom(c *requests.Call, a *pb.Answer) {
+	if d.office.MakeRoom(d.now(), c.Call, a.GetRefusal()) {
+		d.block(c)
+	} else {
+		d.answerOrBlock(c, a)
 	}
 }
 

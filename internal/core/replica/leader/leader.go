@@ -44,6 +44,8 @@ type Post struct {
 	Wall func() time.Time
 	// How long to stay in each phase of a reshape.
 	Linger time.Duration
+	// Evict dead nodes as if the table were full.
+	Crowded bool
 	// How many more bytes this server's disk has for puts. Nil if it cannot tell.
 	Room *int64
 

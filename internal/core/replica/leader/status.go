@@ -34,7 +34,7 @@ func (d *desk) status() *pb.StatusResponse {
 		ClusterId: config.ClusterId, Config: config.Number, Leader: d.Peers.Name(d.Env.ID), Servers: config.Servers,
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
 		Tolerates: uint32(d.followers.tolerated()),
-		Nodes:     uint32(len(d.office.Nodes())), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
+		Nodes:     uint32(d.office.NodeCount()), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
 		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	if progress.Saturated > 0 {

@@ -19,4 +19,10 @@ fault came late. Now none can, and a fault that finds no process to kill is a fa
 
 **The evidence.** With four copies on one CPU under the race detector, the first test failed 5 times of 20 before, and 0 of 20 after.
 
+**A sixth, in the system.** On crowded cores and under the race detector, `TestHoldEndsAReignThatAnAbandonedDemotionHasStruck` once gave up. While a stray lived, `hold` parsed the whole `stat` of every process on the
+machine twice a second, for each shard, and kept its turn meanwhile, so it gave leases back as "late". It now asks each process only for its session. The test is unchanged, and has passed since.
+
+**Left as they are.** Others have limits on the wall clock, or assume that no needless election happens: those of a cluster with no majority, a dead node's shard, a removed server, rolling restarts, slow links and late ticks.
+Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.
+
 **The cost.** The first test no longer shows that 64 MiB can be read within a given time. That depends on the machine.

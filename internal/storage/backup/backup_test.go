@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -222,5 +224,20 @@ func TestARecoverySaysWhatIsCommittedAndTheTermsOfTheRest(t *testing.T) {
 	must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{{Index: new(uint64(14)), Term: new(uint64(5))}}, true), dir.Close()))
 	if r, _ := recovered(t, mem); fmt.Sprint(r.Committed, r.TermEnds) != "{3 11} [{3 13} {5 14}]" {
 		t.Errorf("recovered %+v", r)
+	}
+}
+
+func TestRecoverPassesOverABadSectorButNotOverAWrongPermission(t *testing.T) {
+	for _, refusal := range []error{syscall.EIO, syscall.EACCES} {
+		fs := errorfs.Wrap(survivor(t, 10), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasPrefix(op.Path, "old/data/log/") && disk.Immutable(op.Path) {
+				return refusal
+			}
+			return nil
+		}))
+		r, err := Recover(disktest.On(fs), "old", "", new(bytes.Buffer), takenAt)
+		if passed := err == nil && r.Keys == 10 && r.LogDamage != ""; passed != (refusal == syscall.EIO) {
+			t.Errorf("with %v it recovered %+v (%v)", refusal, r, err)
+		}
 	}
 }

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -58,8 +61,10 @@ func Recover(d disk.Disk, dir, from string, w io.Writer, now time.Time) (r Recov
 			return err
 		}
 		log, err := raftlog.Salvage(d, remains.LogDir, head.Applied)
-		if err != nil {
-			return err
+		if errors.Is(err, syscall.EIO) { // A bad sector is damage. Any other refusal is for the operator to put right.
+			log.Short = cmp.Or(log.Short, "part of it cannot be read, which may have held later entries") + fmt.Sprintf(" (%v)", err)
+		} else if err != nil {
+			return fmt.Errorf("read the log: %w", err)
 		}
 		if err := replay(remains.Store, log.Entries); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"path/filepath"
@@ -28,18 +29,20 @@ type Sifted struct {
 // Sift passes to use whatever can still be read in the files of a database that keeps no values apart, in no order.
 // Pebble opens a database whole or not at all; this needs no manifest, and passes over whatever is damaged.
 // It may leave out keys before the first of the starts, and reads on from each, so damage at one does not hide the next.
+// If the system refuses to read some file it still sifts the others, and then returns that error.
 func (d Disk) Sift(dir string, starts [][]byte, use func(Sifted)) error {
 	names, err := d.FS.List(dir)
 	if err != nil {
 		return Judge(err)
 	}
+	var refused error
 	for _, name := range names {
 		err := d.siftFile(d.FS.PathJoin(dir, name), starts, use)
 		if err != nil && !errors.Is(Judge(err), ErrCorrupt) {
-			return err
+			refused = errors.Join(refused, fmt.Errorf("%s: %w", name, err))
 		}
 	}
-	return nil
+	return refused
 }
 
 func (d Disk) siftFile(path string, starts [][]byte, use func(Sifted)) error {

@@ -22,15 +22,14 @@ type Salvaged struct {
 }
 
 // Salvage reads the entries after the given one from a log that is not open, and changes nothing. It needs no more of
-// the log than those entries, so damage to the rest costs nothing. Its errors are the system's refusals.
+// the log than those entries, so damage to the rest costs nothing. Its errors are the system's refusals to read
+// some file, and come with what could be had from the others.
 func Salvage(d disk.Disk, dir string, after *wire.EntryID) (Salvaged, error) {
 	f := finds{from: after.GetIndex(), entries: map[uint64]find{}, commits: map[entryID]uint64{}}
 	if exists, err := d.Exists(dir); !exists {
 		return Salvaged{Commit: f.from, Short: "it is missing"}, err
 	}
-	if err := d.Sift(dir, [][]byte{entryKey(f.from), entryKey(f.from + 1)}, f.add); err != nil {
-		return Salvaged{}, fmt.Errorf("salvage the log: %w", err)
-	}
+	refused := d.Sift(dir, [][]byte{entryKey(f.from), entryKey(f.from + 1)}, f.add)
 	s := Salvaged{Commit: f.from, Writes: f.newest.write}
 	last := f.entries[f.from]
 	if given := (entryID{f.from, after.GetTerm()}); last.entryID != given {
@@ -52,7 +51,7 @@ func Salvage(d disk.Disk, dir string, after *wire.EntryID) (Salvaged, error) {
 	case end.index != last.index, !end.unlinked && end.term != last.term:
 		s.Short = fmt.Sprintf("it went on to entry %d, and cannot be followed beyond %d", end.index, last.index)
 	}
-	return s, nil
+	return s, refused
 }
 
 // finds are the records of a log, from an index on, gathered without regard to what was deleted.

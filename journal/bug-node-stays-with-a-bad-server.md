@@ -12,7 +12,7 @@
 | gave the handshake of a third frozen server a second to itself | one that suspects two sessions shakes hands with two servers at once |
 
 **Tests.** `TestANodeLeavesTwoDeadServersInTimeThoughOneHadBeenSlow`, `TestAThirdFrozenServerDoesNotHoldUpANodeWhoseTwoHaveFrozen`, and the stories `hedging` and `reshape` of `holder`.
-The search, `go test ./verify/sim/world -run NoMinority -steady 400`, is no longer skipped: CI runs 12 of its clusters.
+The search, `go test ./verify/sim/world -run NoMinority -steady 400`, is no longer skipped: CI runs 12 of its clusters. One of the 400 now fails. Squeezes 172, 329, 395, 449 and 460, which lost leases as their leader went, pass.
 
 **Cost.** A node with short leases dials sooner when its servers are late.
 

@@ -8,5 +8,6 @@
 [accusations.md](accusations.md) has the options and the wrong guesses.
 
 **Tests.** `TestTwoSickServersGiveWayToASoundOne` and `TestSickLeadersInARowCostLittleTime` in `verify/sim/hostile`, `TestAnAccusedServerWaitsForOthersToComeForward`, and the planted bug `accused-not-benched`.
+On real servers, none of 20 clusters now went without a write for over 1.1 s, where 14 of 40 had for over 2 s.
 
 **Cost.** A server that has been accused, and is the only one that can lead, waits 100 ms longer to be elected again. A hand-over that keeps failing is tried a little more often: 4 times in 30 s, where it was 3.

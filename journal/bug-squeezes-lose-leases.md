@@ -10,5 +10,6 @@ suspected session, only gossip revives a server that has hung up, and a node tha
 
 **Cost.** A new leader that lags for a moment asks for a gap too. With these rules the longest write in `fast-failover.yaml` took 0.47 to 0.68 s, where it took about 0.3. That was measured on the unreleased branch, and not again here.
 
-**What is left.** If the leader is lost while a majority is starved, each step of the election waits for a starved loop, and a short lease that is renewed by name has less than that in hand.
+**What is left.** Of the first 120 seeds, 61 and 98 still lose leases. In 78 the servers hold 33 calls for each node, where 32 are allowed, and 83 is calm too late; neither has been traced, and both passed before these fixes.
+If the leader is lost while a majority is starved, each step of the election waits for a starved loop, and a short lease that is renewed by name has less than that in hand.
 `TestStarvedServersThatLoseTheirLeaderLoseNoLease` in `verify/sim/squeeze` shows it.

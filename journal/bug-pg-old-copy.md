@@ -21,5 +21,7 @@ A machine that is restored with its memory has its witness restored too. And two
 
 `TestAcceptancePostgresDoesNotCountAnOldCopy` lost a row without the fix. See also `TestTheWitnessTellsAnOldCopy` and `TestAcceptancePostgresComesBackFromAPowerCut`.
 
+Storms with old copies among their faults lost no row. One ended with a node that never followed: by its log, it had been given a copy that was taken in the middle of a rewind. Such a node now says that it cannot seal, and what to do.
+
 It costs availability. If a machine has rebooted and not caught up, and another is down or empty, nothing is promoted until that returns or the operator removes `doubt`. So a power cut from which only two machines
 return needs a person. It also costs five small synced writes a second.

@@ -74,11 +74,13 @@ func (n *node) drain(ctx context.Context) (end lsn, err error) {
 			heard = time.Now()
 		} else if time.Since(heard) > answerTime && ctx.Err() == nil {
 			heard = time.Now() // Reading the WAL is not cheap.
-			if _, err := n.replayed(); err == nil {
-				slog.Warn("stopping the server, to seal without it", "because", why)
-				end, err = n.haltAndRead(ctx)
-				return true, err
+			if _, err := n.replayed(); err != nil {
+				slog.Warn("cannot seal yet. If postgres.log shows no progress and there is a primary, set data aside, and this node is cloned", "because", err)
+				return false, nil
 			}
+			slog.Warn("stopping the server, to seal without it", "because", why)
+			end, err = n.haltAndRead(ctx)
+			return true, err
 		}
 		if why != nil || !begun {
 			return false, nil

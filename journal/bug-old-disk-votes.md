@@ -25,14 +25,15 @@ That alone would stop a cluster whenever a process restarted beside a dead serve
 |---|---|
 | a reboot, with the folder on a disk | the file is bound to the kernel's boot |
 | a stale file, put back or left by an earlier start | each start draws a run, and saves it on the disk and in the file. One that does not fit is erased before anything is promised |
-| the volume was started on another machine, or in a container with another folder | it has another run. Rolled back to the very moment that it left, it has the right one, but has been detached, and the file is bound to the device's `diskseq` |
+| the server was started where this witness did not see it: on another machine, in a container with another folder, or by hand | the disk has another run |
+| the same, and then it was rolled back to just before that | the volume has been unmounted, and the file is bound to the mount and to the device's `diskseq` |
 | a copy that was vouched for | `vouch` clears the run |
 | another user's file, or a link | the folder must be this user's own, and closed to others |
 | a folder that is rolled back with the data | it is refused |
 | a damaged file, or one that cannot be written | it has a checksum, and is erased |
 
-What is left is a volume that ran on another machine, and was then taken back to the moment that it left, without this machine's kernel ever seeing it detached: a network file system, or a kernel before 5.15.
-Clear the witness's folder when you move a volume so.
+What is left is that last case on a volume whose mount the kernel does not show, or that is rolled back while it is mounted: anything but ext4, XFS or F2FS on Linux. There, clear
+the witness's folder after any run that did not use it.
 
 Where it must wait, calls are refused with `NO_QUORUM` and a hint, and the log and `cluster status` say for whom. `tenure cluster accept-risk` has the waiting servers settle for a bare majority. It is kept only in their memory, so it is good for one start.
 
@@ -62,5 +63,6 @@ A write to a file in memory after each sync of the log. Gossip has two more fiel
 
 ## Wrong guesses
 
+- That a volume which had run elsewhere would always have been detached. A review lost a write with two folders on one machine, one for the unit and one for a start by hand.
 - That a witness which finds the log shorter should quarantine the disk. Then a stale or planted file could destroy a server, and two old disks of three would end a cluster that the third could have mended. It only ever spares a wait.
 - That a server could be sure once its log in memory had caught up. A kill before the sync would have left a witness for a disk that had not.

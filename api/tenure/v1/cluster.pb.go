@@ -1561,7 +1561,7 @@ type Aside struct {
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Term      uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Index     uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	// The id that it was kept under, and the number of the newest configuration that it had heard of.
+	// The id that it was kept under, and the number of the newest configuration that it had heard of. Damage may hide either.
 	ServerId      uint64 `protobuf:"fixed64,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
 	Config        uint64 `protobuf:"varint,7,opt,name=config,proto3" json:"config,omitempty"`
 	unknownFields protoimpl.UnknownFields

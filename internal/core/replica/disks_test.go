@@ -79,3 +79,18 @@ func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.
 		bug.Errorf("%v", s.Err())
 	}
 }
+
+func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
+	for config, serves := range map[uint64]bool{0: false, 1: true, 2: false} {
+		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")
+		spare := &pb.Description{
+			Server: &pb.Server{Id: 99, Name: "s3"}, Stage: pb.Description_SPARE, Asides: []*pb.Aside{{ClusterId: "simulated", Config: config}},
+		}
+		for _, name := range []string{"s1", "s2"} {
+			s.Server(name).Do(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, s.Server("s3").ID(), spare) })
+		}
+		if s.RunUntil(time.Second, func() bool { return s.Leader() != nil }) != serves {
+			t.Errorf("beside a spare with nameless data of configuration %d, the leader is %v", config, s.Leader())
+		}
+	}
+}

@@ -99,13 +99,19 @@ func decodeMeta(key, record []byte) (value []byte, revision uint64, err error) {
 
 // ClusterID reads which cluster a stored state is of.
 func ClusterID(r Reader) (string, error) {
+	config, err := Config(r)
+	return config.GetClusterId(), err
+}
+
+// Config returns the configuration in force in a store.
+func Config(r Reader) (*pb.Configuration, error) {
 	members := &wire.Membership{}
 	if err := get(r, membershipKey, members); err != nil {
-		return "", err
+		return nil, err
 	} else if len(members.Configurations) == 0 {
-		return "", fmt.Errorf("%w: it has no configuration", ErrCorrupt)
+		return nil, fmt.Errorf("%w: it has no configuration", ErrCorrupt)
 	}
-	return members.Configurations[0].ClusterId, nil
+	return members.Configurations[len(members.Configurations)-1], nil
 }
 
 // ScanMetadata visits every record for which IsMetadata holds, in order, until visit returns false.

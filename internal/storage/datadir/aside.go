@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -24,6 +26,8 @@ type aside struct {
 	last *wire.Proposal
 	// Without this, last is no bound on what could be got out of it.
 	surveyed bool
+	// The number of the configuration in its state.
+	applied uint64
 }
 
 // heldBy reports whether a cluster's state is known to include all that a recovery could read here. To be
@@ -181,12 +185,36 @@ func (d *Dir) survey(name string) aside {
 	if stateErr == nil && logErr == nil {
 		logErr = d.surveySalvage(&a, applied)
 	}
+	if stateErr == nil && a.ServerId == 0 {
+		a.Config = d.lastConfig(&a, applied.Index)
+	}
 	if err := errors.Join(unlessDamage(stateErr), logErr); err != nil {
 		d.disk.Log.Warn("cannot read data that was set aside, so it will be kept", "in", d.path(name), "error", err)
 		return a
 	}
 	a.surveyed = stateErr == nil || a.last != nil
 	return a
+}
+
+// lastConfig is for an aside whose identity is damaged. It returns the highest number that a configuration in its log can have, or
+// zero if that cannot be read either.
+func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
+	log, err := raftlog.OpenReadOnly(d.disk, d.path(a.Directory, logDir))
+	if err != nil {
+		return 0
+	}
+	defer log.Close()
+	unapplied, err := log.Load(applied)
+	if err != nil {
+		return 0
+	}
+	number := a.applied
+	for _, e := range unapplied.Entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			number++
+		}
+	}
+	return number
 }
 
 func (d *Dir) surveyState(a *aside) error {
@@ -209,12 +237,13 @@ func (d *Dir) surveyState(a *aside) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := state.ClusterID(s)
+	config, err := state.Config(s)
 	if err != nil {
 		return err
 	}
 	a.last = last
-	a.ClusterId = cluster
+	a.ClusterId = config.ClusterId
+	a.applied = config.Number
 	a.Term = head.Applied.GetTerm()
 	a.Index = head.Applied.GetIndex()
 	return nil

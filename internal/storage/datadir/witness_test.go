@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tenure/internal/core/hosting"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 )
@@ -117,5 +119,20 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 				t.Errorf("it is sure of its disk: %t", sure)
 			}
 		})
+	}
+}
+
+// The other servers go by this, to tell a voter that has lost its data from one that was removed.
+func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testing.T) {
+	v := &volume{t, vfs.NewCrashableMem()}
+	dir := member(t, v.disk(), "dir")
+	step := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum()}
+	must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{step}, true), dir.Close()))
+	must(t, v.disk().WriteMessage("dir/data/identity", &wire.IdentityFile{}))
+	dir = open(t, v.disk(), "dir")
+	defer dir.Close()
+	must(t, dir.SetAside(dir.Quarantined()))
+	if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != 2 {
+		t.Errorf("it is described as %v", a)
 	}
 }

@@ -3,13 +3,16 @@ package witness
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
 func usualFolder() string { return "/dev/shm" }
 
-// settingOf changes at a reboot, and when the data directory's device is attached anew, which gives that another diskseq.
+// settingOf changes at a reboot, and whenever the data directory's volume could have been elsewhere or rolled back: its device
+// gets another diskseq when it is attached anew, and its folder under /sys/fs another inode when it is mounted anew. Both are
+// the same in every container and sandbox.
 func settingOf(dataDir string) (string, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
@@ -23,7 +26,21 @@ func settingOf(dataDir string) (string, error) {
 	// An older kernel has neither, nor has a file system without a device.
 	disk, _ := os.ReadFile(device + "/diskseq")
 	partitioned, _ := os.ReadFile(device + "/../diskseq")
-	return fmt.Sprint(string(boot), device, string(disk), string(partitioned)), nil
+	return fmt.Sprint(string(boot), device, string(disk), string(partitioned), mountsOf(device)), nil
+}
+
+func mountsOf(device string) (inodes []uint64) {
+	target, err := os.Readlink(device)
+	if err != nil {
+		return nil
+	}
+	folders, _ := filepath.Glob("/sys/fs/*/" + filepath.Base(target)) // It fails only for a bad pattern.
+	for _, folder := range folders {
+		if info, err := os.Stat(folder); err == nil {
+			inodes = append(inodes, statOf(info).Ino)
+		}
+	}
+	return inodes
 }
 
 // alwaysThere reports whether a folder is in memory, which has no volume to roll back.

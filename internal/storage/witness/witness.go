@@ -2,8 +2,8 @@
 //
 //	FOLDER/tenure-UID/ID:  run | next run | writes | SHA-256 of those, of the id, and of the setting
 //
-// The setting is the kernel's boot and the data directory's device. So a file is worth nothing after a reboot, wherever it was kept,
-// nor once the volume has been detached, and could have been elsewhere. Nothing is ever synced.
+// The setting is the kernel's boot and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
+// it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
 package witness
 
 import (

@@ -1,0 +1,38 @@
+package witness
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A server may run once where this witness does not see it, as by hand beside its unit. If its volume is then rolled back to before
+// that, the disk is just as the witness last saw it. Only the mount shows that something has happened.
+func TestTheSettingChangesWhenTheVolumeIsMountedAgain(t *testing.T) {
+	image, volume := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	out, err := exec.Command("sh", "-c", `truncate -s 8M "$0" && mkfs.ext4 -q "$0" >&2 && losetup --find --show "$0"`, image).Output()
+	if err != nil {
+		t.Skip("there is no loop device:", err)
+	}
+	device := strings.TrimSpace(string(out))
+	defer exec.Command("losetup", "--detach", device).Run()
+	mounted := func() string {
+		if err := exec.Command("mount", device, volume).Run(); err != nil {
+			t.Skip("nothing can be mounted:", err)
+		}
+		defer exec.Command("umount", volume).Run()
+		first, err := settingOf(volume)
+		must(t, err)
+		if again, _ := settingOf(volume); again != first {
+			t.Errorf("under one mount it is %q, and then %q", first, again)
+		}
+		if outsideTheVolume(filepath.Join(volume, "lost+found"), filepath.Join(volume, ".")) == nil {
+			t.Error("a folder on the volume is taken")
+		}
+		return first
+	}
+	if first, second := mounted(), mounted(); first == second {
+		t.Errorf("it is %q under both mounts", first)
+	}
+}

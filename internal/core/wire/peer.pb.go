@@ -268,6 +268,9 @@ type Gossip struct {
 	// The number of the question that it is putting to the others about that, and of the receiver's that this answers.
 	Question uint64 `protobuf:"varint,45,opt,name=question,proto3" json:"question,omitempty"`
 	Answers  uint64 `protobuf:"varint,46,opt,name=answers,proto3" json:"answers,omitempty"`
+	// With an answer: its log has a configuration entry that it has not applied, and these servers are on their way out.
+	StepPending bool         `protobuf:"varint,48,opt,name=step_pending,json=stepPending,proto3" json:"step_pending,omitempty"`
+	Leavers     []*v1.Server `protobuf:"bytes,49,rep,name=leavers,proto3" json:"leavers,omitempty"`
 	// It has started and has had no leader since, so it would take the rest of the receiver's log, recovering or not.
 	TakesTail bool `protobuf:"varint,47,opt,name=takes_tail,json=takesTail,proto3" json:"takes_tail,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
@@ -481,6 +484,20 @@ func (x *Gossip) GetAnswers() uint64 {
 		return x.Answers
 	}
 	return 0
+}
+
+func (x *Gossip) GetStepPending() bool {
+	if x != nil {
+		return x.StepPending
+	}
+	return false
+}
+
+func (x *Gossip) GetLeavers() []*v1.Server {
+	if x != nil {
+		return x.Leavers
+	}
+	return nil
 }
 
 func (x *Gossip) GetTakesTail() bool {
@@ -876,7 +893,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xb0\v\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\x80\f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -907,7 +924,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"recovering\x18  \x01(\bR\n" +
 	"recovering\x12\x1a\n" +
 	"\bquestion\x18- \x01(\x04R\bquestion\x12\x18\n" +
-	"\aanswers\x18. \x01(\x04R\aanswers\x12\x1d\n" +
+	"\aanswers\x18. \x01(\x04R\aanswers\x12!\n" +
+	"\fstep_pending\x180 \x01(\bR\vstepPending\x12+\n" +
+	"\aleavers\x181 \x03(\v2\x11.tenure.v1.ServerR\aleavers\x12\x1d\n" +
 	"\n" +
 	"takes_tail\x18/ \x01(\bR\ttakesTail\x12 \n" +
 	"\fout_of_reach\x18\x1a \x01(\bR\n" +
@@ -988,10 +1007,11 @@ var file_wire_peer_proto_goTypes = []any{
 	(v1.Description_Stage)(0), // 10: tenure.v1.Description.Stage
 	(*HighWater)(nil),         // 11: tenure.wire.HighWater
 	(*v1.Download)(nil),       // 12: tenure.v1.Download
-	(*v1.Call)(nil),           // 13: tenure.v1.Call
-	(*v1.Answer)(nil),         // 14: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 15: tenure.v1.Notice
-	(*v1.Description)(nil),    // 16: tenure.v1.Description
+	(*v1.Server)(nil),         // 13: tenure.v1.Server
+	(*v1.Call)(nil),           // 14: tenure.v1.Call
+	(*v1.Answer)(nil),         // 15: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 16: tenure.v1.Notice
+	(*v1.Description)(nil),    // 17: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
@@ -1005,18 +1025,19 @@ var file_wire_peer_proto_depIdxs = []int32{
 	12, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
 	11, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
 	9,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	0,  // 11: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	7,  // 12: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	9,  // 13: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	13, // 14: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	14, // 15: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	15, // 16: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	16, // 17: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
+	0,  // 12: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	7,  // 13: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	9,  // 14: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	14, // 15: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	15, // 16: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	16, // 17: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	17, // 18: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

@@ -58,7 +58,7 @@ func openOwn(path string) (*os.Root, error) {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	root, err := os.OpenRoot(path)
+	root, err := os.OpenRoot(path + "/.") // Or it would wait for ever on a FIFO that somebody has put there.
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +113,9 @@ func (f *Folder) encode(id uint64, t hosting.Testimony) []byte {
 
 // Recall takes a file that is damaged, or from another setting, for none.
 func (f *Folder) Recall(id uint64) hosting.Testimony {
+	if info, err := f.root.Lstat(name(id)); err != nil || !info.Mode().IsRegular() {
+		return hosting.Testimony{}
+	}
 	data, err := f.root.ReadFile(name(id))
 	if err != nil || len(data) < numberBytes {
 		return hosting.Testimony{}
@@ -155,7 +158,10 @@ func (f *Folder) write(id uint64, t hosting.Testimony) (err error) {
 
 func (f *Folder) erase(id uint64) error {
 	f.closeFile()
-	if err := f.root.Remove(name(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := f.root.Lstat(name(id)); errors.Is(err, fs.ErrNotExist) {
+		return nil // Even if the folder is read-only.
+	}
+	if err := f.root.Remove(name(id)); err != nil {
 		return fmt.Errorf("erase a witness that is out of date: %w", err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"tenure/internal/core/hosting"
@@ -76,6 +77,7 @@ func TestATestimonyThatCannotBeReplacedIsErased(t *testing.T) {
 func TestAFolderThatOthersCouldHaveFilledIsRefused(t *testing.T) {
 	for name, plant := range map[string]func(t *testing.T, path string) error{
 		"a link": func(t *testing.T, path string) error { return os.Symlink(t.TempDir(), path) },
+		"a FIFO": func(_ *testing.T, path string) error { return syscall.Mkfifo(path, 0o666) },
 		"open to all": func(_ *testing.T, path string) error {
 			return errors.Join(os.Mkdir(path, 0o700), os.Chmod(path, 0o777))
 		},

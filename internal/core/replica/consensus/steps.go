@@ -59,3 +59,6 @@ func (l *memoryLog) noteSteps(entries []*raftpb.Entry) {
 
 // Reconfiguring reports whether a configuration entry is known to be committed, and has not yet been applied.
 func (n *Node) Reconfiguring() bool { return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied }
+
+// StepPending reports whether the log has a configuration entry that has not been applied, and may be in force elsewhere.
+func (n *Node) StepPending() bool { return n.log.lastStepThrough(n.log.last) > n.applied }

@@ -17,21 +17,22 @@ import (
 // holds the promise is among those asked, and shows it too.
 //
 // Fewer answers will not do. Those that are away could be all the sound disks of that majority (membership.Unheard).
+// And as a change enters or leaves its joint configuration, that leader may be no voter of ours, and is asked too (outsiders).
 //
 // The answers must be true of one moment. A leader could otherwise commit with a voter that had already answered, and
 // then itself answer from an old disk. So the question is put again whenever another restart or loss comes to light,
 // and all that are bad among the answers were bad together, before it was put.
 type census struct {
 	question uint64
-	doubted  map[uint64]uint64        // The boot of each voter that has been found recovering, or lostBoot.
-	answers  map[uint64]*wire.EntryID // To the present question. A server with no state answers nil.
-	told     []string                 // Whom the log last named as awaited.
+	doubted  map[uint64]uint64       // The boot of each voter that has been found recovering, or lostBoot.
+	answers  map[uint64]*wire.Gossip // To the present question.
+	told     []string                // Whom the log last named as awaited.
 }
 
 const lostBoot = 2 // A replica's is odd.
 
 func newCensus() census {
-	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.EntryID{}}
+	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.Gossip{}}
 }
 
 func (l *Life) doubt(id, boot uint64) {
@@ -46,10 +47,10 @@ func (l *Life) doubt(id, boot uint64) {
 // takeAnswer takes any gossip that has found nothing against our disk.
 func (l *Life) takeAnswer(p *peers.Peer) {
 	c, g := &l.census, p.Gossip
-	if !l.asking() || l.peers.Known().Server(p.ID).GetRole() != pb.Voter {
+	if !l.asking() {
 		return
 	}
-	if g.Recovering {
+	if g.Recovering && !l.peers.Removed(p) {
 		l.doubt(p.ID, p.Boot)
 	}
 	if g.HeardBoot != l.env.Boot || g.Answers != c.question {
@@ -57,10 +58,10 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 	}
 	// Each answer is true by itself, so we keep the one that asks least of a candidate.
 	earlier, answered := c.answers[p.ID]
-	if !answered || g.LogEnd.Before(earlier) {
-		c.answers[p.ID] = g.LogEnd
+	if !answered || g.LogEnd.Before(earlier.LogEnd) {
+		c.answers[p.ID] = g
 	}
-	if !answered && l.recovery.bar == nil {
+	if !answered && l.recovery.bar == nil && !l.peers.Removed(p) {
 		l.spend(g.Term)
 	}
 }
@@ -80,20 +81,67 @@ func (l *Life) closeCensus() {
 	if l.raft.Reconfiguring() || len(l.unheard()) > 0 {
 		return
 	}
-	var longest bar
-	for _, s := range l.peers.Known().Servers {
-		if end := l.census.answers[s.Id]; longest.end.Before(end) {
+	l.recovery.lower(l.longest(slices.Concat(l.voters(), l.outsiders())))
+}
+
+func (l *Life) voters() []*pb.Server { return slices.Concat(membership.Deciders(l.peers.Known())...) }
+
+func (l *Life) longest(among []*pb.Server) (longest bar) {
+	for _, s := range among {
+		if end := l.census.answers[s.Id].GetLogEnd(); longest.end.Before(end) {
 			longest = bar{end, s.Id}
 		}
 	}
-	l.recovery.lower(longest)
+	return longest
 }
 
 func (l *Life) unheard() []*pb.Server {
-	return membership.Unheard(l.peers.Known(), func(s *pb.Server) bool {
-		_, answered := l.census.answers[s.Id]
-		return s.Id == l.env.ID || answered || l.lost(s)
-	})
+	heard := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.answers[s.Id] != nil || l.lost(s) }
+	return append(membership.Unheard(l.peers.Known(), heard), slices.DeleteFunc(l.outsiders(), heard)...)
+}
+
+// outsiders returns the servers that may lead by a joint configuration, though they are no voters of the one that we know.
+//
+// A learner may, if the step that gives it a vote is committed, and then a sound voter has that step in its log. A voter that has
+// left may, until the last barrier is committed. But all that it can commit is its first entry, so it matters only if the voters
+// have been in a term of which none has an entry.
+func (l *Life) outsiders() (outsiders []*pb.Server) {
+	voters, own := l.voters(), &wire.Gossip{Applied: l.state.Applied}
+	l.tellOutsiders(own)
+	furthest, pending, term := own, own.StepPending, uint64(0)
+	for _, s := range voters {
+		if g := l.census.answers[s.Id]; g != nil {
+			pending = pending || g.StepPending
+			term = max(term, g.Term)
+			if furthest.Applied.Before(g.Applied) {
+				furthest = g
+			}
+		}
+	}
+	if pending {
+		outsiders = slices.Clone(l.peers.Known().Servers)
+	}
+	if term > max(l.longest(voters).end.GetTerm(), l.raft.End().Term) {
+		outsiders = append(outsiders, furthest.Leavers...)
+	}
+	return slices.DeleteFunc(outsiders, func(s *pb.Server) bool { return l.peers.Known().Server(s.Id).GetRole() == pb.Voter })
+}
+
+// answer adds to gossip what a census needs, beside our term and the end of our log. The asker must learn from us of any voters
+// that it has forgotten, and we pass on only configurations that are applied.
+func (l *Life) answer(p *peers.Peer, g *wire.Gossip) {
+	if p.Gossip.GetQuestion() == 0 || l.raft != nil && l.raft.Reconfiguring() {
+		return
+	}
+	g.Answers = p.Gossip.Question
+	if l.raft != nil {
+		l.tellOutsiders(g)
+	}
+}
+
+func (l *Life) tellOutsiders(g *wire.Gossip) {
+	g.StepPending = l.raft.StepPending()
+	g.Leavers = l.state.Members.Leavers()
 }
 
 // lost reports whether a voter is known to have lost its data while it was one. It is then among the minority of bad disks, and

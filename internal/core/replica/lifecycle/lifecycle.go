@@ -314,10 +314,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	if l.asking() {
 		g.Question = l.census.question
 	}
-	// The asker must learn from us of any voters that it has forgotten, and we pass on only configurations that are applied.
-	if l.raft == nil || !l.raft.Reconfiguring() {
-		g.Answers = p.Gossip.GetQuestion()
-	}
+	l.answer(p, g)
 	if l.raft == nil {
 		return
 	}

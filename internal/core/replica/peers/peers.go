@@ -198,12 +198,16 @@ func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 	return p.stranger.GetServer()
 }
 
-// SetAside reports whether that spare has set aside the server's data, and knew of no configuration that we do not. Data that has lost
+// SetAside reports whether that spare has set aside the server's data, and knew of no voters that we do not. Data that has lost
 // its id is taken for the server's if it is of this very configuration, in which that address had no other.
 func (t *Table) SetAside(id uint64) bool {
+	last := t.known.Number
+	if !slices.ContainsFunc(t.known.Servers, func(s *pb.Server) bool { return s.Joining || s.Leaving }) {
+		last++ // The next only adds learners.
+	}
 	theirs := func(a *pb.Aside) bool {
 		nameless := a.ServerId == 0 && a.ClusterId == t.known.ClusterId && a.Config == t.known.Number
-		return nameless || a.ServerId == id && a.Config <= t.known.Number
+		return nameless || a.ServerId == id && a.Config <= last
 	}
 	return t.SpareInPlaceOf(id) != nil && slices.ContainsFunc(t.Get(id).stranger.Asides, theirs)
 }

@@ -29,7 +29,8 @@ That alone would stop a cluster whenever a process restarted beside a dead serve
 | the same, and then it was rolled back to just before that | the volume has been unmounted, and the file is bound to the mount and to the device's `diskseq` |
 | a copy that was vouched for | `vouch` clears the run |
 | another user's file, or a link | the folder must be this user's own, and closed to others |
-| a folder that is rolled back with the data | it is refused |
+| a folder that is rolled back with the data | it must be in memory, unless the volume's mount shows the rollback |
+| a start that writes, and so makes up the count, and is killed | the file is judged and erased before anything is written |
 | a damaged file, or one that cannot be written | it has a checksum, and is erased |
 
 What is left is that last case on a volume whose mount the kernel does not show, or that is rolled back while it is mounted: anything but ext4, XFS or F2FS on Linux. There, clear
@@ -63,6 +64,9 @@ A write to a file in memory after each sync of the log. Gossip has two more fiel
 
 ## Wrong guesses
 
+- That whoever holds a forgotten acknowledgement is a voter. A review had a newcomer elected in a joint configuration that the others did not know to be committed, and lost its first entries. A census now asks
+  learners while a step is pending, and leavers if an election has left no entry (`Life.outsiders`, and the story `census_asks_a_learner_that_may_lead`). So a power cut during an election, just after a reshape, waits for the old servers.
+- That the root file system cannot be rolled back without a reboot. A container's can.
 - That a volume which had run elsewhere would always have been detached. A review lost a write with two folders on one machine, one for the unit and one for a start by hand.
 - That a witness which finds the log shorter should quarantine the disk. Then a stale or planted file could destroy a server, and two old disks of three would end a cluster that the third could have mended. It only ever spares a wait.
 - That a server could be sure once its log in memory had caught up. A kill before the sync would have left a witness for a disk that had not.

@@ -38,11 +38,12 @@ func (r *run) lacksWitnesses(set []*pb.Server) bool {
 
 // acceptRisk is right about every disk that it speaks for.
 func (r *run) acceptRisk() {
-	if r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished) {
-		return
-	}
+	mustServe := r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished)
 	for _, s := range r.healed {
-		if s.Up() && s.Intact(s.ID()) && !s.Witnessed() && len(s.Status().Description.Awaits) > 0 {
+		if !s.Up() || !s.Intact(s.ID()) || s.Witnessed() {
+			continue
+		}
+		if awaited := s.Status().Description.Awaits; len(awaited) > 0 && (!mustServe || slices.ContainsFunc(awaited, r.justLeft)) {
 			s.AcceptRisk()
 		}
 	}
@@ -52,4 +53,12 @@ func (r *run) acceptRisk() {
 func (r *run) vanished(listed *pb.Server) bool {
 	s := r.Server(listed.Name)
 	return s.ID() != listed.Id && !s.HasSetAside(listed.Id)
+}
+
+// justLeft reports whether a change has removed a voter. Until its last barrier is known to be committed, that one may be asked too.
+func (r *run) justLeft(name string) bool {
+	s := r.Server(name)
+	return (!s.Up() || r.Config().Server(s.ID()) == nil) && slices.ContainsFunc(r.Changes(), func(c *pb.Change) bool {
+		return c.Phase == pb.Change_DONE && slices.Contains(world.Names(c.From), name) && !slices.Contains(world.Names(c.To), name)
+	})
 }

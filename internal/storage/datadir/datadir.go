@@ -162,17 +162,17 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.log.Store(log)
-	synced := log.SyncedWrites() // Before we add any, which could make up for some that were lost.
 	if err := checkWrites(log, file); err != nil {
+		return err
+	}
+	// Before anything is written. A start that failed halfway could otherwise make up the count for writes that were lost.
+	if err := d.watch.begin(file, log.SyncedWrites()); err != nil {
 		return err
 	}
 	if err := d.finishInstall(); err != nil {
 		return err
 	}
 	if err := d.openState(); err != nil {
-		return err
-	}
-	if err := d.watch.begin(file, synced); err != nil {
 		return err
 	}
 	if err := d.saveIdentity(file.Identity); err != nil {

@@ -102,6 +102,20 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 			v.run(m, v.promise)
 			v.fs = newer
 		}},
+		"a rollback into an install, and a start that fails": {false, func(v *volume, m *machine) {
+			var image *vfs.MemFS
+			v.run(m, func(dir *Dir) {
+				must(v.t, dir.disk.Move(stage(v.t, dir, 1, 1), "dir/data/incoming"))
+				image = v.image()
+				v.promise(dir)
+			})
+			v.fs = image
+			m.fatal, m.records = true, 0
+			if _, err := OpenWitnessed(v.disk(), "dir", m); err == nil {
+				v.t.Fatal("it has lived")
+			}
+			m.fatal = false
+		}},
 		"a stale testimony": {false, func(v *volume, m *machine) {
 			stale := maps.Clone(m.testimonies)
 			var image *vfs.MemFS

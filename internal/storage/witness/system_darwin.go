@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +23,8 @@ func settingOf(dataDir string) (string, error) {
 	return fmt.Sprint(boot, statOf(info).Dev), nil
 }
 
-// alwaysThere reports whether a folder is on the system's own volume for data, which is not the root here.
-func alwaysThere(folder string) bool {
+// safeFromRollback reports whether a folder is on the system's own volume, which cannot be rolled back without a reboot.
+func safeFromRollback(folder string, _ fs.FileInfo) bool {
 	own, err := os.Stat(folder)
 	system, systemErr := os.Stat("/private/var")
 	return err == nil && systemErr == nil && statOf(own).Dev == statOf(system).Dev

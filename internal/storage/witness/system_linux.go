@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -22,11 +23,15 @@ func settingOf(dataDir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	device := fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(statOf(info).Dev), unix.Minor(statOf(info).Dev))
+	device := deviceOf(info)
 	// An older kernel has neither, nor has a file system without a device.
 	disk, _ := os.ReadFile(device + "/diskseq")
 	partitioned, _ := os.ReadFile(device + "/../diskseq")
 	return fmt.Sprint(string(boot), device, string(disk), string(partitioned), mountsOf(device)), nil
+}
+
+func deviceOf(info fs.FileInfo) string {
+	return fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(statOf(info).Dev), unix.Minor(statOf(info).Dev))
 }
 
 func mountsOf(device string) (inodes []uint64) {
@@ -43,8 +48,8 @@ func mountsOf(device string) (inodes []uint64) {
 	return inodes
 }
 
-// alwaysThere reports whether a folder is in memory, which has no volume to roll back.
-func alwaysThere(folder string) bool {
-	var fs unix.Statfs_t
-	return unix.Statfs(folder, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
+// safeFromRollback reports whether a folder is in memory, or else the data cannot be rolled back without changing the setting.
+func safeFromRollback(folder string, data fs.FileInfo) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(folder, &system) == nil && system.Type == unix.TMPFS_MAGIC || len(mountsOf(deviceOf(data))) > 0
 }

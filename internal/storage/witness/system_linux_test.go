@@ -27,12 +27,17 @@ func TestTheSettingChangesWhenTheVolumeIsMountedAgain(t *testing.T) {
 		if again, _ := settingOf(volume); again != first {
 			t.Errorf("under one mount it is %q, and then %q", first, again)
 		}
-		if outsideTheVolume(filepath.Join(volume, "lost+found"), filepath.Join(volume, ".")) == nil {
-			t.Error("a folder on the volume is taken")
-		}
 		return first
 	}
 	if first, second := mounted(), mounted(); first == second {
 		t.Errorf("it is %q under both mounts", first)
 	}
+}
+
+func TestAFolderOnADiskIsRefusedIfTheVolumesMountCannotBeSeen(t *testing.T) {
+	const noDevice = "/proc"
+	if outsideTheVolume("/", noDevice) == nil {
+		t.Error("the root is taken, though in a container it may be rolled back")
+	}
+	must(t, outsideTheVolume("/dev/shm", noDevice))
 }

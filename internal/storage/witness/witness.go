@@ -72,17 +72,14 @@ func openOwn(path string) (*os.Root, error) {
 
 func statOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
 
-// outsideTheVolume refuses a folder that would be rolled back with the data. The root file system cannot be without a reboot.
+// outsideTheVolume refuses a folder that could be rolled back with the data, and no sign of that be left.
 func outsideTheVolume(folder, dataDir string) error {
-	own, err := os.Stat(folder)
-	data, dataErr := os.Stat(dataDir)
-	root, rootErr := os.Stat("/")
-	if err := errors.Join(err, dataErr, rootErr); err != nil {
+	data, err := os.Stat(dataDir)
+	if err != nil {
 		return err
 	}
-	shared := statOf(own).Dev == statOf(data).Dev && statOf(data).Dev != statOf(root).Dev && !alwaysThere(folder)
-	if shared || within(folder, data) {
-		return fmt.Errorf("%s is on the data directory's volume, and would be rolled back with it", folder)
+	if within(folder, data) || !safeFromRollback(folder, data) {
+		return fmt.Errorf("%s is not in memory, or is in the data directory, and would be rolled back with it", folder)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func open(t *testing.T, folder string) *Folder {
 	t.Helper()
 	f, err := Open(folder, t.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil && outsideTheVolume(folder, t.TempDir()) != nil {
-		t.Skip("temporary files are on a volume of their own")
+		t.Skip("temporary files are on a volume whose mount cannot be seen")
 	}
 	must(t, err)
 	t.Cleanup(func() { f.Close() })

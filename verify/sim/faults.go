@@ -174,9 +174,11 @@ func (r *run) mayRollBack(s *world.Server, image *world.Disk) bool {
 }
 
 // mayGoBack keeps old disks to a minority of every configuration since an image's. Were a majority of an earlier one taken back
-// to it, nothing could tell that from a power cut in its own time (journal/bug-two-old-disks.md).
+// to it, nothing could tell that from a power cut in its own time (journal/bug-old-majority-of-an-earlier-configuration.md).
 func (r *run) mayGoBack(s *world.Server, image *world.Disk) bool {
-	old := func(listed *pb.Server) bool { return listed.Id == image.Identity.Id || r.EverOld(listed.Id) }
+	old := func(listed *pb.Server) bool {
+		return listed.Id == image.Identity.Id || r.Server(listed.Name).Old(listed.Id)
+	}
 	for _, c := range r.ConfigurationsSince(image.Identity.Configuration.GetNumber()) {
 		from, to := world.Voters(c)
 		for _, set := range [][]*pb.Server{from, to} {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/verify/sim/world"
 )
 
@@ -13,6 +14,7 @@ import (
 
 var forgetfulFaults = []*fault{
 	{"lost writes", (*run).loseWrites},
+	{"forgotten write", (*run).forgetAWrite},
 	{"restored blocks", (*run).restoreBlocks},
 	{"forgotten in flight", (*run).forgetInFlight},
 	{"forgotten in flight", (*run).forgetInFlight},
@@ -24,7 +26,34 @@ func (r *run) drawForgetfulness() {
 	r.turmoil = min(r.turmoil, 5000*ms)
 	r.sizes = []int{3, 4, 5, 5, 5, 7}
 	r.Replica.BareMajority = r.Chance(0.4)
-	r.NoWitnesses = r.NoWitnesses && r.Replica.BareMajority
+	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.7)
+}
+
+// forgetAWrite has a bare majority commit a write, and cuts all power before anybody has saved a record of who holds it. One of
+// them returns without it. Often no tail can be passed at first, so that it must wait for a holder to be elected.
+func (r *run) forgetAWrite(s *world.Server) bool {
+	leader, voters := r.Leader(), shuffled(r, r.intact(r.sets()[0]))
+	if leader == nil || !s.Up() {
+		return false
+	}
+	voters = slices.DeleteFunc(voters, among([]*world.Server{leader, s}))
+	for _, laggard := range voters[:min(len(voters), (len(r.sets()[0])-1)/2)] {
+		laggard.PowerOff()
+		r.lift(r.between(100*ms, 500*ms), laggard.Start)
+	}
+	image, write := s.Disk(), register("forgotten")
+	write.GetRegister().RequestId = uint64(r.Now())
+	leader.Call(write, func(*pb.Answer) {
+		r.lift(0, func() {
+			if s.Up() && r.mayRollBack(s, image) {
+				r.blackout(s)
+				r.rollBack(s, image)
+				r.eachLink(func(from, to *world.Server) { from.To(&to.Machine).NoEntries = true })
+				r.lift(r.between(0, 1500*ms), func() { r.eachLink(func(from, to *world.Server) { from.To(&to.Machine).NoEntries = false }) })
+			}
+		})
+	})
+	return true
 }
 
 // forgetInFlight has a leader or a candidate be heard by one server alone. It is frozen with that one's acknowledgement

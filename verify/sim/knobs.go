@@ -27,6 +27,8 @@ type knobs struct {
 	freezing float64
 	// The chance that the old servers are switched off the instant that a change is done.
 	switchingOff float64
+	// The chance that a reshape keeps as many of the voters as it can, beside its usual draw.
+	keeping float64
 }
 
 func (r *run) drawKnobs() {

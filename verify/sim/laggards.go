@@ -31,12 +31,13 @@ func (r *run) drawLaggards() {
 	r.aiming = [world.Phases]float64{}
 	r.turmoil = r.between(6000*ms, 14_000*ms)
 	r.nodes, r.shards, r.workEvery = 2, 1, pick(r, 200*ms, 1000*ms)
-	r.sizes = []int{3, 3, 3, 3, 4, 5, 5, 5, 7}
+	r.sizes = []int{3, 3, 3, 4, 5, 5, 5, 7}
+	r.keeping = pick(r, 0, 0.9, 0.9)
 	r.switchingOff = pick(r, 0, 0, 0.5)
 	r.Download.Max, r.Latency.Max, r.Loss = min(r.Download.Max, 20*ms), min(r.Latency.Max, 3*ms), min(r.Loss, 0.01)
 	r.KeepEntries, r.LimitEntries = 1000, 2000
 	r.Replica.BareMajority = r.Chance(0.4)
-	r.NoWitnesses = r.NoWitnesses && r.Replica.BareMajority
+	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.5)
 	r.images = map[*world.Server]*world.Disk{}
 	r.After(r.between(100*ms, 400*ms), r.leaveBehind)
 }
@@ -68,9 +69,13 @@ func (r *run) beginning(leader *world.Server) {
 		return
 	}
 	r.apart = true
-	minority := slices.Clone(r.behind)
-	for _, s := range r.Servers {
-		if s != leader && r.Chance(0.35) {
+	// The leader keeps a majority, so that the change is committed. Those that the laggards know come first.
+	minority, voters := slices.Clone(r.behind), shuffled(r, r.intact(r.sets()[0]))
+	known := r.behind[0].Disk().Identity.Configuration
+	strangers := slices.DeleteFunc(slices.Clone(voters), func(s *world.Server) bool { return known.Server(s.ID()) != nil })
+	for _, s := range slices.Concat(slices.DeleteFunc(slices.Clone(voters), among(strangers)), strangers) {
+		left := len(slices.DeleteFunc(slices.Clone(voters), among(minority)))
+		if s != leader && !slices.Contains(minority, s) && 2*(left-1) > len(r.sets()[0]) && r.Chance(0.8) {
 			minority = append(minority, s)
 			leader.To(&s.Machine).NoEntries = true
 		}
@@ -107,4 +112,8 @@ func (r *run) eachLink(do func(from, to *world.Server)) {
 			do(from, to)
 		}
 	}
+}
+
+func among(servers []*world.Server) func(*world.Server) bool {
+	return func(s *world.Server) bool { return slices.Contains(servers, s) }
 }

@@ -45,6 +45,9 @@ func (r *run) reshape(then func()) {
 	from, _ := world.Voters(r.Config())
 	size := r.size()
 	to := shuffled(r, from)[:min(size, pick(r, 0, len(from)-1, len(from), r.Rand.IntN(len(from))))]
+	if r.keeping > 0 && r.Chance(r.keeping) {
+		to = shuffled(r, from)[:min(size, len(from))]
+	}
 	for len(to) < size {
 		s := r.spare(to)
 		to = append(to, &pb.Server{Name: s.Name, Id: s.ID()})

@@ -107,11 +107,6 @@ func (l *Ledger) ConfigurationsSince(number uint64) []*pb.Configuration {
 	return l.configurations[max(number, 1):]
 }
 
-// EverOld reports whether an earlier disk has ever been put back under an id.
-func (l *Ledger) EverOld(id uint64) bool {
-	return slices.ContainsFunc(l.disks[id], func(d *Disk) bool { return d.rolledBack || d.copied })
-}
-
 // Changes returns the recent changes as last committed, oldest first.
 func (l *Ledger) Changes() []*pb.Change { return l.changes }
 

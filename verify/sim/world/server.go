@@ -236,6 +236,11 @@ func (s *Server) setAside() {
 	}
 }
 
+// Old reports whether the server has an earlier disk of that id, and has not yet made up for it or been repaired.
+func (s *Server) Old(id uint64) bool {
+	return s.ID() == id && (s.Forgetful() || s.disk.copied) || s.HasSetAside(id)
+}
+
 // HasSetAside reports whether the server is a spare that keeps the data of that id.
 func (s *Server) HasSetAside(id uint64) bool {
 	return s.disk.Identity.Configuration == nil && slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id })

@@ -17,7 +17,8 @@ import (
 // holds the promise is among those asked, and shows it too.
 //
 // Fewer answers will not do. Those that are away could be all the sound disks of that majority (membership.Unheard).
-// And as a change enters or leaves its joint configuration, that leader may be no voter of ours, and is asked too (outsiders).
+// And as a change enters or leaves its joint configuration, that leader may be no voter of ours (outsiders). Its log is no
+// use as a bar, since it may never be elected again. So the voters are asked once it has ceased to lead, and can commit no more.
 //
 // The answers must be true of one moment. A leader could otherwise commit with a voter that had already answered, and
 // then itself answer from an old disk. So the question is put again whenever another restart or loss comes to light,
@@ -26,22 +27,27 @@ type census struct {
 	question uint64
 	doubted  map[uint64]uint64       // The boot of each voter that has been found recovering, or lostBoot.
 	answers  map[uint64]*wire.Gossip // To the present question.
+	resigned map[uint64]bool         // Those that are no voters, and have said since we started that they do not lead.
 	told     []string                // Whom the log last named as awaited.
 }
 
 const lostBoot = 2 // A replica's is odd.
 
 func newCensus() census {
-	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.Gossip{}}
+	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.Gossip{}, resigned: map[uint64]bool{}}
 }
 
 func (l *Life) doubt(id, boot uint64) {
 	if c := &l.census; c.doubted[id] != boot {
 		c.doubted[id] = boot
-		c.question++
-		clear(c.answers)
-		l.peers.GossipNow()
+		l.askAgain()
 	}
+}
+
+func (l *Life) askAgain() {
+	l.census.question++
+	clear(l.census.answers)
+	l.peers.GossipNow()
 }
 
 // takeAnswer takes any gossip that has found nothing against our disk.
@@ -50,7 +56,14 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 	if !l.asking() {
 		return
 	}
-	if g.Recovering && !l.peers.Removed(p) {
+	if l.peers.Known().Server(p.ID).GetRole() != pb.Voter {
+		if g.HeardBoot == l.env.Boot && g.Claim != wire.Gossip_LEADER && !c.resigned[p.ID] {
+			c.resigned[p.ID] = true
+			l.askAgain()
+		}
+		return
+	}
+	if g.Recovering {
 		l.doubt(p.ID, p.Boot)
 	}
 	if g.HeardBoot != l.env.Boot || g.Answers != c.question {
@@ -61,7 +74,7 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 	if !answered || g.LogEnd.Before(earlier.LogEnd) {
 		c.answers[p.ID] = g
 	}
-	if !answered && l.recovery.bar == nil && !l.peers.Removed(p) {
+	if !answered && l.recovery.bar == nil {
 		l.spend(g.Term)
 	}
 }
@@ -81,13 +94,13 @@ func (l *Life) closeCensus() {
 	if l.raft.Reconfiguring() || len(l.unheard()) > 0 {
 		return
 	}
-	l.recovery.lower(l.longest(slices.Concat(l.voters(), l.outsiders())))
+	l.recovery.lower(l.longest())
 }
 
 func (l *Life) voters() []*pb.Server { return slices.Concat(membership.Deciders(l.peers.Known())...) }
 
-func (l *Life) longest(among []*pb.Server) (longest bar) {
-	for _, s := range among {
+func (l *Life) longest() (longest bar) {
+	for _, s := range l.voters() {
 		if end := l.census.answers[s.Id].GetLogEnd(); longest.end.Before(end) {
 			longest = bar{end, s.Id}
 		}
@@ -97,7 +110,8 @@ func (l *Life) longest(among []*pb.Server) (longest bar) {
 
 func (l *Life) unheard() []*pb.Server {
 	heard := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.answers[s.Id] != nil || l.lost(s) }
-	return append(membership.Unheard(l.peers.Known(), heard), slices.DeleteFunc(l.outsiders(), heard)...)
+	harmless := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.resigned[s.Id] || l.lost(s) }
+	return append(membership.Unheard(l.peers.Known(), heard), slices.DeleteFunc(l.outsiders(), harmless)...)
 }
 
 // outsiders returns the servers that may lead by a joint configuration, though they are no voters of the one that we know.
@@ -106,10 +120,10 @@ func (l *Life) unheard() []*pb.Server {
 // left may, until the last barrier is committed. But all that it can commit is its first entry, so it matters only if the voters
 // have been in a term of which none has an entry.
 func (l *Life) outsiders() (outsiders []*pb.Server) {
-	voters, own := l.voters(), &wire.Gossip{Applied: l.state.Applied}
+	own := &wire.Gossip{Applied: l.state.Applied}
 	l.tellOutsiders(own)
 	furthest, pending, term := own, own.StepPending, uint64(0)
-	for _, s := range voters {
+	for _, s := range l.voters() {
 		if g := l.census.answers[s.Id]; g != nil {
 			pending = pending || g.StepPending
 			term = max(term, g.Term)
@@ -121,7 +135,7 @@ func (l *Life) outsiders() (outsiders []*pb.Server) {
 	if pending {
 		outsiders = slices.Clone(l.peers.Known().Servers)
 	}
-	if term > max(l.longest(voters).end.GetTerm(), l.raft.End().Term) {
+	if term > max(l.longest().end.GetTerm(), l.raft.End().Term) {
 		outsiders = append(outsiders, furthest.Leavers...)
 	}
 	return slices.DeleteFunc(outsiders, func(s *pb.Server) bool { return l.peers.Known().Server(s.Id).GetRole() == pb.Voter })

@@ -46,6 +46,7 @@ type acquisition struct {
 	call    *calls.Op // An accept is shared with other shards.
 	waiters []*calls.Op
 	invited bool
+	untaken leases.Token // Granted too late to use, and left for the next call to renew.
 }
 
 func (a *acquisition) wanted() bool { return a.invited || len(a.waiters) > 0 }
@@ -190,6 +191,7 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 		case errors.Is(call.Err, errTooOld):
 		case call.Err != nil:
 			b.fail(now, a, call)
+			b.giveBackUntaken(now, a, call.Err)
 		case token != 0:
 			b.granted(now, a, leases.Grant{Lease: leases.Lease{Shard: shard, Token: leases.Token(token)}, From: call.Sent})
 		default:
@@ -216,6 +218,13 @@ func (b *Broker) fail(now mono.Instant, a *acquisition, call *calls.Op) {
 	b.finishWaiters(now, a, call.Err)
 }
 
+// giveBackUntaken is for a grant whose renewal has had no answer. Its shard would otherwise be unled for a ttl after the cluster is back.
+func (b *Broker) giveBackUntaken(now mono.Instant, a *acquisition, why error) {
+	if _, renewing := b.book.Find(a.untaken); a.untaken != 0 && !renewing && errors.Is(why, calls.ErrNoAnswer) {
+		b.Release(now, leases.Lease{Shard: a.shard, Token: a.untaken})
+	}
+}
+
 func (b *Broker) finishWaiters(now mono.Instant, a *acquisition, err error) {
 	for _, w := range a.waiters {
 		delete(b.waiting, w)
@@ -232,9 +241,10 @@ func (b *Broker) granted(now mono.Instant, a *acquisition, g leases.Grant) {
 	switch verdict := b.book.Judge(now, g); {
 	case verdict == leases.AlreadySpent:
 		b.Release(now, g.Lease)
-	case verdict == leases.TooLate:
-	case a.wanted() && overdue: // It could lapse before its turn.
+	case verdict == leases.TooLate, a.wanted() && overdue: // Or it could lapse before its turn.
+		a.untaken = g.Token
 	case a.wanted() || renewing:
+		a.untaken = 0
 		began := b.book.Take(now, g)
 		if began {
 			b.GiveToWaiters(now, g.Lease)

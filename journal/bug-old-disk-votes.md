@@ -65,7 +65,7 @@ A write to a file in memory after each sync of the log. Gossip has two more fiel
 ## Wrong guesses
 
 - That whoever holds a forgotten acknowledgement is a voter. A review had a newcomer elected in a joint configuration that the others did not know to be committed, and lost its first entries. A census now asks
-  learners while a step is pending, and leavers if an election has left no entry (`Life.outsiders`, and the story `census_asks_a_learner_that_may_lead`). So a power cut during an election, just after a reshape, waits for the old servers.
+  learners while their step is pending, and leavers if an election has left no entry (`Life.outsiders`, and the story `census_asks_a_learner_that_may_lead`). So a power cut during an election, just after a reshape, waits for the old servers.
 - That the root file system cannot be rolled back without a reboot. A container's can.
 - That a volume which had run elsewhere would always have been detached. A review lost a write with two folders on one machine, one for the unit and one for a start by hand.
 - That a witness which finds the log shorter should quarantine the disk. Then a stale or planted file could destroy a server, and two old disks of three would end a cluster that the third could have mended. It only ever spares a wait.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,14 +84,69 @@ func TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing(t *testing.
 func TestAVoterWhoseIdentityHasRottedIsNotWaitedFor(t *testing.T) {
 	for config, serves := range map[uint64]bool{0: false, 1: true, 2: false} {
 		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")
-		spare := &pb.Description{
-			Server: &pb.Server{Id: 99, Name: "s3"}, Stage: pb.Description_SPARE, Asides: []*pb.Aside{{ClusterId: "simulated", Config: config}},
-		}
-		for _, name := range []string{"s1", "s2"} {
-			s.Server(name).Do(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, s.Server("s3").ID(), spare) })
-		}
-		if s.RunUntil(time.Second, func() bool { return s.Leader() != nil }) != serves {
+		if s.servesBeside(&pb.Aside{ClusterId: "simulated", Config: config}) != serves {
 			t.Errorf("beside a spare with nameless data of configuration %d, the leader is %v", config, s.Leader())
+		}
+	}
+}
+
+func TestASpareThatKnewOfLaterVotersIsWaitedFor(t *testing.T) {
+	for config, serves := range map[uint64]bool{1: true, 2: true, 3: false} {
+		s := played(t, "off s1 s2 s3", "start s1 s2", "run 1s")
+		if s.servesBeside(&pb.Aside{ClusterId: "simulated", ServerId: s.Server("s3").ID(), Config: config}) != serves {
+			t.Errorf("beside a spare that knew of configuration %d, the leader is %v", config, s.Leader())
+		}
+	}
+}
+
+// servesBeside tells s1 and s2 that a spare with that aside is at the address of s3.
+func (s *script) servesBeside(aside *pb.Aside) bool {
+	spare := &pb.Description{Server: &pb.Server{Id: 99, Name: "s3"}, Stage: pb.Description_SPARE, Asides: []*pb.Aside{aside}}
+	for _, name := range []string{"s1", "s2"} {
+		s.Server(name).Do(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, s.Server("s3").ID(), spare) })
+	}
+	return s.RunUntil(time.Second, func() bool { return s.Leader() != nil })
+}
+
+// Its log in memory has caught up, and its disk has not. A kill now must not leave it vouched for.
+func TestAServerIsNotWitnessedUntilWhatItCaughtUpOnIsSynced(t *testing.T) {
+	s := played(t, "off s3", "ask s1 put k v", "start s3", "stall s3 part=log", "run 300ms")
+	if s.Server("s3").Witnessed() {
+		t.Error("it is, with its log stalled")
+	}
+	s.Server("s3").Free()
+	if s.Run(300 * time.Millisecond); !s.Server("s3").Witnessed() {
+		t.Error("it is not, with its log synced")
+	}
+}
+
+// s2 has restarted with the reshape in its log, and is slow to apply it.
+func TestAServerAnswersNoCensusUntilItHasAppliedItsConfiguration(t *testing.T) {
+	s := played(t, "off s3", "stall s2 part=state", "send s1 put k v pad=1000000 every=20ms", "run 1200ms")
+	s.play(parse("ask s1 reshape s1 s2 s3 s4"))
+	for _, line := range []string{"run 100ms", "off s1", "start s3", "run 300ms"} {
+		s.play(parse(line))
+	}
+	if awaited := s.Server("s3").Status().Description.Awaits; s.Err() != nil || !slices.Contains(awaited, "s2") {
+		t.Errorf("s3 awaits %v (%v)", awaited, s.Err())
+	}
+}
+
+func TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished(t *testing.T) {
+	bug := known.Bug(t, "power-cut-beside-a-vanished-voter")
+	for what, lines := range map[string][]string{
+		"empty":                       {"off s1 s2 s3", "wipe s3"},
+		"from before its last repair": {"back-up s3", "wipe s3", "start s3", "until voter s3 within=10s", "off s1 s2 s3", "restore-blocks s3"},
+	} {
+		s := played(t, append(lines, "start s1 s2 s3")...)
+		if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+			bug.Errorf("with the disk of s3 %s, nobody leads", what)
+		}
+		for _, line := range []string{"accept-risk s1 s2", "until leader"} {
+			s.play(parse(line))
+		}
+		if s.Leader() == nil {
+			t.Errorf("with the disk of s3 %s, nobody leads once the risk is accepted (%v)", what, s.Err())
 		}
 	}
 }

@@ -179,6 +179,12 @@ func ConfChange(step *wire.Step) *raftpb.ConfChangeV2 {
 	return cc
 }
 
+// EntersJoint reports whether a configuration entry gives newcomers their votes.
+func EntersJoint(e *raftpb.Entry) bool {
+	step, err := decodeStep(e)
+	return err == nil && step.Kind == wire.Step_ENTER
+}
+
 func decodeStep(e *raftpb.Entry) (*wire.Step, error) {
 	var cc raftpb.ConfChangeV2
 	var step wire.Step

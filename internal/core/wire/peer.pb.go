@@ -268,9 +268,9 @@ type Gossip struct {
 	// The number of the question that it is putting to the others about that, and of the receiver's that this answers.
 	Question uint64 `protobuf:"varint,45,opt,name=question,proto3" json:"question,omitempty"`
 	Answers  uint64 `protobuf:"varint,46,opt,name=answers,proto3" json:"answers,omitempty"`
-	// With an answer: its log has a configuration entry that it has not applied, and these servers are on their way out.
-	StepPending bool         `protobuf:"varint,48,opt,name=step_pending,json=stepPending,proto3" json:"step_pending,omitempty"`
-	Leavers     []*v1.Server `protobuf:"bytes,49,rep,name=leavers,proto3" json:"leavers,omitempty"`
+	// With an answer: its log enters a joint configuration that it has not applied, and these servers are on their way out.
+	Entering bool         `protobuf:"varint,48,opt,name=entering,proto3" json:"entering,omitempty"`
+	Leavers  []*v1.Server `protobuf:"bytes,49,rep,name=leavers,proto3" json:"leavers,omitempty"`
 	// It has started and has had no leader since, so it would take the rest of the receiver's log, recovering or not.
 	TakesTail bool `protobuf:"varint,47,opt,name=takes_tail,json=takesTail,proto3" json:"takes_tail,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
@@ -486,9 +486,9 @@ func (x *Gossip) GetAnswers() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetStepPending() bool {
+func (x *Gossip) GetEntering() bool {
 	if x != nil {
-		return x.StepPending
+		return x.Entering
 	}
 	return false
 }
@@ -893,7 +893,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\x80\f\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xf9\v\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -924,8 +924,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"recovering\x18  \x01(\bR\n" +
 	"recovering\x12\x1a\n" +
 	"\bquestion\x18- \x01(\x04R\bquestion\x12\x18\n" +
-	"\aanswers\x18. \x01(\x04R\aanswers\x12!\n" +
-	"\fstep_pending\x180 \x01(\bR\vstepPending\x12+\n" +
+	"\aanswers\x18. \x01(\x04R\aanswers\x12\x1a\n" +
+	"\bentering\x180 \x01(\bR\bentering\x12+\n" +
 	"\aleavers\x181 \x03(\v2\x11.tenure.v1.ServerR\aleavers\x12\x1d\n" +
 	"\n" +
 	"takes_tail\x18/ \x01(\bR\ttakesTail\x12 \n" +

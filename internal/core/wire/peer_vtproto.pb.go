@@ -218,9 +218,9 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if m.StepPending {
+	if m.Entering {
 		i--
-		if m.StepPending {
+		if m.Entering {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1042,7 +1042,7 @@ func (m *Gossip) SizeVT() (n int) {
 	if m.TakesTail {
 		n += 3
 	}
-	if m.StepPending {
+	if m.Entering {
 		n += 3
 	}
 	if len(m.Leavers) > 0 {
@@ -2470,7 +2470,7 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 			m.TakesTail = bool(v != 0)
 		case 48:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StepPending", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Entering", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2487,7 +2487,7 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.StepPending = bool(v != 0)
+			m.Entering = bool(v != 0)
 		case 49:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leavers", wireType)

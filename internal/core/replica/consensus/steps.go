@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tenure/internal/core/state"
 )
 
 // A server counts votes by the configuration that it has applied, and campaigns only once it has applied all that it knows to
@@ -60,5 +62,8 @@ func (l *memoryLog) noteSteps(entries []*raftpb.Entry) {
 // Reconfiguring reports whether a configuration entry is known to be committed, and has not yet been applied.
 func (n *Node) Reconfiguring() bool { return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied }
 
-// StepPending reports whether the log has a configuration entry that has not been applied, and may be in force elsewhere.
-func (n *Node) StepPending() bool { return n.log.lastStepThrough(n.log.last) > n.applied }
+// Entering reports whether the log has an entry that enters a joint configuration. It has not been applied, and may be in force elsewhere.
+func (n *Node) Entering() bool {
+	last := n.log.lastStepThrough(n.log.last)
+	return last > n.applied && state.EntersJoint(n.Unapplied(last, 0)[0])
+}

@@ -86,8 +86,8 @@ func (l *Life) closeCensus() {
 	if !l.asking() {
 		return
 	}
-	for _, s := range l.peers.Known().Servers {
-		if s.Role == pb.Voter && l.lost(s) {
+	for _, s := range slices.Concat(l.voters(), l.outsiders()) {
+		if l.lost(s) {
 			l.doubt(s.Id, lostBoot)
 		}
 	}
@@ -122,17 +122,17 @@ func (l *Life) unheard() []*pb.Server {
 func (l *Life) outsiders() (outsiders []*pb.Server) {
 	own := &wire.Gossip{Applied: l.state.Applied}
 	l.tellOutsiders(own)
-	furthest, pending, term := own, own.StepPending, uint64(0)
+	furthest, entering, term := own, own.Entering, uint64(0)
 	for _, s := range l.voters() {
 		if g := l.census.answers[s.Id]; g != nil {
-			pending = pending || g.StepPending
+			entering = entering || g.Entering
 			term = max(term, g.Term)
 			if furthest.Applied.Before(g.Applied) {
 				furthest = g
 			}
 		}
 	}
-	if pending {
+	if entering {
 		outsiders = slices.Clone(l.peers.Known().Servers)
 	}
 	if term > max(l.longest().end.GetTerm(), l.raft.End().Term) {
@@ -154,7 +154,7 @@ func (l *Life) answer(p *peers.Peer, g *wire.Gossip) {
 }
 
 func (l *Life) tellOutsiders(g *wire.Gossip) {
-	g.StepPending = l.raft.StepPending()
+	g.Entering = l.raft.Entering()
 	g.Leavers = l.state.Members.Leavers()
 }
 

@@ -92,7 +92,7 @@ func refused(r *pb.Refusal) *pb.Answer {
 func (t *Table) useShard(name string) ShardID {
 	id := t.addShard(name)
 	if t.Shard(id).unused() {
-		t.editShard(id).movedAt = t.Revision()
+		t.editShard(id).movedAt = t.date()
 	}
 	return id
 }
@@ -126,7 +126,7 @@ func (t *Table) move(r *pb.MoveRequest) *pb.Refusal {
 	default:
 		t.editShard(id).Successor = n.ID
 	}
-	t.editShard(id).movedAt = t.Revision()
+	t.editShard(id).movedAt = t.date()
 	return nil
 }
 
@@ -139,6 +139,6 @@ func (t *Table) drain(r *pb.DrainRequest) *pb.Refusal {
 		return tooLate("the drain of node "+r.Node, n.Drained != r.Undo)
 	}
 	t.editNode(n).Drained = !r.Undo
-	t.editNode(n).DrainedAt = t.Revision()
+	t.editNode(n).DrainedAt = t.date()
 	return nil
 }

@@ -30,7 +30,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
 	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
-	case n.Drained && s.Candidate(n.ID) == nil: // Whether a candidate is the last resort, only the leader can tell.
+	case n.Drained && (s.Candidate(n.ID) == nil || t.former && t.hasUndrained(s)): // Whether a candidate is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}
 	return t.roomForLease(n, s)
@@ -123,7 +123,7 @@ func (t *Table) vacate(id ShardID, releaser NodeID) {
 	if s.revoked {
 		releaser = n.ID // It too should come last in the choice of a successor.
 	}
-	if releaser == 0 {
+	if releaser == 0 && !t.former {
 		s.Successor = 0 // The holder has died, and so has finished nothing for that node. Another may be further ahead.
 	}
 	t.changes.Vacated[id] = releaser

@@ -70,6 +70,9 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	t.withdrawAll(n)
 
 	recent, retired := n.remembering(r, t.Revision())
+	if t.former {
+		retired = nil
+	}
 	t.editNode(n).Node = &wire.Node{
 		Name: n.Name, Incarnation: t.Revision(), Address: r.Address, Zone: r.Zone, Drained: n.Drained, DrainedAt: n.DrainedAt,
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),

@@ -121,6 +121,7 @@ type Table struct {
 	candidacies int
 	revoked     int // Of the leases.
 	limits      limits
+	former      bool // The command that is being applied was logged under format 5.
 
 	office     *Office // Nil unless this server leads.
 	dirtyPages []page

@@ -138,6 +138,8 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	}
 	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
+	m.Leases.GoBy(batch.Rules)
+	defer m.Leases.GoBy(wire.Rules) // A leader decides calls by these.
 	for i, cmd := range batch.Commands {
 		answer := m.Leases.Apply(now, cmd)
 		switch {

@@ -95,7 +95,7 @@ func (s *server) commit(kind raftpb.EntryType, data proto.Message) []*pb.Answer 
 }
 
 func (s *server) do(calls ...*pb.Call) []*pb.Answer {
-	batch := &wire.Batch{}
+	batch := &wire.Batch{Rules: wire.Rules}
 	for _, c := range calls {
 		batch.Commands = append(batch.Commands, &wire.Command{Kind: &wire.Command_Call{Call: c}})
 	}

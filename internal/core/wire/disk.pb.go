@@ -91,7 +91,9 @@ type Batch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Commands []*Command             `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The number that the leader's replica drew when it started. A barrier has none.
-	Proposer      uint64 `protobuf:"fixed64,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	Proposer uint64 `protobuf:"fixed64,2,opt,name=proposer,proto3" json:"proposer,omitempty"`
+	// The rules by which its commands are applied, on every server and at every replay. Zero means those of format 5.
+	Rules         uint32 `protobuf:"varint,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (x *Batch) GetCommands() []*Command {
 func (x *Batch) GetProposer() uint64 {
 	if x != nil {
 		return x.Proposer
+	}
+	return 0
+}
+
+func (x *Batch) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
 	}
 	return 0
 }
@@ -1727,10 +1736,11 @@ var File_wire_disk_proto protoreflect.FileDescriptor
 
 const file_wire_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"U\n" +
+	"\x0fwire/disk.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\"k\n" +
 	"\x05Batch\x120\n" +
 	"\bcommands\x18\x01 \x03(\v2\x14.tenure.wire.CommandR\bcommands\x12\x1a\n" +
-	"\bproposer\x18\x02 \x01(\x06R\bproposer\"P\n" +
+	"\bproposer\x18\x02 \x01(\x06R\bproposer\x12\x14\n" +
+	"\x05rules\x18\x03 \x01(\rR\x05rules\"P\n" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

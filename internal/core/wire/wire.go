@@ -15,6 +15,10 @@ import (
 // differs is refused. A data directory and a backup have numbers of their own.
 const Version = 6
 
+// Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
+// batches that have an earlier one doing as they did.
+const Rules = 1
+
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.
 type Lane uint8

@@ -81,7 +81,7 @@ func (p *proposals) flush(office *lease.Office) {
 	}
 	for commands := office.TakeProposals(); len(commands) > 0; {
 		calls := p.fill(commands)
-		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Proposer: p.Env.Boot})
+		batch := wire.Encode(&wire.Batch{Commands: commands[:len(calls)], Rules: wire.Rules, Proposer: p.Env.Boot})
 		p.Raft.Propose(batch)
 		p.record(calls, len(batch))
 		commands = commands[len(calls):]

@@ -1,0 +1,26 @@
+package lease
+
+import "slices"
+
+// A log of format 5 is still read, and other servers may have applied its entries already, and answered for them. So
+// its commands must do just what they did then: one grant more would take a revision, and change every later token.
+// Under those rules
+//
+//   - a drained candidate is refused while the shard has a fit one that is not drained;
+//   - a move outlives its holder, and neither a move nor a drain is dated;
+//   - a node has no share, and only its last registrations are remembered.
+
+// GoBy gives the wire.Batch.Rules of the commands that are applied next.
+func (t *Table) GoBy(rules uint32) { t.former = rules == 0 }
+
+// date is what a move or a drain is remembered by.
+func (t *Table) date() uint64 {
+	if t.former {
+		return 0
+	}
+	return t.Revision()
+}
+
+func (t *Table) hasUndrained(s *Shard) bool {
+	return slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained })
+}

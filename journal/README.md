@@ -99,3 +99,112 @@ in the words of the time. The last column names a commit that has the losing des
 | [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
 
 [The unreleased work](unreleased-work.md) says which features are in the history and not in the tree, and why.
+
+## Bugs
+
+One page for each: how it showed, its cause, the fix and its test, what that cost, and the wrong guesses. The README has [the open ones, worst first](../README.md#known-issues).
+
+### Open, wholly or in part
+
+| bug | what went wrong | now |
+|---|---|---|
+| [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
+| [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
+| [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
+| [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store is steadily too slow serves no read, and stays | open |
+| [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | partly fixed |
+| [frozen-in-turn](bug-frozen-in-turn.md) | real servers that are frozen for over a second, and never run together, do not elect | open |
+| [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease can hold up its node's other renewals | open |
+| [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | partly fixed |
+| [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
+| [no-hint](bug-no-hint.md) | with no majority a node's calls fail late and with no hint, or never end | open |
+| [held-open-on-slow-disks](bug-held-open-on-slow-disks.md) | on slow disks a call is neither answered nor refused within 2 s | open |
+| [large-reads](bug-large-reads.md) | the leader drops the answers to many large reads, and they wait | open |
+| [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
+| [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) | nodes go on sending their reads and writes by way of a starved or lossy server | open |
+| [overload-elects](bug-overload-elects.md) | a leader that is merely busy is deposed | open |
+| [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
+| [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s, and the shortest ttl lapses | open |
+| [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | partly fixed |
+| [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
+| [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
+| [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
+| [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | open |
+| [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | open |
+
+### Fixed
+
+| bug | what went wrong | now |
+|---|---|---|
+| [two-majorities](bug-two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |
+| [old-disk-votes](bug-old-disk-votes.md) | by default one rolled-back disk lost writes while the other holder was away | fixed |
+| [strict-trusts-an-old-configuration](bug-strict-trusts-an-old-configuration.md) | a disk from before a reshape took the word of too few | fixed |
+| [two-old-disks](bug-two-old-disks.md) | two old disks of five vouched for each other | fixed |
+| [strict-never-serves](bug-strict-never-serves.md) | once an old disk was caught, the two sound servers never elected | fixed |
+| [overwritten-entries-return](bug-overwritten-entries-return.md) | one flipped bit brought replaced entries back, unnoticed | fixed |
+| [overlapping-backups](bug-overlapping-backups.md) | `backup` exited 0, having replaced the last good file with a truncated one | fixed |
+| [vouch-for-a-broken-copy](bug-vouch-for-a-broken-copy.md) | `vouch` said to delete the original of a copy that could not start | fixed |
+| [recover-skips-the-log](bug-recover-skips-the-log.md) | `recover` dropped intact writes for damage to a part of the log that it did not need | fixed |
+| [early-vote](bug-early-vote.md) | a newcomer with a slow disk got its vote while it was seconds behind | fixed |
+| [late-registration](bug-late-registration.md) | a registration that came late superseded the live process | fixed |
+| [release-succeeds-falsely](bug-release-succeeds-falsely.md) | a second Release returned nil though nothing had reached the cluster | fixed |
+| [stand-half-done](bug-stand-half-done.md) | a Stand that was refused had entered 4,096 candidacies | fixed |
+| [replica-behind-wins](bug-replica-behind-wins.md) | a move that never happened, or a late bid, gave a shard to the replica that was behind | fixed |
+| [repair-takes-anothers-server](bug-repair-takes-anothers-server.md) | a repair swapped in a spare that kept another cluster's data | fixed |
+| [status-misleads](bug-status-misleads.md) | a voter that took no part was "0s behind", and any read could raise the alarm for lost writes | fixed |
+| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | fixed |
+| [pg-renamed-data](bug-pg-renamed-data.md) | a server whose data had been renamed was invisible | fixed |
+| [pg-confirms-an-unsafe-row](bug-pg-confirms-an-unsafe-row.md) | a new primary showed rows that only it had | fixed |
+| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | fixed |
+| [promotion-outlives-its-lease](bug-promotion-outlives-its-lease.md) | a promotion that could not be killed took effect beside the next primary | fixed |
+| [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | fixed |
+| [pg-sealing-needs-sql](bug-pg-sealing-needs-sql.md) | a standby that could not be asked left no primary, or never followed | fixed |
+| [pg-primary-cannot-commit](bug-pg-primary-cannot-commit.md) | a primary that could not commit kept its lease | fixed |
+| [pg-drained-standby](bug-pg-drained-standby.md) | a drained standby that was ahead blocked the failover | fixed |
+| [pg-archive-mode](bug-pg-archive-mode.md) | with an archive, a standby that missed two failovers was stranded | fixed |
+| [pg-half-rewound](bug-pg-half-rewound.md) | losing the primary during a rewind left no primary | fixed |
+| [pg-lower-setting](bug-pg-lower-setting.md) | after max_connections was lowered, no node could start | fixed |
+| [pg-rediscovery](bug-pg-rediscovery.md) | a node that was off while every server was replaced never returned | fixed |
+| [pg-url-hangs](bug-pg-url-hangs.md) | with the README's URL an application hung for minutes | fixed |
+| [pause-in-promotion](bug-pause-in-promotion.md) | a second's pause of Tenure left PostgreSQL without a primary for a minute | fixed |
+| [hold-paused-briefly](bug-hold-paused-briefly.md) | a pause of 120 ms made `hold` demote a healthy primary | fixed |
+| [stranger-chain](bug-stranger-chain.md) | with no certificate at all, 55 handshakes a second made every lease lapse | fixed |
+| [idle-connections](bug-idle-connections.md) | a stranger's 3,100 idle connections silenced the HTTP port | fixed |
+| [costly-command](bug-costly-command.md) | small committed calls took every server seconds to apply, and again at each restart | fixed |
+| [costly-heartbeat](bug-costly-heartbeat.md) | heartbeats with a complete range stopped each leader in turn | fixed |
+| [decoded-before-checked](bug-decoded-before-checked.md) | a reader made every lease expire, with calls that it may not make | fixed |
+| [unbounded-memory](bug-unbounded-memory.md) | headers, refusals and sessions that do not read took a server's memory | fixed |
+| [no-share-for-each-caller](bug-no-share-for-each-caller.md) | one certificate's valid calls cost the others their leases and writes | fixed |
+| [full-disks](bug-full-disks.md) | one node's puts filled every disk, and no server could start again | fixed |
+| [plain-text-everywhere](bug-plain-text-everywhere.md) | an empty `--listen` served plain text on every interface | fixed |
+| [dead-nodes-use-the-limits](bug-dead-nodes-use-the-limits.md) | dead candidates, one node's candidacies or dead names shut others out for good | fixed |
+| [unlogged-operator](bug-unlogged-operator.md) | a drain, a move or a revocation that came in a session was not logged | fixed |
+| [terminal-escapes](bug-terminal-escapes.md) | a node's address and zone reached the operator's terminal raw | fixed |
+| [stolen-certificate](bug-stolen-certificate.md) | the runbook's way to keep a node from all shards did not | fixed |
+| [sick-servers-take-turns](bug-sick-servers-take-turns.md) | two sick servers of five handed the lead to each other | fixed |
+| [swap-meets-old-rot](bug-swap-meets-old-rot.md) | replacing a dead server ended a serving cluster, if another had an old flipped bit | fixed |
+| [snapshot-never-arrives](bug-snapshot-never-arrives.md) | on slow disks, after one read error, or from a sick follower | fixed |
+| [too-many-open-files](bug-too-many-open-files.md) | an aged state needed more open files than the page allows | fixed |
+| [damaged-server-never-starts](bug-damaged-server-never-starts.md) | a panic, or a refusal, at every start | fixed |
+| [own-old-disk-retires](bug-own-old-disk-retires.md) | a server that got its earlier disk back retired, and was never repaired | fixed |
+| [renewed-certificate](bug-renewed-certificate.md) | connections outlived the certificate that they were made with | fixed |
+| [conn-loses-the-cluster](bug-conn-loses-the-cluster.md) | a Conn stayed with a removed server, or stopped following once its leader had died | fixed |
+| [close-inside-onlease](bug-close-inside-onlease.md) | Close waited for the OnLease that had called it, and the shard was unled for ever | fixed |
+| [drain-leaves-a-shard-unled](bug-drain-leaves-a-shard-unled.md) | a drained holder yielded to a node that would not take the shard | fixed |
+| [python-client](bug-python-client.md) | the page's client lost the cluster in a full swap, and leases to one frozen server | fixed |
+| [state-file-not-retried](bug-state-file-not-retried.md) | a list of servers that could not be saved was never saved again | fixed |
+| [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | the runbook's renewal of a certificate locked every JSON caller out | fixed |
+| [silence-counts-as-late](bug-silence-counts-as-late.md) | a node that had recovered from two short outages was revoked | fixed |
+| [conn-waits-for-a-silent-leader](bug-conn-waits-for-a-silent-leader.md) | a Conn waited 2.5 s for a leader whose machine was lost | fixed |
+| [flaky-tests](bug-flaky-tests.md) | five tests failed by chance under the race detector | fixed |
+| [false-statements](bug-false-statements.md) | the documents said things that were not true of the code | fixed |
+| [dev-lines-fail](bug-dev-lines-fail.md) | two lines that `tenure dev` prints failed when they were pasted together | fixed |
+| [authority-expires-unseen](bug-authority-expires-unseen.md) | the metric of a certificate's expiry ignored its authority's | fixed |
+| [backup-misses-the-leader](bug-backup-misses-the-leader.md) | `backup` failed with `NOT_LEADER` in a healthy cluster | fixed |
+| [late-move](bug-late-move.md) | a copy of a move or a drain that came late undid a later one | fixed |
+| [pg-single-user-standby](bug-pg-single-user-standby.md) | a standby that had been written to by hand could be promoted | fixed |
+| [rebound-name](bug-rebound-name.md) | a web page could call a server in plain text on loopback | fixed |
+| [recover-picks-a-dead-branch](bug-recover-picks-a-dead-branch.md) | "the highest term" could choose a file that lacks writes which another survivor knew to be committed | fixed |
+| [stale-invitation](bug-stale-invitation.md) | a polling node was handed invitations that had since passed to others | fixed |
+| [untaken-grant](bug-untaken-grant.md) | a shard was unled for a ttl after a squeeze, under a token that its node knew | fixed |
+| [used-ratio-is-empty](bug-used-ratio-is-empty.md) | `tenure_lease_used_ratio` never counted anything | fixed |

@@ -284,7 +284,7 @@ func TestTheLimitsDoubleWhenSuccessorsDoNoBetterAndComeDownAgain(t *testing.T) {
 	}
 	b.of(1).Claim = leader
 	b.of(1).Term = 6
-	b.run(2 * time.Minute)
+	b.run(time.Minute)
 	b.idle[1] = true
 	b.wantAccusationAfter(timing.Stall)
 }

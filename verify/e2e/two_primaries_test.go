@@ -413,6 +413,35 @@ func TestAPromotionThatCannotBeKilledMakesNoSecondPrimary(t *testing.T) {
 	}
 }
 
+// No intent holds b back, and nothing that a does can keep the lease. So the hook has to die with the promoter.
+func TestAPromotionWhoseStopIsFinalDoesNotOutliveItsPromoter(t *testing.T) {
+	t.Parallel()
+	bothLead := func(t *testing.T, promote string) bool {
+		p := newPair(t)
+		p.delayPromotions()
+		a := p.node("a", "--promote", promote, "--stop-is-final", "--promote-time=10m")
+		p.comes("promotions")
+		p.successor()
+		killedBelow("tenure promoter")(p, a)
+		leases := p.operator().Leases
+		token := must(leases.Get(t.Context(), &pb.GetLeaseRequest{Shard: "orders"})).Token
+		must(leases.Revoke(t.Context(), &pb.RevokeRequest{Shard: "orders", Token: token}))
+		p.comes("b.leads")
+		p.processesEnd("promotions")
+		return p.has("both")
+	}
+	t.Run("it is in the hook's group", func(t *testing.T) {
+		if bothLead(t, "./db slowly 0; exit") {
+			t.Error("both databases led")
+		}
+	})
+	t.Run("it has left the group", func(t *testing.T) {
+		if bug := known.Sometimes(t, "promoter-gone"); bothLead(t, "setsid ./db slowly 0 & wait") {
+			bug.Errorf("both databases led")
+		}
+	})
+}
+
 // The promote time is longer than the test's patience.
 func TestOnlyAPromotionThatIsInDoubtDelaysTheNextHolder(t *testing.T) {
 	t.Parallel()

@@ -75,13 +75,17 @@ func (db database) position(ctx context.Context) (uint64, error) {
 }
 
 // pids returns at least one, and only those that a fuse can kill.
-func (db database) pids(ctx context.Context) (pids []int, err error) {
+func (db database) pids(ctx context.Context) ([]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
 	printed, err := db.ask(ctx, "pids", db.Pids)
 	if err != nil {
 		return nil, err
 	}
+	return parsePids(printed)
+}
+
+func parsePids(printed string) (pids []int, err error) {
 	words := strings.Fields(printed)
 	if len(words) == 0 || len(words) > maxPids {
 		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
@@ -91,10 +95,14 @@ func (db database) pids(ctx context.Context) (pids []int, err error) {
 		if err != nil || pid <= 1 { // The first process of a namespace ignores a SIGKILL from within.
 			return nil, fmt.Errorf("%.20q is not the id of a process that can be killed", word)
 		}
-		if err := checkKillable(int(pid)); err != nil {
+		if err := checkKillable(int(pid)); err == nil {
+			pids = append(pids, int(pid))
+		} else if !errors.Is(err, syscall.ESRCH) { // One of several may have just ended.
 			return nil, err
 		}
-		pids = append(pids, int(pid))
+	}
+	if len(pids) == 0 {
+		return nil, errors.New("none of the processes that it names is running; give their ids as tenure hold sees them")
 	}
 	return pids, nil
 }

@@ -39,7 +39,7 @@ func newFuse() (*fuse, error) {
 	return f, nil
 }
 
-// set says which processes are to be killed, and when at the latest.
+// set says which processes are to be killed, and when at the latest. A negative id is a process group's.
 func (f *fuse) set(pids []int, at client.Instant) error {
 	for _, pid := range pids {
 		if _, tied := f.pipes[pid]; tied {
@@ -113,7 +113,7 @@ func (f *fuse) close(pid int) {
 }
 
 // checkKillable applies the kernel's rule for a pipe's signal, which the kernel itself would apply in silence. No
-// capability counts, and root counts only outside user namespaces. A process that has ended is as good as killed.
+// capability counts, and root counts only outside user namespaces. For a process that has ended it returns ESRCH.
 func checkKillable(pid int) error {
 	var status procfs.ProcStatus
 	p, err := procfs.NewProc(pid)
@@ -122,9 +122,12 @@ func checkKillable(pid int) error {
 	}
 	if err != nil {
 		if syscall.Kill(pid, 0) == syscall.ESRCH {
-			return nil
+			return syscall.ESRCH
 		}
 		return fmt.Errorf("look at process %d: %w", pid, err)
+	}
+	if status.TGID != pid {
+		return fmt.Errorf("%d is the id of a thread, and not of a process", pid)
 	}
 	const realID, savedID = 0, 2
 	us := uint64(os.Geteuid())

@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/core/mono"
 )
 
 // killEvery is how often the promoter looks for processes that were born while it was killing their parents.
@@ -45,11 +47,15 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		report(outcome{Answered: true, Error: err.Error()})
 		return
 	}
+	untie := db.tieHook(hook)
 	leavePost, _ := db.takePost(Promoter) // See awaitPromotions.
 	defer leavePost()
 	timeUp := time.After(db.PromoteTime)
 	exited, childless := reap(hook)
 	ended := awaitHook(ctx, input, exited)
+	if ended.Error == "" {
+		untie()
+	}
 	report(ended)
 
 	if ended.Error == "" {
@@ -73,10 +79,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 }
 
 func begin(ctx context.Context, input io.Reader) (db database, hook int, err error) {
-	if err := json.NewDecoder(input).Decode(&db); err != nil {
-		return db, 0, err
-	}
-	if err := ctx.Err(); err != nil {
+	if db, err = awaitOrder(ctx, input); err != nil {
 		return db, 0, err
 	}
 	if err := adoptOrphans(); err != nil {
@@ -89,6 +92,31 @@ func begin(ctx context.Context, input io.Reader) (db database, hook int, err err
 		return db, 0, err
 	}
 	return db, cmd.Process.Pid, nil
+}
+
+// awaitOrder ends with ctx. A frozen keeper gives no order, and its watchdog renews the lease until we have gone.
+func awaitOrder(ctx context.Context, input io.Reader) (database, error) {
+	var db database
+	decoded := make(chan error, 1)
+	go func() { decoded <- json.NewDecoder(input).Decode(&db) }()
+	select {
+	case err := <-decoded:
+		return db, cmp.Or(err, ctx.Err())
+	case <-ctx.Done():
+		return database{}, ctx.Err()
+	}
+}
+
+// tieHook has the kernel kill the hook's process group if we die. Only we could have killed it, and where the stop is final
+// no intent makes the next holder wait for it.
+func (db database) tieHook(hook int) (untie func()) {
+	if db.StopIsFinal {
+		if f, err := newFuse(); err == nil { // Only Linux has one.
+			_ = f.set([]int{-hook}, mono.Never) // Without it, the lease is still kept while the hook may be running.
+			return f.defuse
+		}
+	}
+	return func() {}
 }
 
 func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitStatus) outcome {

@@ -173,7 +173,7 @@ func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended 
 
 // relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
 // the keeper's, if that has thawed, or its successor's, if it has died. But a successor knows nothing of our promotion's
-// processes, and waits for them before it registers.
+// processes, and waits for them before it registers. Nor would it run a stop that is to be final: it only demotes.
 func (s orders) relieved(db database, p *promotion) bool {
 	timeout := time.After(checkEvery)
 	for {
@@ -181,7 +181,7 @@ func (s orders) relieved(db database, p *promotion) bool {
 		case o, open := <-s:
 			if !open {
 				<-timeout
-				return (p.over.happened() || p.succeeded()) && db.postIsTaken(keeping)
+				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.postIsTaken(keeping)
 			}
 			if o.Dismissed {
 				return true

@@ -21,6 +21,9 @@ const (
 	// Leases and candidacies are paid for from the reserve. But one node's share of the table can take 200 MB, so once this much
 	// of it has gone, a node that has thousands of either gets no more.
 	maxOverdraft = 64 << 20
+	// Beyond that, a leader still pays for some ten thousand failovers under `tenure hold`: it may be anything that has filled
+	// the disks. There is a limit because an intent for each shard that there has ever been could use up the rest.
+	lastIntents = 4 << 20
 )
 
 // room keeps puts from filling the servers' disks. Every server stores the same, so they would all stop together, and
@@ -33,6 +36,7 @@ type room struct {
 	spentAt   mono.Instant // Since when there has been no room, or mono.Never.
 	full      bool         // For so long that puts are refused.
 	overdrawn bool
+	onIntents int // How many bytes have gone on them since it was last not overdrawn.
 }
 
 func newRoom(p *Post) room {
@@ -51,6 +55,9 @@ func (r *room) renew() {
 	r.renewedAt = r.Env.Now
 	left := r.ofMajority()
 	r.overdrawn = left < -maxOverdraft
+	if !r.overdrawn {
+		r.onIntents = 0
+	}
 	r.budget = left / roomShare
 	if r.budget > 0 {
 		r.spentAt = mono.Never
@@ -73,6 +80,15 @@ func (r *room) spend(bytes int) bool {
 		return false
 	}
 	r.budget -= int64(bytes)
+	return true
+}
+
+// spendOnIntent reports whether the reserve pays for one of so many bytes.
+func (r *room) spendOnIntent(bytes int) bool {
+	if r.overdrawn && r.onIntents >= lastIntents {
+		return false
+	}
+	r.onIntents += bytes
 	return true
 }
 

@@ -1,0 +1,73 @@
+package sidecar
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tenure/internal/core/mono"
+)
+
+func quietHost() Host {
+	return Host{Log: slog.New(slog.DiscardHandler), Command: func(Role) *exec.Cmd { return exec.Command("cat") }}
+}
+
+// A stale pid file names no process, and nor does one from another pid namespace. A fuse on those would protect nothing.
+func TestThePidsHookMustNameAProcessThatAFuseWouldKill(t *testing.T) {
+	ended := exec.Command("true")
+	if err := ended.Run(); err != nil {
+		t.Fatal(err)
+	}
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		t.Fatal(err)
+	}
+	us, gone := os.Getpid(), ended.Process.Pid
+	thread := threads[slices.IndexFunc(threads, func(e os.DirEntry) bool { return e.Name() != fmt.Sprint(us) })].Name()
+	for printed, want := range map[string][]int{fmt.Sprint(gone): nil, thread: nil, fmt.Sprint(gone, us): {us}} {
+		if got, err := parsePids(printed); !slices.Equal(got, want) || (err == nil) != (want != nil) {
+			t.Errorf("%q gives %v and %v, want %v", printed, got, err, want)
+		}
+	}
+}
+
+// The keeper is dead, and its successor has the post. The promote hook outlives the first stop, and may have handed on work
+// after it. No intent warns of that, and the successor only demotes.
+func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
+	promoter := exec.Command("sleep", "60") // For the watchdog to signal.
+	if err := promoter.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer promoter.Wait()
+	defer promoter.Process.Kill()
+	hooks := filepath.Join(t.TempDir(), "hooks")
+	ran := func() []string {
+		lines, _ := os.ReadFile(hooks) // None may have run.
+		return strings.Fields(string(lines))
+	}
+	db := database{Shard: "s", Token: 1, Hooks: Hooks{
+		Demote: "echo demote >>" + hooks, Stop: "echo stop >>" + hooks, StopIsFinal: true,
+		PromoteTime: time.Hour, DemoteTime: time.Minute, StopTime: time.Minute,
+	}}
+	leave, _ := db.takePost(keeping)
+	defer leave()
+	report, reporting := io.Pipe()
+	go func() {
+		for !slices.Contains(ran(), "demote") && pause(t.Context(), time.Millisecond) == nil {
+		}
+		_, err := io.Copy(reporting, asLines(outcome{Error: "aborted"}, farewell{}))
+		reporting.CloseWithError(err)
+	}()
+	input := asLines(charge{Database: db, order: order{StopAt: mono.Never}, Promoter: promoter.Process.Pid})
+	_ = Watch(quietHost(), input, report, io.Discard) // It has no servers to release at.
+	if got := ran(); got[len(got)-1] != "stop" {
+		t.Errorf("no stop came after the promote hook had ended: %v", got)
+	}
+}

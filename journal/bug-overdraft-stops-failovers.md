@@ -1,0 +1,11 @@
+# overdraft-stops-failovers: disks that were 64 MiB into their reserve stopped every failover under hold
+
+**Fixed.**
+
+**How it showed.** With a majority's disks more than 64 MiB into their reserve, by whatever cause, leases were still granted. But the [intent](bug-promotion-outlives-its-lease.md) that `hold` writes first was refused, so no database was promoted.
+
+**The cause.** Intents are paid for from the reserve, and the bound that keeps a node from using that up with them was a flat refusal.
+
+**The fix.** An overdrawn leader still takes 4 MiB of intents, which is some ten thousand failovers. The story `full_disks_stop_only_puts` shows it, and `TestIntentsCannotUseUpAnOverdrawnReserve` the bound.
+
+**The cost.** Each new leader may take that much more of the reserve. A node that writes intents on purpose can use the allowance up, and failovers then wait for room or for another leader.

@@ -133,7 +133,7 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	if r.raft != nil {
 		r.raft.TakeFetches()
 	}
-	if !r.life.Ended() && r.peers.Gossip(r.life.Member(), r.tell) {
+	if !r.life.Ended() && r.peers.Gossip(r.life.Member() || r.life.Asking(), r.tell) {
 		r.life.Join()
 	}
 	r.peers.Seal()

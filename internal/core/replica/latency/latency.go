@@ -98,6 +98,15 @@ func (g *Gauge) UsualSync(id uint64) time.Duration {
 	return time.Duration(g.peers.Get(id).Gossip.GetSyncNanos())
 }
 
+// LongestPause is for how long the most throttled server is frozen between its slices.
+func (g *Gauge) LongestPause() time.Duration {
+	longest := g.pauses.likely(g.env.Now)
+	for _, p := range g.peers.All() {
+		longest = max(longest, time.Duration(p.Gossip.GetPauseNanos()))
+	}
+	return longest
+}
+
 // Outclassed reports whether a server would keep writes waiting for much longer than a majority need. When all are
 // slow alike, nobody is outclassed.
 func (g *Gauge) Outclassed(id uint64) bool {

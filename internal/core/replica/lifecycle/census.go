@@ -79,6 +79,9 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 	}
 }
 
+// Asking reports whether a census is open. It may need any server that we count by.
+func (l *Life) Asking() bool { return l.asking() && l.Applying() }
+
 func (l *Life) asking() bool { return l.strict && !l.recovery.caughtUp }
 
 // closeCensus sets the bar, if everybody has answered.

@@ -54,8 +54,16 @@ func (t *Table) Silence(id uint64) time.Duration {
 	}
 }
 
-// SetDoublings takes how many times the election has doubled its limit on silence.
-func (t *Table) SetDoublings(n int) { t.doublings = n }
+// SetDoublings takes how many times the election has doubled its limit on silence. A server that was already given up stays so until it
+// speaks. A longer limit would otherwise bring it back to life, to be backed and accused again, which would double the limit again.
+func (t *Table) SetDoublings(n int) {
+	if n > t.doublings {
+		for _, p := range t.others {
+			p.hungUp = t.Silence(p.ID) > t.Timeout(p.ID)
+		}
+	}
+	t.doublings = n
+}
 
 // Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.
 func (t *Table) Timeout(id uint64) time.Duration {

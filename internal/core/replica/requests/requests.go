@@ -216,7 +216,9 @@ func (t *Table) Reroute() {
 // Timeout is how long a call may stay open. It stretches only when disks or servers are usually too slow for the promise. Refusing each write just
 // before it commits would then let none ever be confirmed.
 func (t *Table) Timeout() time.Duration {
-	return max(timing.CallTimeout, 3*t.disks.UsualCommit())
+	// A commit is taken to miss up to three slices of a server that is throttled. Those are allowed for once, and not for each commit.
+	commit, paused := t.disks.UsualCommit(), 3*t.disks.LongestPause()
+	return max(timing.CallTimeout, min(3*commit, timing.CallTimeout+paused+3*max(0, commit-paused)))
 }
 
 // tooOld reports whether a call has spent so long on its way that serving it would be wasted. A read or a write must have a third

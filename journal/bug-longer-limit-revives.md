@@ -1,0 +1,13 @@
+# longer-limit-revives: each doubling of the limit on silence brought a dead server back to life
+
+**Fixed.**
+
+**How it showed.** One simulated cluster in about 10,000 had no leader 2 s after a majority was healed. Its servers accused the same cut-off leader three times running, and their limit went from 200 ms to 3.2 s.
+
+**The cause.** A server is there while its silence is within the limit. An accusation doubled the limit, so the accused was there again, was backed again, and was accused again.
+
+**The fix.** A server that is beyond the limit when that is raised stays given up until it speaks (`Table.SetDoublings`).
+
+**The test.** `TestALongerLimitBringsNoSilentServerBackToLife`.
+
+**Cost.** None.

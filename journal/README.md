@@ -128,6 +128,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | partly fixed |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
+| [promoter-gone](bug-promoter-gone.md) | under --stop-is-final, a promotion outlived its promoter and its lease | partly fixed |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | open |
 | [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | open |
@@ -201,8 +202,14 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [dev-lines-fail](bug-dev-lines-fail.md) | two lines that `tenure dev` prints failed when they were pasted together | fixed |
 | [authority-expires-unseen](bug-authority-expires-unseen.md) | the metric of a certificate's expiry ignored its authority's | fixed |
 | [backup-misses-the-leader](bug-backup-misses-the-leader.md) | `backup` failed with `NOT_LEADER` in a healthy cluster | fixed |
+| [final-stop-skipped](bug-final-stop-skipped.md) | a quick restart of hold cut out the stop that was to be final | fixed |
+| [frozen-before-the-promotion](bug-frozen-before-the-promotion.md) | a hold that froze just before its promote hook kept the shard unled for good | fixed |
 | [late-move](bug-late-move.md) | a copy of a move or a drain that came late undid a later one | fixed |
+| [longer-limit-revives](bug-longer-limit-revives.md) | each doubling of the limit on silence brought a dead server back to life | fixed |
+| [old-log-new-rules](bug-old-log-new-rules.md) | a log from before an upgrade was replayed to other tokens, and lost acknowledged writes | fixed |
+| [overdraft-stops-failovers](bug-overdraft-stops-failovers.md) | disks that were 64 MiB into their reserve stopped every failover under hold | fixed |
 | [pg-single-user-standby](bug-pg-single-user-standby.md) | a standby that had been written to by hand could be promoted | fixed |
+| [pids-that-protect-nothing](bug-pids-that-protect-nothing.md) | --pids accepted ids that the kernel would never kill | fixed |
 | [rebound-name](bug-rebound-name.md) | a web page could call a server in plain text on loopback | fixed |
 | [recover-picks-a-dead-branch](bug-recover-picks-a-dead-branch.md) | "the highest term" could choose a file that lacks writes which another survivor knew to be committed | fixed |
 | [stale-invitation](bug-stale-invitation.md) | a polling node was handed invitations that had since passed to others | fixed |

@@ -8,6 +8,8 @@
 
 **The fix.** A server that is beyond the limit when that is raised stays given up until it speaks (`Table.SetDoublings`).
 
-**The test.** `TestALongerLimitBringsNoSilentServerBackToLife`.
+**A sibling.** The bench for the accused also grew with that limit, so the only server that could be elected sat out 1.6 s. It now ends soon after the last follower has left the leader.
+
+**Tests.** `TestALongerLimitBringsNoSilentServerBackToLife` and `TestNobodyIsBenchedForLongOnceAllHaveComeForward`.
 
 **Cost.** None.

@@ -121,6 +121,9 @@ type Judge struct {
 	// A server is electable only once a majority has left the leader. An ill one with the longest log needs only the first
 	// majority to do so, and a sound one may need all that are sound. Without a bench, two ill servers could take turns for ever.
 	benchedUntil mono.Instant
+	// The last accusation, or when a server was last seen to be content with a leader. Soon after it all have come forward, however
+	// long the limit on silence has grown.
+	followedAt mono.Instant
 	// Each limit has its own, so that a run of pauses earns an idle leader no time.
 	silence, idleness backoff
 	// For how long we have led without a majority.
@@ -145,6 +148,9 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 	role := self.Claim
 	self.Claim = claim(v)
 	accused := j.charge(v, ran)
+	if accused != nobody || slices.ContainsFunc(v.Servers, func(h Health) bool { return h.InTouch && h.Claim == wire.Gossip_FOLLOWER }) {
+		j.followedAt = v.Now
+	}
 	backed := j.choose(v)
 	j.backed = backed
 
@@ -189,7 +195,8 @@ func (j *Judge) choose(v View) Health {
 }
 
 func (j *Judge) benched(v View, h Health) bool {
-	return v.Now < j.benchedUntil && h.Claim == wire.Gossip_ELECTABLE && j.accounts[h.ID].accusedIn != 0
+	awaited := v.Now < min(j.benchedUntil, j.followedAt.Add(j.patience(v)/benchedFor))
+	return awaited && h.Claim == wire.Gossip_ELECTABLE && j.accounts[h.ID].accusedIn != 0
 }
 
 // compare puts first the server that we would rather back.

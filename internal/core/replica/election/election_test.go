@@ -324,3 +324,15 @@ func TestJudgesThatHaveHeardEachOtherBackTheSameServer(t *testing.T) {
 		}
 	}
 }
+
+// Server 3 has been accused before, and is now the only one that could lead.
+func TestNobodyIsBenchedForLongOnceAllHaveComeForward(t *testing.T) {
+	b := newBench(t, 2, electable, none, electable)
+	b.of(2).Willing = false
+	b.silence.strikes = 5
+	b.enter(3, account{accusedIn: 4})
+	b.of(1).Silence, b.of(1).InTouch = time.Minute, false
+	if b.run(timing.Stall/benchedFor + 2*timing.Tick); b.Backed != 3 {
+		t.Errorf("it backs %d", b.Backed)
+	}
+}

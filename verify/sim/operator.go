@@ -136,7 +136,8 @@ func (r *run) switchOffOld() {
 			continue
 		}
 		for _, old := range c.From {
-			if s := r.Server(old.Name); s.ID() == old.Id && r.Config().Server(old.Id) == nil {
+			// A machine that has been rolled back to its former id is still wanted under its new one.
+			if s := r.Server(old.Name); s.ID() == old.Id && !slices.Contains(world.Names(r.Config().Servers), old.Name) {
 				s.PowerOff()
 			}
 		}

@@ -43,7 +43,8 @@ func (l *Life) unelectable() bool {
 		willing := !g.GetRefuses() && !end.Before(g.GetLogEnd())
 		return id == l.env.ID || willing && (starting || l.peers.InTouch(id))
 	}
-	if config.Server(l.env.ID).GetRole() == pb.Voter && membership.IsQuorum(config, able) {
+	waiting := l.strict && !l.Member() // Perhaps for good, while others have accepted the risk.
+	if !waiting && config.Server(l.env.ID).GetRole() == pb.Voter && membership.IsQuorum(config, able) {
 		l.electableAt = l.env.Now
 	}
 	return !l.Applying() || l.disks.Stuck() || l.env.Since(l.electableAt) > timing.RestartGrace

@@ -129,6 +129,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [promoter-gone](bug-promoter-gone.md) | under --stop-is-final, a promotion outlived its promoter and its lease | partly fixed |
+| [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | open |
 | [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | open |

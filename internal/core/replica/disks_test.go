@@ -150,3 +150,14 @@ func TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished(t *testing.T) {
 		}
 	}
 }
+
+func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
+	bug := known.Bug(t, "reboot-beside-a-dead-server")
+	s := played(t, "off s1 s2", "start s2")
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
+	}
+	if s.Server("s1").Start(); !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		t.Errorf("nobody leads once all are back (%v)", s.Err())
+	}
+}

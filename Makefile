@@ -42,7 +42,7 @@ test-all:
 	go test $(TIMEOUT) -p 1 ./...
 	go test -tags portable ./internal/server/sessions
 
-# More seeds than `test` has time for: about eight minutes on two cores.
+# More seeds than `test` has time for: about three minutes on 32 cores.
 SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)

@@ -30,6 +30,7 @@ const (
 	promiseFile   = "promise"
 	roleFile      = "role.conf"
 	rewindingFile = "rewinding"
+	piecesFile    = "data/rewinding"
 	drainedFile   = "drained"
 	lockFile      = "lock"
 	doubtFile     = "doubt"
@@ -151,7 +152,7 @@ func loadHistory() (history, error) {
 func (n *node) knownHistory() (history, error) {
 	h, err := loadHistory()
 	switch {
-	case exists(rewindingFile):
+	case exists(rewindingFile), exists(piecesFile):
 		return nil, fmt.Errorf("%w: a rewind did not finish", errUnknownData)
 	case !exists(dataDir):
 		return nil, fmt.Errorf("%w: there is none", errUnknownData)

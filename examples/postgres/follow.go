@@ -216,6 +216,10 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err := replace(rewindingFile, []byte(identity(spareDir))); err != nil {
 		return err
 	}
+	// A copy of the data alone must say that it is in pieces too. pg_rewind would remove a plain file, and passes over a pipe.
+	if err := errors.Join(unix.Mkfifo(piecesFile, 0o600), syncPath(dataDir)); err != nil {
+		return err
+	}
 	if err := n.tool(ctx, "pg_rewind", "--target-pgdata", dataDir, "--source-server", conninfo(p.address)); err != nil {
 		return err
 	}
@@ -248,7 +252,7 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err != nil {
 		return err
 	}
-	if err := n.claim(dataDir); err != nil {
+	if err := errors.Join(remove(piecesFile), n.claim(dataDir)); err != nil {
 		return err
 	}
 	return remove(rewindingFile)

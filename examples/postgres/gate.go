@@ -19,9 +19,13 @@ import (
 // A new primary may have rows that are on no other disk, and PostgreSQL shows them as committed. They are safe only
 // when a record of the new reign is on two nodes, as with the entry that a Raft leader begins with. Until then a gate
 // keeps applications out: each new session is told to load a library that does not exist. Ours ask to load none.
+//
+// A role's or a database's own setting overrides the file's, so the gate is in both settings. Only a superuser can change the first.
 const (
 	gateName = "this primary is waiting for a standby"
-	gate     = `local_preload_libraries = '"` + gateName + `"'` + "\n"
+	gate     = `session_preload_libraries = '"` + gateName + `"'
+local_preload_libraries = '"` + gateName + `"'
+`
 )
 
 var errGateOpen = fmt.Errorf("applications would be let in: nothing may override local_preload_libraries in %s, not even alter system", roleFile)

@@ -92,14 +92,14 @@ type promise struct {
 // suffices is the rule of promotion: whether the holder, whose own promise this is, is known to have every commit.
 //
 // A commit is on two nodes, so it is on one of any two that have kept what they acknowledged. If either is in doubt, only
-// all three will do. Two that have never had a primary need no third, or no cluster could begin with two.
+// all three will do. That goes for a new cluster too, since a copy from before the first primary looks like a new node.
 func (ours promise) suffices(theirs []promise) bool {
 	covered := 0
 	for _, peer := range theirs {
 		if !ours.covers(peer.position) {
 			continue
 		}
-		if !ours.InDoubt && !peer.InDoubt || ours.Reign == 0 {
+		if !ours.InDoubt && !peer.InDoubt {
 			return true
 		}
 		covered++

@@ -11,7 +11,7 @@
 //	charter        the shard, the database and the members that this node belongs to
 //	promise        the latest that this node has made
 //	role.conf      whom it follows, or whose acknowledgements it needs
-//	rewinding      if present, pg_rewind may have left the data in pieces
+//	rewinding      if present, pg_rewind may have left the data in pieces. So says data/rewinding, for a copy of that alone
 //	doubt          if present, the data may be an old copy
 //	options        the server's command line. Its processes are known by having this open
 package main

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -54,15 +55,13 @@ func readEnd(h history) (end, segmentSize lsn, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
-	if len(segments) == 0 || exists(labelFile) {
+	if exists(labelFile) {
 		return 0, 0, errors.New("recovery has not begun")
 	}
-	info, err := os.Stat(segments[0])
-	if err != nil {
+	if segmentSize, err = readSegmentSize(); err != nil {
 		return 0, 0, err
 	}
-	r := &walReader{history: h, segmentSize: max(lsn(info.Size()), pageSize), at: c.Checkpoint, timeline: 1}
+	r := &walReader{history: h, segmentSize: segmentSize, at: c.Checkpoint, timeline: 1}
 	defer func() { r.segment.Close() }()
 	if err := r.load(r.at - r.at%pageSize); err != nil {
 		return 0, 0, fmt.Errorf("read the last checkpoint: %w", err)
@@ -79,6 +78,55 @@ func readEnd(h history) (end, segmentSize lsn, err error) {
 			return 0, 0, fmt.Errorf("read the WAL at %X/%X: %w", r.at>>32, uint32(r.at), err)
 		}
 	}
+}
+
+// readSegmentSize asks the last segment, since a restartpoint may be removing the first.
+func readSegmentSize() (lsn, error) {
+	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
+	if len(segments) == 0 {
+		return 0, errors.New("there is no WAL")
+	}
+	info, err := os.Stat(slices.Max(segments))
+	if err != nil {
+		return 0, err
+	}
+	return max(lsn(info.Size()), pageSize), nil
+}
+
+// longestHole is how much WAL may be missing, with what follows still found. Every seal reads that much in vain.
+const longestHole = 1 << 20
+
+// goesOnAfter reports whether a whole record lies beyond the end of a WAL that has reached all of h. Recovery takes
+// the first bad record for the end. But WAL is written in order, so one that a good record follows was once good
+// itself, and may have been acknowledged. What a recycled segment has left over points back to before the end.
+func goesOnAfter(h history, end lsn) (bool, error) {
+	size, err := readSegmentSize()
+	if err != nil {
+		return false, err
+	}
+	r := &walReader{history: h, segmentSize: size, timeline: h.timeline()}
+	defer func() { r.segment.Close() }()
+	for page, written := end-end%pageSize, end; page < written+longestHole; page += pageSize {
+		if err := r.load(page); err == errEndOfWAL {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		written = page
+		for at := max(page+pageHeader, end); at+16 <= page+pageSize; at += 8 {
+			if previous := lsn(native.Uint64(r.page[at-page+8:])); previous < end || previous >= at {
+				continue
+			}
+			r.at = at
+			if _, err := r.record(0); err != errEndOfWAL && err != errOverwritten {
+				return err == nil, err
+			}
+			if err := r.load(page); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // record passes over one, and returns where it began. The one before it is not known if previous is zero.

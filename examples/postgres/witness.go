@@ -25,8 +25,8 @@ import (
 // say that the disk is not an old copy. So a witness in the machine's memory must vouch for the data. A node without
 // one, as after a reboot, is in doubt until it has caught up with a primary: see promise.suffices for what that costs.
 
-// stampEvery is how old a copy must be for the witness to tell it, if it is put back in the very same directory
-// after a crash and without a reboot. Any other copy is told however fresh it is.
+// stampEvery is how old a copy must be for the witness to tell it, if it is put back in a way that leaves no trace: see traces.
+// Any other copy is told however fresh it is.
 const stampEvery = 200 * time.Millisecond
 
 // A stamp is written in the data, and then to the witness.
@@ -36,7 +36,7 @@ type stamp struct {
 	At        client.Instant `json:"at"`
 }
 
-// vouchesFor is the rule: the same directory, in the same boot, and no older than the witness last saw it.
+// vouchesFor is the rule: the same directory, untouched, in the same boot, and no older than the witness last saw it.
 func (witness stamp) vouchesFor(found, fresh stamp) bool {
 	same := func(s stamp) bool { return s.Boot == fresh.Boot && s.Directory == fresh.Directory }
 	return same(witness) && same(found) && found.At >= witness.At
@@ -51,9 +51,29 @@ func identity(dir string) string {
 	return fmt.Sprintf("%d@%d.%09d", s.Ino, s.Btime.Sec, s.Btime.Nsec)
 }
 
+// traces change when a copy is put back in the very same directory, whether or not anything was stamping when it was made.
+// To copy files back writes one that PostgreSQL never does, whose time of change no program can set. And a device is
+// rolled back only while it is not mounted: its folder under /sys/fs has another inode at each mount.
+func traces(dir string) string {
+	var s unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, filepath.Join(dir, "PG_VERSION"), 0, unix.STATX_CTIME, &s) != nil {
+		return "none"
+	}
+	found := fmt.Sprintf("%d.%09d", s.Ctime.Sec, s.Ctime.Nsec)
+	if device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", s.Dev_major, s.Dev_minor)); err == nil {
+		mounts, _ := filepath.Glob("/sys/fs/*/" + filepath.Base(device)) // The pattern is well formed.
+		for _, mount := range mounts {
+			if unix.Statx(unix.AT_FDCWD, mount, 0, unix.STATX_INO, &s) == nil {
+				found += fmt.Sprint(" ", s.Ino)
+			}
+		}
+	}
+	return found
+}
+
 func freshStamp(dir string) (stamp, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return stamp{Boot: strings.TrimSpace(string(boot)), Directory: identity(dir), At: client.Now()}, err
+	return stamp{Boot: strings.TrimSpace(string(boot)), Directory: identity(dir) + " " + traces(dir), At: client.Now()}, err
 }
 
 func (n *node) witnessFile() string {
@@ -122,13 +142,17 @@ func (n *node) attest(ctx context.Context) error {
 	}
 	if !readStamp(n.witnessFile()).vouchesFor(readStamp(filepath.Join(dataDir, stampName)), fresh) {
 		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
-		n.goal = goal{}
 		// Its role may be as old as its data, or be for other data.
-		if err := errors.Join(replace(doubtFile, []byte(doubtAdvice+"\n")), sealed.save(), n.halt(ctx, killed)); err != nil {
+		if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed)); err != nil {
 			return err
 		}
 	}
 	return n.claim(dataDir)
+}
+
+func (n *node) doubt() error {
+	n.goal = goal{}
+	return replace(doubtFile, []byte(doubtAdvice+"\n"))
 }
 
 const doubtAdvice = "A node that is in doubt may be an old copy of itself, so a promotion waits for all three nodes. " +

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"tenure/verify/known"
 )
 
 func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
@@ -23,7 +25,8 @@ func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 		"the holder is in doubt":            {doubted(5), []promise{sure(4)}, false},
 		"all three, after a power cut":      {doubted(5), []promise{doubted(4), doubted(5)}, true},
 		"the third has what the copy lacks": {sure(5), []promise{doubted(4), sure(6)}, false},
-		"a new cluster":                     {promise{InDoubt: true}, []promise{{InDoubt: true}}, true},
+		"a new cluster":                     {promise{InDoubt: true}, []promise{{InDoubt: true}, {InDoubt: true}}, true},
+		"two that only look new":            {promise{InDoubt: true}, []promise{{InDoubt: true}}, false},
 	} {
 		if got := test.ours.suffices(test.theirs); got != test.want {
 			t.Errorf("%s: %v", name, got)
@@ -60,5 +63,74 @@ func TestTheWitnessTellsAnOldCopy(t *testing.T) {
 				t.Errorf("in doubt: %v, with the role %q", exists(doubtFile), savedRole())
 			}
 		})
+	}
+}
+
+// doubtsAfter gives a node that is sure of itself some WAL, and runs a script between each of its stamps and the next.
+// A script has the witness as $0.
+func doubtsAfter(t *testing.T, scripts ...string) bool {
+	n := &node{Dir: t.TempDir()}
+	t.Chdir(n.Dir)
+	t.Cleanup(func() { os.Remove(n.witnessFile()) })
+	// The loop waits for a tick of the file system's clock.
+	const begin = `mkdir data; echo 15 >data/PG_VERSION; echo some >data/wal; until touch now; test now -nt data/PG_VERSION; do :; done`
+	for _, script := range append([]string{begin, "rm doubt"}, scripts...) {
+		if output, err := exec.Command("bash", "-ec", script, n.witnessFile()).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		if err := n.attest(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return exists(doubtFile)
+}
+
+func TestTheWitnessTellsACopyThatHasTheLastStamp(t *testing.T) {
+	for restore, doubted := range map[string]bool{
+		`true`:                             false,
+		`cp -a old/. data`:                 true,
+		`cp -r old/. data`:                 true,
+		`tar -C old -c . | tar -C data -x`: true,
+		`find data -mindepth 1 -delete; cp -a old/. data`: true,
+	} {
+		t.Run(restore, func(t *testing.T) {
+			if got := doubtsAfter(t, "cp -a data old; echo more >>data/wal; "+restore); got != doubted {
+				t.Errorf("in doubt: %v", got)
+			}
+		})
+	}
+}
+
+func TestAVolumeThatIsMountedAgainLeavesATrace(t *testing.T) {
+	image, volume := t.TempDir()+"/image", t.TempDir()
+	mounted := func(script string) string {
+		if output, err := exec.Command("sh", "-ec", script+`; mount -o loop "$0" "$1"`, image, volume).CombinedOutput(); err != nil {
+			t.Skipf("nothing can be mounted: %v: %s", err, output)
+		}
+		defer exec.Command("umount", "--lazy", volume).Run()
+		first := traces(volume)
+		if again := traces(volume); again != first {
+			t.Errorf("under one mount they are %q, and then %q", first, again)
+		}
+		return first
+	}
+	first := mounted(`touch "$1/PG_VERSION"; truncate -s 8M "$0"; mkfs.ext4 -q -d "$1" "$0"`)
+	if second := mounted(`cp "$0" "$0.copy"; mv "$0.copy" "$0"`); first == second {
+		t.Errorf("they are %q under both mounts", first)
+	}
+}
+
+// As rsync does.
+func TestTheWitnessTellsAFreshCopyOfWhichOnlyWhatDiffersIsPutBack(t *testing.T) {
+	bug := known.Bug(t, "pg-unstamped-copy")
+	if !doubtsAfter(t, "cp -a data old; echo more >>data/wal; cp -a old/wal data") {
+		bug.Errorf("a node that has lost WAL is not in doubt")
+	}
+}
+
+func TestANodeThatIsResumedFromAnOldImageOfItsMemoryIsInDoubt(t *testing.T) {
+	bug := known.Bug(t, "pg-resumed-memory-image")
+	if !doubtsAfter(t, `cp -a data old; cp "$0" memory`, "echo more >>data/wal", `cp old/wal old/`+stampName+` data; cp memory "$0"`) {
+		bug.Errorf("a node that has lost WAL is not in doubt")
 	}
 }

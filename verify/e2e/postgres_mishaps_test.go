@@ -95,6 +95,61 @@ func TestAcceptancePostgresDoesNotCountAnOldCopy(t *testing.T) {
 	d.allAgree()
 }
 
+// standbysAloneLoseNothing starts the two, and the primary only when they have given up or chosen one of themselves.
+func (d *database) standbysAloneLoseNothing(primary *postgres) {
+	d.t.Helper()
+	a, b := d.others(primary)[0], d.others(primary)[1]
+	d.start(a)
+	d.start(b)
+	eventually(d.t, "the two to give up, or to choose a primary", func() bool {
+		return a.leads() || b.leads() || strings.Contains(a.stderr.String()+b.stderr.String(), "the third node has not promised")
+	})
+	d.start(primary)
+	d.allAgree()
+}
+
+// A standby outlives the process that stamps its data, and goes on acknowledging.
+func TestAcceptancePostgresDoesNotCountACopyThatHasTheLastStamp(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	copied, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(behind)
+	copied.signal(syscall.SIGSTOP)
+	d.shell(copied, "until cp -a data old; do rm -r old; done") // A file may go while it is copied.
+	d.commit(primary)
+	d.crash(primary)
+	d.crash(copied)
+	d.shell(copied, "find data -mindepth 1 -delete; cp -a old/. data")
+	d.standbysAloneLoseNothing(primary)
+}
+
+func TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	damaged, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(behind)
+	end := primary.column("select (pg_logical_emit_message(true, 'ballast', repeat('x', 1000)) - '0/0')::bigint")[0]
+	segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], (end-500)>>24)
+	d.commit(primary)
+	d.crash(primary)
+	d.crash(damaged)
+	d.shell(damaged, fmt.Sprintf("printf damage | dd of=%s bs=1 seek=%d conv=notrunc,nocreat", segment, (end-500)%(1<<24)))
+	d.standbysAloneLoseNothing(primary)
+}
+
+func TestAcceptancePostgresClonesACopyFromTheMiddleOfARewind(t *testing.T) {
+	d, first := idle(t, slowed(t, "pg_rewind"), "TENURE_TTL=4s")
+	d.diverge(first)
+	d.crash(first)
+	d.commit(d.others(first)...)
+	d.shell(first, "touch slow")
+	d.start(first)
+	eventually(t, "pg_rewind to have changed the data", func() bool { return d.has(first, "copied") })
+	d.crash(first)
+	// All that is left is what a copy of data/ has. pg_rewind had not got as far as the new timeline's WAL.
+	d.shell(first, `rm -r slow rewinding spare; cd data/pg_wal; rm "$(basename "$(ls *.history | tail -n 1)" .history)"????????????????`)
+	d.start(first)
+	d.allAgree()
+}
+
 func TestAcceptancePostgresComesBackFromAPowerCut(t *testing.T) {
 	d, _ := idle(t)
 	powerCut := func() {
@@ -139,6 +194,8 @@ func TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign(t *testing.T) {
 	next := d.others(primary)[0]
 	reader := must(next.connectApplication(t.Context()))
 	defer reader.Close(t.Context())
+	d.run(primary, "create role own login", "alter role own set local_preload_libraries = ''")
+	eventually(t, "the role to reach the standby", func() bool { return len(next.column("select 1 from pg_db_role_setting")) == 1 })
 	hba := must(os.ReadFile(d.path(next, "data/pg_hba.conf")))
 	lonely, _ := d.promoteAlone(primary)
 	equal(t, lonely.leads(), true)
@@ -146,6 +203,8 @@ func TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign(t *testing.T) {
 		t.Error("a session from before the promotion can read")
 	}
 	_, err := lonely.connectApplication(t.Context())
+	matches(t, fmt.Sprint(err), "this primary is waiting for a standby")
+	_, err = lonely.dial(t.Context(), "&user=own&dbname=postgres")
 	matches(t, fmt.Sprint(err), "this primary is waiting for a standby")
 
 	check(t, os.WriteFile(d.path(lonely, "data/pg_hba.conf"), hba, 0o600))

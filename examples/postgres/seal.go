@@ -135,8 +135,7 @@ func (n *node) forgetLast(ctx context.Context, h history) error {
 // in which it begins, and recovery prefers that file to the old timeline's. If streaming stopped short of the reign's
 // first record, the file adds nothing, and hides WAL without which the server may not even become consistent.
 func removeShadows(h history) error {
-	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
-	for _, segment := range segments {
+	for _, segment := range segments() {
 		shadow, err := h.isShadow(segment)
 		if shadow {
 			err = os.Remove(segment)

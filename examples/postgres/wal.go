@@ -80,13 +80,18 @@ func readEnd(h history) (end, segmentSize lsn, err error) {
 	}
 }
 
+func segments() []string {
+	names, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
+	return names
+}
+
 // readSegmentSize asks the last segment, since a restartpoint may be removing the first.
 func readSegmentSize() (lsn, error) {
-	segments, _ := filepath.Glob(walDir + "/" + strings.Repeat("[0-9A-F]", 24)) // The pattern is well formed.
-	if len(segments) == 0 {
+	names := segments()
+	if len(names) == 0 {
 		return 0, errors.New("there is no WAL")
 	}
-	info, err := os.Stat(slices.Max(segments))
+	info, err := os.Stat(slices.Max(names))
 	if err != nil {
 		return 0, err
 	}

@@ -25,7 +25,7 @@ import (
 // say that the disk is not an old copy. So a witness in the machine's memory must vouch for the data. A node without
 // one, as after a reboot, is in doubt until it has caught up with a primary: see promise.suffices for what that costs.
 
-// stampEvery is how old a copy must be for the witness to tell it, if it is put back in a way that leaves no trace: see traces.
+// stampEvery is how old a copy must be for the witness to tell it, if it is put back in a way that leaves no trace.
 // Any other copy is told however fresh it is.
 const stampEvery = 200 * time.Millisecond
 
@@ -69,6 +69,26 @@ func traces(dir string) string {
 		}
 	}
 	return found
+}
+
+// walPutBack reports whether WAL has been given an earlier time since the last stamp, as by rsync, which leaves alone
+// what is the same and so leaves no other trace. A write gives a file the same two times. So does the first write to a segment
+// that has been recycled, and until then that has another's address.
+func walPutBack() bool {
+	var stamped, s unix.Stat_t
+	if unix.Stat(filepath.Join(dataDir, stampName), &stamped) != nil {
+		return true
+	}
+	for _, segment := range segments() {
+		if unix.Stat(segment, &s) != nil || s.Ctim == s.Mtim || s.Ctim.Nano() <= stamped.Ctim.Nano() {
+			continue
+		}
+		wal, _ := os.ReadFile(segment) // If it cannot be read, the node cannot seal.
+		if len(wal) >= pageSize && strings.HasSuffix(segment, segmentNumber(lsn(native.Uint64(wal[8:])), lsn(len(wal)))) {
+			return true
+		}
+	}
+	return false
 }
 
 func freshStamp(dir string) (stamp, error) {
@@ -140,7 +160,7 @@ func (n *node) attest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !readStamp(n.witnessFile()).vouchesFor(readStamp(filepath.Join(dataDir, stampName)), fresh) {
+	if !readStamp(n.witnessFile()).vouchesFor(readStamp(filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack() {
 		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
 		// Its role may be as old as its data, or be for other data.
 		if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed)); err != nil {

@@ -67,15 +67,17 @@ func TestTheWitnessTellsAnOldCopy(t *testing.T) {
 }
 
 // doubtsAfter gives a node that is sure of itself some WAL, and runs a script between each of its stamps and the next.
-// A script has the witness as $0.
+// A script has the witness as $0 and a segment's path within the data as $1. It begins at a new tick of the file system's clock.
 func doubtsAfter(t *testing.T, scripts ...string) bool {
 	n := &node{Dir: t.TempDir()}
 	t.Chdir(n.Dir)
 	t.Cleanup(func() { os.Remove(n.witnessFile()) })
-	// The loop waits for a tick of the file system's clock.
-	const begin = `mkdir data; echo 15 >data/PG_VERSION; echo some >data/wal; until touch now; test now -nt data/PG_VERSION; do :; done`
+	const (
+		begin = `mkdir -p data/pg_wal; echo 15 >data/PG_VERSION; truncate -s 8K data/$1`
+		tick  = `touch before; until touch now; test now -nt before; do :; done; `
+	)
 	for _, script := range append([]string{begin, "rm doubt"}, scripts...) {
-		if output, err := exec.Command("bash", "-ec", script, n.witnessFile()).CombinedOutput(); err != nil {
+		if output, err := exec.Command("bash", "-ec", tick+script, n.witnessFile(), "pg_wal/000000010000000000000000").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}
 		if err := n.attest(t.Context()); err != nil {
@@ -87,14 +89,16 @@ func doubtsAfter(t *testing.T, scripts ...string) bool {
 
 func TestTheWitnessTellsACopyThatHasTheLastStamp(t *testing.T) {
 	for restore, doubted := range map[string]bool{
-		`true`:                             false,
-		`cp -a old/. data`:                 true,
-		`cp -r old/. data`:                 true,
-		`tar -C old -c . | tar -C data -x`: true,
+		`true`:                 false,
+		`cp -a old/. data`:     true,
+		`cp -a old/$1 data/$1`: true, // As rsync does.
+		`mv data/$1 data/${1%0}1; touch -d yesterday data/${1%0}1`: false, // It is recycled.
+		`cp -r old/. data`:                                true,
+		`tar -C old -c . | tar -C data -x`:                true,
 		`find data -mindepth 1 -delete; cp -a old/. data`: true,
 	} {
 		t.Run(restore, func(t *testing.T) {
-			if got := doubtsAfter(t, "cp -a data old; echo more >>data/wal; "+restore); got != doubted {
+			if got := doubtsAfter(t, "cp -a data old; echo more >>data/$1; "+restore); got != doubted {
 				t.Errorf("in doubt: %v", got)
 			}
 		})
@@ -120,17 +124,17 @@ func TestAVolumeThatIsMountedAgainLeavesATrace(t *testing.T) {
 	}
 }
 
-// As rsync does.
-func TestTheWitnessTellsAFreshCopyOfWhichOnlyWhatDiffersIsPutBack(t *testing.T) {
+// Only the WAL is put back, and without its time, so it looks as if PostgreSQL had written it.
+func TestTheWitnessTellsAFreshCopyThatLeavesNoTrace(t *testing.T) {
 	bug := known.Bug(t, "pg-unstamped-copy")
-	if !doubtsAfter(t, "cp -a data old; echo more >>data/wal; cp -a old/wal data") {
+	if !doubtsAfter(t, "cp -a data old; echo more >>data/$1; cp old/$1 data/$1") {
 		bug.Errorf("a node that has lost WAL is not in doubt")
 	}
 }
 
 func TestANodeThatIsResumedFromAnOldImageOfItsMemoryIsInDoubt(t *testing.T) {
 	bug := known.Bug(t, "pg-resumed-memory-image")
-	if !doubtsAfter(t, `cp -a data old; cp "$0" memory`, "echo more >>data/wal", `cp old/wal old/`+stampName+` data; cp memory "$0"`) {
+	if !doubtsAfter(t, `cp -a data old; cp "$0" memory`, "echo more >>data/$1", `cp old/$1 data/$1; cp old/`+stampName+` data; cp memory "$0"`) {
 		bug.Errorf("a node that has lost WAL is not in doubt")
 	}
 }

@@ -15,5 +15,6 @@ Raft has a leader commit an entry of its own term before it answers. We had left
 The promote hook sees that the gate refuses, ends every other session, and only then promotes (`gate.go`). The monitor hook opens it. `TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign` shows it.
 
 It costs the sessions that the standby had, and reads until a standby follows, for which commits waited already. With the witness and the fuse, the median failover went from 0.27 to 0.30 s after a kill, and from 1.15 to 1.21 s after a lost machine (11 of each, on five cores of a busy machine).
-A role or a database that sets `local_preload_libraries` for itself gets past the gate.
+At first a role that set `local_preload_libraries` for itself got past the gate, as the same test shows. So the gate is in `session_preload_libraries` too, which only a superuser can set.
+One who sets both for a role or a database lets it in, as an administrator is.
 A standby can still show a row that is later lost, as any read of a standby may be stale.

@@ -1,6 +1,6 @@
 # pg-former-primary: a former primary answered beside its successor
 
-**Fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it.
+**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. If the postmaster is frozen too, its open sessions still read.
 
 It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` and the watchdog were killed or frozen together. Each defence needed one of our processes to run.
 
@@ -9,6 +9,6 @@ A parent-death signal and a timer in `tenure-postgres` would have been shorter, 
 `data/postmaster.opts` is a link to a descriptor that only we pass, and PostgreSQL does not start unless it can write there. A setting would not do: `postgresql.conf` gets replaced from templates.
 
 `TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs` shows all three. `TestAcceptancePostgres` had required that such a primary stay up, to see that it commits nothing; it now freezes the postmaster too, which keeps the open sessions alive.
-That case remains: it takes `hold`, its watchdog and the postmaster to be frozen, and the backends not.
+[That case](bug-pg-frozen-postmaster.md) remains: it takes `hold`, its watchdog and the postmaster to be frozen, and the backends not.
 
 It costs a descriptor in `hold`'s interface, and `tenure-postgres` no longer leads under an older `tenure`.

@@ -1,6 +1,6 @@
 # pg-old-copy: a standby that was put back from a copy lost acknowledged rows
 
-**Fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. Three narrow cases that no witness sees are listed below.
+**Partly fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. Two narrow cases that no witness sees are listed below.
 
 A standby was put back from a copy a few seconds old, while the other was behind, and the primary rebooted. The two standbys promised, one was promoted, and the primary was rewound: 200 of 200 rows were on no node.
 The argument took it that a node keeps what it has acknowledged, and no code checked that.
@@ -16,12 +16,11 @@ The argument took it that a node keeps what it has acknowledged, and no code che
 A node that the witness does not vouch for is in doubt (`witness.go`). It drops its old role, follows only a token that Tenure confirms, and is sure again once it has replayed what the primary then had. Until then a promotion that
 involves it needs the promises of all three (`promise.suffices`): a commit is on two nodes, so the furthest of three has it even if one is old.
 
-What remains. A copy from the last 0.2 s before a crash passes if it goes back into the same inodes with no reboot; to close that, the witness would have to be told of each acknowledgement before it is sent, which only PostgreSQL could do.
-A machine that is restored with its memory has its witness restored too. And two nodes that have never had any WAL may found the cluster without the third, so a copy from before the first primary passes beside a node that never followed one.
+What remains is [a fresh copy that is put back with no trace](bug-pg-unstamped-copy.md), and [a machine that is restored with its memory](bug-pg-resumed-memory-image.md). [A copy from before the first primary](bug-pg-founding-copy.md) passed too, at first.
 
 `TestAcceptancePostgresDoesNotCountAnOldCopy` lost a row without the fix. See also `TestTheWitnessTellsAnOldCopy` and `TestAcceptancePostgresComesBackFromAPowerCut`.
 
-Storms with old copies among their faults lost no row. One ended with a node that never followed: by its log, it had been given a copy that was taken in the middle of a rewind. Such a node now says that it cannot seal, and what to do.
+Storms with old copies among their faults lost no row. One ended with a node that never followed: it had been given [a copy from the middle of a rewind](bug-pg-copy-of-a-rewind.md).
 
 It costs availability. If a machine has rebooted and not caught up, and another is down or empty, nothing is promoted until that returns or the operator removes `doubt`. So a power cut from which only two machines
 return needs a person. It also costs five small synced writes a second.

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -35,13 +36,13 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 		}
 		return n.seal(ctx, p)
 	}
-	if damaged, err := goesOnAfter(h, end); err != nil {
-		return nil, promise{}, err
-	} else if damaged {
+	damaged, err := goesOnAfter(h, end)
+	if damaged || err == io.EOF { // No segment is short.
 		slog.Warn("in doubt until this node has caught up", "because", "its WAL is damaged", "at", fmt.Sprintf("%X/%X", end>>32, uint32(end)))
-		if err := n.doubt(); err != nil {
-			return nil, promise{}, err
-		}
+		err = n.doubt()
+	}
+	if err != nil {
+		return nil, promise{}, err
 	}
 	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), position: position{Reign: h.last().Token, End: end}}
 	return h, word, save(promiseFile, word)

@@ -72,15 +72,19 @@ func traces(dir string) string {
 }
 
 // walPutBack reports whether WAL has been given an earlier time since the last stamp, as by rsync, which leaves alone
-// what is the same and so leaves no other trace. A write gives a file the same two times. So does the first write to a segment
-// that has been recycled, and until then that has another's address.
+// what is the same and so leaves no other trace. A write gives a file the same two times. PostgreSQL's renames do not, but until
+// such a segment is written it is a promotion's shadow, or has been recycled and has another's address.
 func walPutBack() bool {
 	var stamped, s unix.Stat_t
 	if unix.Stat(filepath.Join(dataDir, stampName), &stamped) != nil {
 		return true
 	}
+	h, _ := loadHistory() // Without one, nothing is a shadow.
 	for _, segment := range segments() {
 		if unix.Stat(segment, &s) != nil || s.Ctim == s.Mtim || s.Ctim.Nano() <= stamped.Ctim.Nano() {
+			continue
+		}
+		if shadow, _ := h.isShadow(segment); shadow {
 			continue
 		}
 		wal, _ := os.ReadFile(segment) // If it cannot be read, the node cannot seal.

@@ -92,7 +92,8 @@ func TestTheWitnessTellsACopyThatHasTheLastStamp(t *testing.T) {
 		`true`:                 false,
 		`cp -a old/. data`:     true,
 		`cp -a old/$1 data/$1`: true, // As rsync does.
-		`mv data/$1 data/${1%0}1; touch -d yesterday data/${1%0}1`: false, // It is recycled.
+		`mv data/$1 data/${1%0}1; touch -d yesterday data/${1%0}1`:                                      false, // It is recycled.
+		`echo '# reign of token 1 from 4096' >data/pg_wal/00000001.history; cp -a old/$1 data/${1/1/2}`: false, // A promotion is cut short.
 		`cp -r old/. data`:                                true,
 		`tar -C old -c . | tar -C data -x`:                true,
 		`find data -mindepth 1 -delete; cp -a old/. data`: true,

@@ -126,12 +126,12 @@ func TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
 	damaged, behind := d.others(primary)[0], d.others(primary)[1]
 	d.crash(behind)
-	end := primary.column("select (pg_logical_emit_message(true, 'ballast', repeat('x', 1000)) - '0/0')::bigint")[0]
-	segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], (end-500)>>24)
+	at := primary.column("select (pg_logical_emit_message(true, 'ballast', repeat('x', 40000)) - '0/0')::bigint")[0] - 20000
+	segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], at>>24)
 	d.commit(primary)
 	d.crash(primary)
 	d.crash(damaged)
-	d.shell(damaged, fmt.Sprintf("printf damage | dd of=%s bs=1 seek=%d conv=notrunc,nocreat", segment, (end-500)%(1<<24)))
+	d.shell(damaged, fmt.Sprintf("printf damage | dd of=%s bs=1 seek=%d conv=notrunc,nocreat", segment, at%(1<<24)))
 	d.standbysAloneLoseNothing(primary)
 }
 

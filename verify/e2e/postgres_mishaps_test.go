@@ -144,8 +144,8 @@ func TestAcceptancePostgresClonesACopyFromTheMiddleOfARewind(t *testing.T) {
 	d.start(first)
 	eventually(t, "pg_rewind to have changed the data", func() bool { return d.has(first, "copied") })
 	d.crash(first)
-	// All that is left is what a copy of data/ has. pg_rewind had not got as far as the new timeline's WAL.
-	d.shell(first, `rm -r slow rewinding spare; cd data/pg_wal; rm "$(basename "$(ls *.history | tail -n 1)" .history)"????????????????`)
+	// All that is left is what a copy of data/ has. pg_rewind empties each file that it will fetch, and had not yet fetched this one.
+	d.shell(first, "rm -r slow rewinding spare; truncate -s 0 data/postgresql.conf")
 	d.start(first)
 	d.allAgree()
 }

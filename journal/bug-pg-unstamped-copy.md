@@ -17,7 +17,7 @@ The same went for any copy from the last 0.2 s before a crash.
 
 **What remains.** A file system that rolls back while it is mounted, or has no such folder, as ZFS, Btrfs and NFS; and WAL that is put back alone and without its times. After either, the disk and the memory are just as if the node had crashed when the copy was made.
 To doubt after every unclean end would close that. But a standby whose unit crashes while the primary is down would then need an operator, and `TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits` rightly requires that it does not.
-To end the standby with `tenure-postgres` would do nothing for a freeze. After a restore, remove `data/tenure.stamp`, and the node is in doubt.
+To end the standby with `tenure-postgres` would do nothing for a freeze. Its System V segment records when a killed server ended, which could narrow the window to seconds; that has not been tried. After a restore, remove `data/tenure.stamp`, and the node is in doubt.
 
 **The tests.** `TestAcceptancePostgresDoesNotCountACopyThatHasTheLastStamp` lost a row without the fix. See also `TestTheWitnessTellsACopyThatHasTheLastStamp` and `TestAVolumeThatIsMountedAgainLeavesATrace`.
 `TestTheWitnessTellsAFreshCopyThatLeavesNoTrace` is expected to fail.

@@ -612,7 +612,9 @@ func TestAcceptancePostgresDeposesAPrimaryThatWouldCommitAlone(t *testing.T) {
 	d.run(first.node, "alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
 	first.node.prints(`(?s)nothing may override.*stepping down.*msg=following`)
 	d.tenure("lease", "move", "postgres", first.node.name, "--no-wait").succeeds()
-	first.node.prints(`(?s)msg=following.*nothing may override.*stepping down.*the promote hook`)
+	// What the promote hook prints is logged by a process of its own, so these come in either order.
+	first.node.prints(`(?s)msg=following.*nothing may override`)
+	first.node.prints(`(?s)msg=following.*stepping down.*the promote hook`)
 }
 
 // Nobody has told the standbys that the reign is over. Were it promoted by hand in its old role, they would acknowledge.

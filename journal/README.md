@@ -108,7 +108,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
+| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
+| [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store is steadily too slow serves no read, and stays | open |
@@ -127,6 +130,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s, and the shortest ttl lapses | open |
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | partly fixed |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
+| [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | partly fixed |
+| [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | open |
+| [pg-overridden-quorum](bug-pg-overridden-quorum.md) | `alter system` lets a primary commit alone for a second or two | open |
+| [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | open |
+| [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | partly fixed |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [promoter-gone](bug-promoter-gone.md) | under --stop-is-final, a promotion outlived its promoter and its lease | partly fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
@@ -154,12 +162,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [replica-behind-wins](bug-replica-behind-wins.md) | a move that never happened, or a late bid, gave a shard to the replica that was behind | fixed |
 | [repair-takes-anothers-server](bug-repair-takes-anothers-server.md) | a repair swapped in a spare that kept another cluster's data | fixed |
 | [status-misleads](bug-status-misleads.md) | a voter that took no part was "0s behind", and any read could raise the alarm for lost writes | fixed |
-| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | fixed |
 | [pg-renamed-data](bug-pg-renamed-data.md) | a server whose data had been renamed was invisible | fixed |
 | [pg-confirms-an-unsafe-row](bug-pg-confirms-an-unsafe-row.md) | a new primary showed rows that only it had | fixed |
-| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | fixed |
 | [promotion-outlives-its-lease](bug-promotion-outlives-its-lease.md) | a promotion that could not be killed took effect beside the next primary | fixed |
-| [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | fixed |
 | [pg-sealing-needs-sql](bug-pg-sealing-needs-sql.md) | a standby that could not be asked left no primary, or never followed | fixed |
 | [pg-primary-cannot-commit](bug-pg-primary-cannot-commit.md) | a primary that could not commit kept its lease | fixed |
 | [pg-drained-standby](bug-pg-drained-standby.md) | a drained standby that was ahead blocked the failover | fixed |
@@ -209,6 +214,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [longer-limit-revives](bug-longer-limit-revives.md) | each doubling of the limit on silence brought a dead server back to life | fixed |
 | [old-log-new-rules](bug-old-log-new-rules.md) | a log from before an upgrade was replayed to other tokens, and lost acknowledged writes | fixed |
 | [overdraft-stops-failovers](bug-overdraft-stops-failovers.md) | disks that were 64 MiB into their reserve stopped every failover under hold | fixed |
+| [pg-copy-of-a-rewind](bug-pg-copy-of-a-rewind.md) | a copy from the middle of a rewind never followed | fixed |
+| [pg-founding-copy](bug-pg-founding-copy.md) | a copy from before the first primary could found the database again | fixed |
 | [pg-single-user-standby](bug-pg-single-user-standby.md) | a standby that had been written to by hand could be promoted | fixed |
 | [pids-that-protect-nothing](bug-pids-that-protect-nothing.md) | --pids accepted ids that the kernel would never kill | fixed |
 | [rebound-name](bug-rebound-name.md) | a web page could call a server in plain text on loopback | fixed |

@@ -25,6 +25,11 @@ const (
 	reportBytes  = 256 << 10             // Of answers read from the store, in one event.
 	reportEvery  = 50 * time.Millisecond // Or a long run of cold reads, or of writes, would look like a stalled disk.
 	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
+
+	// A page of a list ends after pageTime, in which a sound server reads several of the largest. Lists have workers of their own, so no other
+	// read waits for one, and they cannot take every core. All 32 that can be open are answered in under a fifth of a second.
+	pageTime    = 5 * time.Millisecond
+	listWorkers = 2
 )
 
 // startQueue starts workers, which each take all that is waiting and finish the queue before they stop.
@@ -62,6 +67,7 @@ func (h *host) startWorkers() {
 	h.appends = startQueue(h, 1, "write the log", h.writeLog)
 	h.updates = startQueue(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
 	h.queries = startQueue(h, queryWorkers, "read the state", h.query)
+	h.lists = startQueue(h, listWorkers, "list the state", h.query)
 	h.workers.Go(h.tidy)
 	h.workers.Go(h.watchRoom)
 	h.workers.Go(h.reclaim)
@@ -132,13 +138,23 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 	return len(answers), nil
 }
 
+func (h *host) startQueries(queries []replica.Query) {
+	for _, q := range queries {
+		if q.Call.GetGetMeta() != nil {
+			h.queries.Put(q)
+		} else {
+			h.lists.Put(q)
+		}
+	}
+}
+
 // query reports as it goes. A call is weighed before its answer's size is known, so the open ones could
 // be gigabytes; this way no more are read than maxEvents can hold.
 func (h *host) query(queries []replica.Query) error {
 	for len(queries) > 0 {
 		var answers []*pb.Answer
 		for size, began := 0, time.Now(); len(answers) < len(queries) && size < reportBytes && time.Since(began) < reportEvery; {
-			answer, err := state.Query(h.store, queries[len(answers)].Call)
+			answer, err := h.read(queries[len(answers)].Call)
 			if err != nil {
 				return err
 			}
@@ -155,6 +171,8 @@ func (h *host) query(queries []replica.Query) error {
 	}
 	return nil
 }
+
+func (h *host) read(c *pb.Call) (*pb.Answer, error) { return state.Query(h.store.Paged(pageTime), c) }
 
 func (h *host) fetch(from uint64) {
 	entries, err := h.log.Read(from, fetchBytes)

@@ -57,6 +57,7 @@ type host struct {
 	appends    *mailbox.Box[replica.Append]
 	updates    *mailbox.Box[*state.Update]
 	queries    *mailbox.Box[replica.Query]
+	lists      *mailbox.Box[replica.Query]
 	identities *mailbox.Box[*wire.Identity]
 	download   *download
 
@@ -315,7 +316,7 @@ func (h *host) carryOut(out replica.Effects) {
 	h.appends.Put(out.Appends...)
 	h.updates.Put(out.Updates...)
 	h.shardsChanged += out.ShardsChanged()
-	h.queries.Put(out.Queries...)
+	h.startQueries(out.Queries)
 	for _, from := range out.Fetches {
 		h.workers.Go(func() { h.fetch(from) })
 	}

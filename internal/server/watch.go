@@ -99,7 +99,7 @@ func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.W
 			deadline = deadline.Add(time.Since(queued)) // Or with enough routers, none would ever get to the end.
 			expiry.Reset(time.Until(deadline))
 			if err = stream.Context().Err(); err == nil {
-				page, err = state.ListLeases(view, request)
+				page, err = state.ListLeases(view.Paged(pageTime), request)
 			}
 		})
 		if err != nil {

@@ -780,7 +780,8 @@ func (x *ListLeasesRequest) GetLimit() uint32 {
 type ListLeasesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leases []*Lease               `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
-	// Empty on the last page.
+	// Empty on the last page, and only there. A page may be short of the limit, or have nothing in it, since it also ends when it has
+	// taken a few milliseconds.
 	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

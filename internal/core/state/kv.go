@@ -9,6 +9,12 @@ type Reader interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Unfinished is the error of a Reader that bounds what a Scan may cost. It has visited every key up to and including
+// Last, which is in the range and may have been deleted, and has not looked further.
+type Unfinished struct{ Last []byte }
+
+func (Unfinished) Error() string { return "the scan has had its time" }
+
 // A Writer collects changes that reach the disk together or not at all. It copies what it is given,
 // and its reads see its own writes.
 type Writer interface {

@@ -42,7 +42,7 @@ func PageSize(limit uint32) int {
 // ListLeases returns a page of the shards that have a holder or a candidate.
 func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
 	page := &pb.ListLeasesResponse{}
-	return page, scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {
+	err := scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {
 		if len(page.Leases) == PageSize(req.Limit) {
 			page.Next = page.Leases[len(page.Leases)-1].Shard
 			return false
@@ -50,6 +50,11 @@ func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, er
 		page.Leases = append(page.Leases, lease.Describe(s))
 		return true
 	})
+	if cut, ok := errors.AsType[Unfinished](err); ok {
+		page.Next = string(cut.Last[len(shardPrefix):])
+		return page, nil
+	}
+	return page, err
 }
 
 // Head reads how far a stored state has got.
@@ -74,6 +79,10 @@ func listMeta(r Reader, req *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
 		size += len(key) + len(record)
 		return bad == nil
 	})
+	if cut, ok := errors.AsType[Unfinished](err); ok {
+		page.Next = string(cut.Last[len(shard):])
+		return page, nil
+	}
 	return page, errors.Join(err, bad)
 }
 

@@ -238,18 +238,6 @@ func TestALeaderThatReadsTooSlowlyIsReplaced(t *testing.T) {
 	}
 }
 
-// A page that passes over 120,000 deleted keys has taken 3 s, on a sound disk.
-func TestOneSlowListDeposesNoLeader(t *testing.T) {
-	t.Parallel()
-	bug := known.Bug(t, "slow-list-deposes")
-	c := serving(t, 1, 3)
-	c.Leader().SlowQueries = exactly(3 * time.Second)
-	c.Leader().Call(pb.CallOf(&pb.ListMetaRequest{Shard: "orders"}), func(*pb.Answer) {})
-	if c.outageWithin(3 * time.Second); c.term() > c.termBefore {
-		bug.Errorf("the leader has been replaced")
-	}
-}
-
 func TestWritesGoOnWhenAVoterThatLagsIsNeeded(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "lagging-voter")

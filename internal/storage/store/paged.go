@@ -1,0 +1,87 @@
+package store
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tenure/internal/core/state"
+	"tenure/internal/storage/disk"
+)
+
+// leastKeys is how many a scan gets through however late it is, so that a starved server's lists still end.
+const leastKeys = 16
+
+// Paged is the store for callers' lists. Each Scan, which needs an upper bound, ends with state.Unfinished once it has taken so long.
+//
+// To bound what a list returns is not enough. Pebble steps over every key that has been deleted and not yet compacted, and each
+// value may be in a file of its own.
+func (s *Store) Paged(within time.Duration) state.Reader { return pagedStore{s, within} }
+
+type pagedStore struct {
+	*Store
+	within time.Duration
+}
+
+func (s pagedStore) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if err := s.use(s.buffer.drain); err != nil {
+		return err
+	}
+	return reader{s.Store, s.db}.scanWithin(s.within, from, to, visit)
+}
+
+// Paged is as Store.Paged.
+func (v *View) Paged(within time.Duration) state.Reader { return pagedView{v, within} }
+
+type pagedView struct {
+	*View
+	within time.Duration
+}
+
+func (v pagedView) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.use(func() error { return v.scanWithin(v.within, from, to, visit) })
+}
+
+func (r reader) scanWithin(within time.Duration, from, to []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	return r.store.use(func() error {
+		b := &budget{ends: time.Now().Add(within), limit: bytes.Clone(to)}
+		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to, SkipPoint: b.pass})
+		if err != nil {
+			return err
+		}
+		at := it.SeekGEWithLimit(from, b.limit)
+		for ; at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
+			value, err := it.ValueAndErr()
+			if err != nil || !visit(it.Key(), value) {
+				break // Close returns the error.
+			}
+		}
+		if err := disk.Judge(it.Close()); err != nil || at != pebble.IterAtLimit {
+			return err
+		}
+		return state.Unfinished{Last: b.last}
+	})
+}
+
+// A budget stops an iterator in the middle of a run of deleted keys, for which Pebble has no call. But it shows SkipPoint each
+// key, deleted or not, having first compared that with the limit. So to lower the limit there makes that key the last.
+type budget struct {
+	ends  time.Time
+	keys  int
+	limit []byte
+	last  []byte
+}
+
+// pass never has a key skipped.
+func (b *budget) pass(key []byte) (skip bool) {
+	b.keys++
+	if b.keys >= leastKeys && time.Until(b.ends) <= 0 {
+		b.last = append(b.last[:0], key...)
+		clear(b.limit)
+	}
+	return false
+}

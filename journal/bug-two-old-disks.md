@@ -24,7 +24,7 @@ Two siblings had the same root, that answers gathered over time may never have b
 
 ## Tests
 
-The second story of `old_disk_waits_for_the_other_holder`, `two_votes_are_forgotten_in_turn`, and `TestThoseHeardIncludeASoundDiskOfEveryMajority`, which tries every majority of every size.
+The second story of `old_disk_waits_for_the_other_holder`, `census_is_of_one_moment`, `two_votes_are_forgotten_in_turn`, and `TestThoseHeardIncludeASoundDiskOfEveryMajority`, which tries every majority of every size.
 The simulator had excused a strict server as soon as a second disk was rolled back. It now excuses none.
 
 ## Cost

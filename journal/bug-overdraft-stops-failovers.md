@@ -6,6 +6,6 @@
 
 **The cause.** Intents are paid for from the reserve, and the bound that keeps a node from using that up with them was a flat refusal.
 
-**The fix.** An overdrawn leader still takes 4 MiB of intents, which is some ten thousand failovers. The story `full_disks_stop_only_puts` shows it, and `TestIntentsCannotUseUpAnOverdrawnReserve` the bound.
+**The fix.** An overdrawn leader still takes 4 MiB of intents, which is some ten thousand failovers. The story `full_disks_stop_only_puts` shows it, and the story `intents_cannot_use_up_the_reserve` the bound, with two planted bugs.
 
 **The cost.** Each new leader may take that much more of the reserve. A node that writes intents on purpose can use the allowance up, and failovers then wait for room or for another leader.

@@ -2,10 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"math/rand/v2"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
+	"tenure/internal/core/timing"
 )
 
 // A waiter is a goroutine that waits for an Op.
@@ -36,7 +41,7 @@ func (n *Node) wakeWaiter(op *Op) {
 func (n *Node) run(ctx context.Context, start func(Instant) *Op) (*waiter, error) {
 	var w *waiter
 	n.step(func(now Instant) { w = n.waiterFor(start(now)) })
-	return n.finish(ctx, w)
+	return n.finish(ctx, Now(), w)
 }
 
 // waiterFor is called in the step that returns the Op. Callers that release one token share an Op, and so a waiter.
@@ -47,26 +52,75 @@ func (n *Node) waiterFor(op *Op) *waiter {
 	return n.waiting[op]
 }
 
-// finish is the second half of run.
-func (n *Node) finish(ctx context.Context, w *waiter) (*waiter, error) {
-	if why := await(ctx, w.finished); why != nil {
+// finish is the second half of run, for a caller that has waited since an instant.
+func (n *Node) finish(ctx context.Context, since Instant, w *waiter) (*waiter, error) {
+	if why := n.awaitAnswer(ctx, since, w.finished); why != nil {
 		goesOn := false
 		n.step(func(now Instant) {
 			n.core.Abandon(now, w.op, why)
 			goesOn = !w.op.Done()
 		})
 		if goesOn {
-			return nil, uncertain(why)
+			return nil, failure(why, true)
 		}
 	}
-	if w.op.Err != nil && w.op.Uncertain() {
-		return nil, uncertain(w.op.Err)
+	switch {
+	case w.op.Err == nil:
+		return w, nil
+	case w.op.Uncertain():
+		return nil, failure(w.op.Err, true)
 	}
-	return w, w.op.Err
+	return w, failure(w.op.Err, false)
+}
+
+// awaitAnswer is await, but ends with ErrNoAnswer once the wait is in vain.
+func (n *Node) awaitAnswer(ctx context.Context, since Instant, answered <-chan struct{}) error {
+	timer := time.NewTimer(since.Add(timing.LastMoment).Sub(Now()))
+	defer timer.Stop()
+	for {
+		select {
+		case <-answered:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-timer.C:
+		}
+		n.mu.Lock()
+		inVain := n.core.WaitsInVain(Now(), since)
+		n.mu.Unlock()
+		if inVain {
+			return ErrNoAnswer
+		}
+		timer.Reset(timing.RetrySpread)
+	}
+}
+
+// failure is what a caller is told of a call that has failed, and is in doubt or not.
+func failure(err error, inDoubt bool) error {
+	switch {
+	case errors.Is(err, ErrNoAnswer):
+		return withHint(err, inDoubt)
+	case inDoubt:
+		return uncertain(err)
+	}
+	return err
+}
+
+// withHint makes a refusal of a call that has had no answer. If it is in doubt that must come first, for a caller may go by the
+// reason alone, and what the last server said is true of only one copy.
+func withHint(err error, inDoubt bool) error {
+	hint := timing.MinRetryHint + rand.N(timing.RetrySpread)
+	switch {
+	case inDoubt:
+		return fmt.Errorf("%w: %w", pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the request may have taken effect, or may yet").After(hint), err)
+	case pb.RefusalOf(err).GetRetryAfter() != nil:
+		return err
+	}
+	return fmt.Errorf("%w: %w", pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has answered in time").After(hint), err)
 }
 
 // Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or its time is up
-// (see [Tuning]). It fills in only the request id of a write. A call that would win or end this
+// (see [ErrNoAnswer]). It fills in only the request id of a write. A call that would win or end this
 // node's leases is refused as [ErrInvalid]: the Node must know of each, and only [Lease.Release] knows when to end one.
 func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 	if ctx.Err() != nil {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 )
 
@@ -21,7 +23,8 @@ type Candidacy struct {
 
 // Stand adds candidacies, or replaces those for the same shards. Whenever one of the shards is
 // vacant, the cluster asks its candidates for their [Config.Position], and the lease of the best
-// arrives at its [Config.OnLease]. If ctx ends, the change goes on regardless.
+// arrives at its [Config.OnLease]. After [ErrNoAnswer], or if ctx ends, the change goes on regardless:
+// call Stand again to wait for it.
 //
 // More than 4,096 go in parts. If the cluster has room for only some of those, the error also matches [ErrOutcomeUnknown].
 func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
@@ -35,7 +38,7 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	return n.changeCandidacies(ctx, all, nil)
 }
 
-// Withdraw ends candidacies. It does not release a lease that the node has. If ctx ends, the change goes on regardless.
+// Withdraw ends candidacies. It does not release a lease that the node has. It goes on regardless, as Stand does.
 func (n *Node) Withdraw(ctx context.Context, shards ...string) error {
 	return n.changeCandidacies(ctx, nil, slices.Clone(shards))
 }
@@ -57,21 +60,38 @@ func (n *Node) changeCandidacies(ctx context.Context, candidacies []*pb.Candidac
 	}
 	var waiters []*waiter
 	n.step(func(now Instant) {
-		for _, part := range parts {
-			waiters = append(waiters, n.waiterFor(n.core.Stand(now, part.Candidacies, part.Withdrawn)))
+		if n.closing || !n.lastChange.repeatedBy(parts) {
+			n.lastChange = change{parts: parts}
+			for _, part := range parts {
+				n.lastChange.waiters = append(n.lastChange.waiters, n.waiterFor(n.core.Stand(now, part.Candidacies, part.Withdrawn)))
+			}
 		}
+		waiters = n.lastChange.waiters
 	})
-	var failure error
-	effect := false
+	var first error
+	effect, since := false, Now()
 	for _, w := range waiters {
-		_, err := n.finish(ctx, w)
-		failure = cmp.Or(failure, err)
+		_, err := n.finish(ctx, since, w)
+		first = cmp.Or(first, err)
 		effect = effect || err == nil || errors.Is(err, ErrOutcomeUnknown)
 	}
-	if failure != nil && effect {
-		return uncertain(failure)
+	if first != nil && effect {
+		return uncertain(first)
 	}
-	return failure
+	return first
+}
+
+// A change is a call of Stand or Withdraw, which has a waiter for each part.
+type change struct {
+	parts   []*pb.StandRequest
+	waiters []*waiter
+}
+
+// repeatedBy reports whether the parts ask only for what is still under way. A caller that obeys its hints through an
+// outage would otherwise queue a copy every 2 s.
+func (c change) repeatedBy(parts []*pb.StandRequest) bool {
+	underWay := len(c.waiters) > 0 && !c.waiters[len(c.waiters)-1].op.Done()
+	return underWay && slices.EqualFunc(c.parts, parts, func(a, b *pb.StandRequest) bool { return proto.Equal(a, b) })
 }
 
 // positionTimeout bounds how long a replica that hangs can keep its shard's other candidates waiting.

@@ -68,7 +68,8 @@ var (
 
 // Why a call or a [Lease] ended, other than by a refusal.
 var (
-	// ErrNoAnswer ends a Node's call that got no final answer within a ttl. Reads and writes get at least 10 s.
+	// ErrNoAnswer ends a Node's call after 2 s if no leader is in reach, and otherwise after a ttl, or at least 10 s for all but an
+	// acquire. It comes with a refusal that has a retry hint.
 	ErrNoAnswer = holder.ErrNoAnswer
 	// ErrClosed means that the Node or Router was closed.
 	ErrClosed = holder.ErrClosed

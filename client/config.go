@@ -69,7 +69,7 @@ type Tuning struct {
 	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else. Renewals that have had to wait
 	// for a slow cluster share one all the same.
 	RenewBatch int
-	// CallTimeout is how long a read or a write is tried for. By default it is the ttl, or 10 s if that is longer. One that
+	// CallTimeout is how long a read or a write is tried for, if a leader is in reach. By default it is the ttl, or 10 s if that is longer. One that
 	// overload keeps from being sent fails after a second, with [ErrOverloaded].
 	CallTimeout time.Duration
 	// Observer is told of all that the node does.

@@ -35,22 +35,24 @@ type Node struct {
 	kept    atomic.Int64 // The deadline of the Leases that share one.
 	strayed atomic.Bool  // Held has ended one of them.
 
-	mu       sync.Mutex
-	core     *holder.Node
-	servers  *pb.Configuration // The newest heard of.
-	timer    *time.Timer
-	wake     Instant
-	sessions map[holder.SessionID]*session
-	waiting  map[*Op]*waiter
-	grants   map[holder.Token]*grant
-	handlers map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
-	closing  bool
-	trouble  error // The latest.
-	loggedAt Instant
+	mu         sync.Mutex
+	core       *holder.Node
+	servers    *pb.Configuration // The newest heard of.
+	timer      *time.Timer
+	wake       Instant
+	sessions   map[holder.SessionID]*session
+	waiting    map[*Op]*waiter
+	grants     map[holder.Token]*grant
+	handlers   map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
+	lastChange change
+	closing    bool
+	trouble    error // The latest.
+	loggedAt   Instant
 }
 
 // Join finds the cluster and registers the node, which supersedes any earlier process with its
-// name. It keeps trying until ctx ends; ctx has no bearing on the Node that it returns.
+// name. It keeps trying until ctx ends, since a database may well start before its coordinator, and then fails
+// with a retry hint. ctx has no bearing on the Node that it returns.
 //
 // If it fails with [ErrOutcomeUnknown] it may have superseded an earlier process, or may yet. It never supersedes a later one.
 func Join(ctx context.Context, cfg Config) (*Node, error) {
@@ -105,7 +107,8 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil {
-		err = fmt.Errorf("join as %s: %w", cfg.Name, withTrouble(context.Cause(ctx), n.trouble))
+		err = withHint(withTrouble(context.Cause(ctx), n.trouble), n.core.MayHaveRegistered())
+		err = fmt.Errorf("join as %s: %w", cfg.Name, err)
 	}
 	if n.core.MayHaveRegistered() {
 		err = uncertain(err)
@@ -137,7 +140,8 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // candidacies and ends its leases. Their holders then have [Config.Margin] to stop, and can cut that
 // short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
 // finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
-// It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown].
+// It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown]. After [ErrNoAnswer]
+// the closing goes on until ctx ends: call Close again to wait for it.
 //
 // An OnLease that does not return keeps its own shard held. It may be waiting for this very call, so after the margin and a ttl
 // Close fails, and the closing goes on without it until ctx ends. To leave from within OnLease at no such cost, use `go n.Close(ctx)`.
@@ -152,15 +156,24 @@ func (n *Node) Close(ctx context.Context) error {
 		}
 		handlers = slices.Collect(maps.Values(n.handlers))
 	})
-	closed := make(chan error, 1)
-	go func() { closed <- n.finishClosing(ctx, stopping, handlers) }()
+	var err error
+	stopped, closed := make(chan struct{}), make(chan struct{})
+	go func() {
+		err = n.finishClosing(ctx, stopping, handlers, stopped)
+		close(closed)
+	}()
 	for patience := time.After(n.cfg.margin() + cmp.Or(n.cfg.TTL, holder.DefaultTTL)); ; {
 		select {
-		case err := <-closed:
+		case <-closed:
 			if err != nil {
 				return uncertain(err)
 			}
 			return nil
+		case <-stopped: // Not before, since the caller may end the process as soon as we return.
+			stopped = nil
+			if why := n.awaitAnswer(context.Background(), Now(), n.Done()); why != nil {
+				return failure(fmt.Errorf("release the leases: %w", why), true)
+			}
 		case <-patience:
 			if n.handling() {
 				return uncertain(errors.New("OnLease has not returned, and its shard is released only when it has"))
@@ -175,7 +188,8 @@ func (n *Node) handling() bool {
 	return len(n.handlers) > 0
 }
 
-func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}) error {
+// finishClosing closes stopped once only the cluster is left to wait for.
+func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []chan struct{}, stopped chan<- struct{}) error {
 	defer n.Drop()
 	defer time.AfterFunc(n.cfg.margin()+closeTogether, func() { n.releaseSingly(ctx) }).Stop()
 	for _, returned := range handlers {
@@ -187,6 +201,7 @@ func (n *Node) finishClosing(ctx context.Context, stopping []*Lease, handlers []
 		return fmt.Errorf("wait for the leases' holders to stop: %w", err)
 	}
 	n.step(n.core.Close)
+	close(stopped)
 	if err := await(ctx, n.Done()); err != nil {
 		return fmt.Errorf("release the leases: %w", err)
 	}

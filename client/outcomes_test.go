@@ -165,3 +165,78 @@ func TestCloseInsideOnLeaseReturnsAndTheShardIsFreed(t *testing.T) {
 	receive(t, node.Done())
 	acquire(t, c.join(t, client.Config{Name: "b"}), "s")
 }
+
+// The one server that is left refuses within 2 s, and with a hint. A Node must pass that on, and do as much with none left.
+func TestANodePassesOnTheHintWhenThereIsNoMajority(t *testing.T) {
+	for name, fail := range map[string]func(*cluster){
+		"two have stopped": func(c *cluster) { c.stop(c.founders[:2]...) },
+		"all are silent":   func(c *cluster) { c.silence(c.founders...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			node := c.join(t, client.Config{Name: "n", OnLease: func(*client.Lease) {}})
+			leaving := c.join(t, client.Config{Name: "leaving"})
+			lease, released := acquire(t, node, "s"), acquire(t, node, "released")
+			acquire(t, leaving, "left")
+			fail(c)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			var calls sync.WaitGroup
+			for name, call := range map[string]func() error{
+				"Holder":   func() error { _, err := node.Holder(ctx, "s"); return err },
+				"Put":      func() error { _, err := lease.Put(ctx, "k", nil); return err },
+				"Acquire":  func() error { _, err := node.Acquire(ctx, "vacant"); return err },
+				"Stand":    func() error { return node.Stand(ctx, client.Candidacy{Shard: "a"}) },
+				"Withdraw": func() error { return node.Withdraw(ctx, "b") },
+				"Release":  func() error { return released.Release(ctx) },
+				"Close":    func() error { return leaving.Close(ctx) },
+			} {
+				calls.Go(func() {
+					err := call()
+					switch refusal := pb.RefusalOf(err); {
+					case !errors.Is(err, client.ErrNoAnswer) || refusal.GetRetryAfter() == nil:
+						t.Errorf("%s has not been refused with a hint in 3 s: %v", name, err)
+					case errors.Is(err, client.ErrOutcomeUnknown) != (refusal.Reason == pb.Reason_OUTCOME_UNKNOWN):
+						t.Errorf("%s is in doubt, and its refusal does not say so: %v", name, err)
+					}
+				})
+			}
+			calls.Wait()
+		})
+	}
+}
+
+// stands is an Observer that counts changes of candidacies.
+type stands struct{ atomic.Int64 }
+
+func (s *stands) Started(op *client.Op) {
+	if op.Call.GetStand() != nil {
+		s.Add(1)
+	}
+}
+func (*stands) Finished(*client.Op)     {}
+func (*stands) Lease(client.LeaseEvent) {}
+
+func TestWhatWasRefusedInAnOutageGoesOnAndCanBeWaitedFor(t *testing.T) {
+	c := newCluster(t)
+	led, sent := make(chan *client.Lease, 10), &stands{}
+	node := c.join(t, client.Config{Name: "n", TTL: time.Minute, OnLease: func(l *client.Lease) { led <- l }, Tuning: client.Tuning{Observer: sent}})
+	leaving := c.join(t, client.Config{Name: "leaving", TTL: time.Minute})
+	acquire(t, leaving, "left")
+	stand := func() error { return node.Stand(patient(t), client.Candidacy{Shard: "s"}) }
+	leave := func() error { return leaving.Close(patient(t)) }
+	c.silence(c.founders...)
+	for _, call := range []func() error{stand, stand, leave} {
+		wantError(t, call(), client.ErrNoAnswer)
+	}
+	if sent.Load() != 1 {
+		t.Errorf("one change was asked for twice, and %d are queued", sent.Load())
+	}
+
+	c.silence()
+	receive(t, led)
+	receive(t, leaving.Done())
+	check(t, leave())
+	acquire(t, node, "left")
+}

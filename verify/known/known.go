@@ -2,7 +2,7 @@
 //
 // Such a test is written as if the bug were fixed, but reports the bug's symptom to its mark:
 //
-//	bug := known.Bug(t, "no-hint")
+//	bug := known.Bug(t, "NAME")
 //	...
 //	if refusal.RetryAfter == 0 {
 //		bug.Errorf("%v has no hint", refusal)

@@ -142,7 +142,16 @@ func Run(ctx context.Context, o Options) error {
 	}
 	closing, cancel := context.WithTimeout(context.Background(), o.Node.TTL)
 	defer cancel()
-	return errors.Join(err, node.Close(closing))
+	return errors.Join(err, untilAnswered(closing, func() error { return node.Close(closing) }))
+}
+
+// untilAnswered waits out an outage. It needs no pause, since the call has waited for 2 s, and goes on by itself.
+func untilAnswered(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // awaitPromotions waits for one that an earlier `tenure hold` has begun, and could not have killed. Its watchdog is renewing
@@ -164,7 +173,7 @@ func join(ctx context.Context, o Options) (node *client.Node, err error) {
 
 // stand returns when it is time to leave.
 func stand(ctx context.Context, node *client.Node, o Options) error {
-	if err := node.Stand(ctx, o.Candidacies...); err != nil {
+	if err := untilAnswered(ctx, func() error { return node.Stand(ctx, o.Candidacies...) }); err != nil {
 		return err
 	}
 	o.Log.Info("standing", "node", node.Name(), "shards", len(o.Candidacies))

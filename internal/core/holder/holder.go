@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -33,6 +34,7 @@ import (
 	"tenure/internal/core/holder/leases"
 	"tenure/internal/core/holder/routing"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // ErrClosed ends a Node that was asked to stop, and whatever it still had open.
@@ -49,6 +51,7 @@ type Node struct {
 	candidacy  *candidacy.Candidate
 
 	rng          *rand.Rand
+	longestWait  time.Duration
 	registration *Op // The latest.
 	state        state
 	err          error // Why it has ended...
@@ -82,7 +85,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	if refusal := pb.CallOf(register).Validate(); refusal != nil {
 		return nil, refusal
 	}
-	n := &Node{rng: rng}
+	n := &Node{rng: rng, longestWait: max(cfg.TTL, cfg.CallTimeout, DefaultTTL)}
 	n.leases = leases.New(cfg.terms(), &n.out.Leases)
 	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
@@ -217,6 +220,14 @@ func (n *Node) bypassesBook(call *pb.Call) bool {
 	}
 	name, incarnation := call.Actor()
 	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
+}
+
+// WaitsInVain reports whether a caller that has waited for an Op since an instant should be told to come back later. The
+// servers' own refusals do not say so: a node that is cut off holds its calls back, and a minority's word is no reason to give up.
+// Even beside a leader the wait has an end, which a release or a change of candidacies does not.
+func (n *Node) WaitsInVain(now, since mono.Instant) bool {
+	waited := now.Sub(since)
+	return waited >= n.longestWait || waited >= timing.LastMoment && n.routing.CutOff(now.Add(-timing.CallTimeout))
 }
 
 // Abandon finishes an Op whose caller no longer waits. A release or a change of candidacies goes

@@ -48,6 +48,8 @@ const (
 	CallTimeout = 1500 * time.Millisecond
 	// LoopGrace is how much longer a unary call waits, in case the loop itself is held up.
 	LoopGrace = 400 * time.Millisecond
+	// LastMoment is when a caller is refused at the latest, so that it hears within the Promise.
+	LastMoment = CallTimeout + LoopGrace
 	// ClientAttempt is how long a client waits for one server to answer or refuse, before it drops the connection.
 	ClientAttempt = 2500 * time.Millisecond
 	// HeldBack is how long a client keeps a read or a write that overload will not let through, before it tells its caller.

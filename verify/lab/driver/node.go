@@ -168,7 +168,16 @@ func (n *node) Stand(ctx context.Context, shards []int32) error {
 	for i, shard := range shards {
 		candidacies[i].Shard = name(shardPrefix, shard)
 	}
-	return n.client.Stand(ctx, candidacies...)
+	return untilAnswered(ctx, func() error { return n.client.Stand(ctx, candidacies...) })
+}
+
+// untilAnswered is for a call that goes on by itself. Making it again only waits for it, and sends nothing.
+func untilAnswered(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, client.ErrNoAnswer) || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
@@ -178,7 +187,7 @@ func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
 		n.mu.Lock()
 		g.releaseDue = due
 		n.mu.Unlock()
-		_ = handle.Release(ctx) // The observer records how it went.
+		_ = untilAnswered(ctx, func() error { return handle.Release(ctx) }) // The observer records how it went.
 	case <-ctx.Done():
 	}
 }
@@ -279,6 +288,6 @@ func (n *node) Close(ctx context.Context) {
 	case ctx.Err() != nil:
 		n.client.Drop()
 	default:
-		_ = n.client.Close(ctx) // What it could not release runs out, and the record shows that.
+		_ = untilAnswered(ctx, func() error { return n.client.Close(ctx) }) // What it could not release runs out, and the record shows that.
 	}
 }

@@ -197,6 +197,7 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		s.reprobeAt = s.retryAt
 		return
 	}
+	r.ledAt = now
 	took := now.Sub(c.Sent)
 	s.roundTrips.add(took)
 	s.place.failures = 0
@@ -213,6 +214,9 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 		}
 	}
 }
+
+// CutOff reports whether no session reaches a leader, and none has since an instant.
+func (r *Router) CutOff(since mono.Instant) bool { return r.need == needAny && r.ledAt < since }
 
 // acquits reports whether an answer that took so long ends a suspicion. If any did, a server that is always
 // late would always get its calls back.

@@ -76,6 +76,7 @@ type Router struct {
 	leader, term uint64 // From the view with the highest term.
 	follower     uint64 // The one that should relay for this node, or zero.
 	basePatience time.Duration
+	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	detour       detour
 
 	clusterID  string

@@ -27,7 +27,7 @@ office and not at a tick, so it is ahead of every call, and with a right clock n
 - **Revisions of metadata** need a lease, and so were already safe.
 - **Watches** were not. A router that resumed from a revision of the old cluster was told that it had missed nothing, and kept its old holders. The state
   now records the cluster's first revision, and a watch from before it is told to list again.
-- **Terms, and the numbers of configurations,** start again, under a new cluster id. An operator's `--if-config` carries no id, and could match by chance.
+- **Terms** start again, under a new cluster id. The numbers of configurations did too, but an operator's `--if-config` carries no id, so they [now start at random](bug-if-config-across-a-restore.md).
 
 ## The clock
 

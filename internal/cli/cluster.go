@@ -86,7 +86,7 @@ func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration =
 
 // hasServed leaves out a founder that an interrupted init has only reserved.
 func hasServed(f operator.Finding) bool {
-	return f.GetAppliedIndex() > 0 || f.GetConfiguration().GetNumber() > 1
+	return f.GetAppliedIndex() > 0 || f.GetConfiguration() != nil && !f.Configuration.First()
 }
 
 // mayHaveServed includes a server that does not answer, which may have the only copy.

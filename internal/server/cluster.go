@@ -163,7 +163,7 @@ func (s clusterService) Found(ctx context.Context, r *pb.FoundRequest) (*pb.Foun
 		return refusal
 	}, func() bool {
 		d := s.status.Load().Description
-		return d.Stage != pb.Description_JOINING || d.Configuration.Number > 1
+		return d.Stage != pb.Description_JOINING || !d.Configuration.First()
 	})
 	return &pb.FoundResponse{}, err
 }

@@ -106,6 +106,26 @@ func TestNoNumberOfTheOldClusterMeansAnythingToARestoredOne(t *testing.T) {
 	c.tenure("lease", "watch", "--after", fmt.Sprint(before.Incarnation)).fails("are gone")
 }
 
+// A script has looked at one cluster, and acts after that has been replaced. The second restore is of the same file.
+func TestAConfigurationNumberFromBeforeARestoreGuardsAReshape(t *testing.T) {
+	c := newCluster(t).founded()
+	file := filepath.Join(c.dir, "backup")
+	c.tenure("backup", file).succeeds()
+	guard := func() string { return fmt.Sprint("--if-config=", c.status().Config) }
+	for range 2 {
+		stale := guard()
+		for _, m := range c.servers {
+			m.kill()
+		}
+		c = restoredFrom(t, file)
+		c.settles(c.servers...)
+		spare := c.spares(1)[0]
+		c.reshape(addresses(c.servers[1:]), stale).fails("CONFLICT")
+		c.tenure("cluster", "replace", "s1", spare.address(), stale).fails("CONFLICT")
+	}
+	c.reshape(addresses(c.servers[1:]), guard()).succeeds()
+}
+
 func TestALoneSurvivorGivesBackEveryWriteThatItHeld(t *testing.T) {
 	old := newCluster(t).founded()
 	old.settles(old.servers...)
@@ -123,10 +143,12 @@ func TestALoneSurvivorGivesBackEveryWriteThatItHeld(t *testing.T) {
 	old.tenure(recovery...).succeeds("holds 1 key", `It reaches term \d+, entry \d+`)
 	c := restoredFrom(t, file)
 	c.tenure("meta", "get", "n", "last").succeeds("words")
+	founding := c.servers[0].describe().Configuration
+	equal(t, founding.First(), true)
 
 	survivor.start()
 	c.tenure("cluster", "replace", "s3", survivor.address()).fails("cluster")
-	equal(t, c.status().Config, uint64(1))
+	equal(t, c.status().Config, founding.Number)
 }
 
 func TestAMovedDirectoryKeepsItsIDIfTheOperatorVouches(t *testing.T) {

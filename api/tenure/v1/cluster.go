@@ -22,6 +22,9 @@ func (c *Configuration) Server(id uint64) *Server {
 	return nil
 }
 
+// First reports whether it is the configuration that its cluster was founded with.
+func (c *Configuration) First() bool { return c.GetNumber() == 1 || c.GetRestored() }
+
 // ReachedAt returns a copy of s in which every address that lacks a host has that of address. A
 // server that listens on all interfaces does not know what others call it; whoever reached it does.
 func (s *Server) ReachedAt(address string) *Server {

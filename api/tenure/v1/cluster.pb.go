@@ -268,7 +268,10 @@ type Configuration struct {
 	Number    uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Servers   []*Server              `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Decisions need a majority of the voters that are not joining, and one of those not leaving.
-	Joint         bool `protobuf:"varint,4,opt,name=joint,proto3" json:"joint,omitempty"`
+	Joint bool `protobuf:"varint,4,opt,name=joint,proto3" json:"joint,omitempty"`
+	// It is the first of a cluster that was founded on a backup. Its number is then drawn at random, and is not 1, so that
+	// no number of an earlier cluster means anything in this one.
+	Restored      bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +330,13 @@ func (x *Configuration) GetServers() []*Server {
 func (x *Configuration) GetJoint() bool {
 	if x != nil {
 		return x.Joint
+	}
+	return false
+}
+
+func (x *Configuration) GetRestored() bool {
+	if x != nil {
+		return x.Restored
 	}
 	return false
 }
@@ -1947,13 +1957,14 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fraft_address\x18\x06 \x01(\tR\vraftAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\ajoining\x18\b \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\t \x01(\bR\aleaving\"\x89\x01\n" +
+	"\aleaving\x18\t \x01(\bR\aleaving\"\xa5\x01\n" +
 	"\rConfiguration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
 	"\aservers\x18\x03 \x03(\v2\x11.tenure.v1.ServerR\aservers\x12\x14\n" +
-	"\x05joint\x18\x04 \x01(\bR\x05joint\"\xc8\x02\n" +
+	"\x05joint\x18\x04 \x01(\bR\x05joint\x12\x1a\n" +
+	"\brestored\x18\x05 \x01(\bR\brestored\"\xc8\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x17.tenure.v1.Change.PhaseR\x05phase\x12%\n" +

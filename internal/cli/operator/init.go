@@ -80,7 +80,7 @@ func planFounding(found []Finding) (config *pb.Configuration, founders []Finding
 		config, err = firstConfiguration(found)
 		return config, found, err
 	}
-	if config.Number > 1 {
+	if !config.First() {
 		return config, nil, nil
 	}
 	listed := slices.DeleteFunc(slices.Clone(found), func(f Finding) bool { return config.Server(f.Server.Id) == nil })
@@ -173,8 +173,17 @@ func firstConfiguration(found []Finding) (*pb.Configuration, error) {
 	}
 	digest := sha256.Sum256(ids)
 	config.ClusterId = hex.EncodeToString(digest[:8])
+	if found[0].Backup != "" {
+		config.Restored = true
+		config.Number = restoredNumbers + binary.BigEndian.Uint64(digest[8:])%(9*restoredNumbers)
+	}
 	return config, nil
 }
+
+// An if_config names no cluster, so a restored one must not use its predecessor's numbers. The backup cannot say how far those
+// went, nor whether it has been restored before. So the first number is any of thirteen digits, which a float still holds
+// exactly. Two clusters with a thousand configurations each share a number once in 4.5 billion restores.
+const restoredNumbers = 1_000_000_000_000
 
 func onLoopback(s *pb.Server) bool {
 	host, _, _ := net.SplitHostPort(s.Address)

@@ -83,6 +83,35 @@ func TestPlanFounding(t *testing.T) {
 	}
 }
 
+func TestRestoredClustersAreNumberedApart(t *testing.T) {
+	plan := func(ids ...uint64) (*pb.Configuration, []Finding) {
+		var all []Finding
+		for _, id := range ids {
+			all = append(all, spare(id))
+			all[len(all)-1].Backup = "digest"
+		}
+		config, founders, err := planFounding(all)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return config, founders
+	}
+	first, founders := plan(1, 2, 3)
+	raced, _ := plan(3, 2, 1)
+	second, _ := plan(4, 5, 6)
+	const configurations = 1_000_000
+	if low, high := min(first.Number, second.Number), max(first.Number, second.Number); low < configurations || high-low < configurations {
+		t.Errorf("two restores of one backup begin at %d and %d", low, high)
+	}
+	if raced.Number != first.Number {
+		t.Errorf("two operators would begin at %d and %d", first.Number, raced.Number)
+	}
+	founders[0] = found(1, pb.Description_JOINING, first)
+	if resumed, left, err := planFounding(founders); resumed != first || len(left) != 3 {
+		t.Errorf("an init that was interrupted goes on with %v, and starts %d (%v)", resumed, len(left), err)
+	}
+}
+
 // Replacing s1 with s4 comes to the same voters before, during and after the change, so it can be repeated.
 func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	edit, want := Edit{Remove: []string{"s1"}, Add: []string{server(4).Address}}, Addresses(servers(2, 3, 4))

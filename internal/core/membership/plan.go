@@ -153,8 +153,8 @@ func ValidFounding(c *pb.Configuration) *pb.Refusal {
 	settled := func(s *pb.Server) bool {
 		return s.GetRole() == pb.Voter && !s.Joining && !s.Leaving && s.RaftAddress != ""
 	}
-	if c.GetNumber() != 1 || c.Joint || c.ClusterId == "" || !validVoters(c.Servers) || len(filter(c.Servers, settled)) != len(c.Servers) {
-		return pb.Refuse(pb.Reason_INVALID, "a cluster starts as configuration 1, with an id and %d to %d distinct voters", pb.MinVoters, pb.MaxVoters)
+	if !c.First() || c.Number == 0 || c.Joint || c.ClusterId == "" || !validVoters(c.Servers) || len(filter(c.Servers, settled)) != len(c.Servers) {
+		return pb.Refuse(pb.Reason_INVALID, "a cluster starts as configuration 1 or a restored one, with an id and %d to %d distinct voters", pb.MinVoters, pb.MaxVoters)
 	}
 	return nil
 }

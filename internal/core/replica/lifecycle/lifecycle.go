@@ -162,7 +162,7 @@ func (l *Life) Reserve(first *pb.Configuration) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "the configuration does not list this server's id; its directory may have been emptied")
 	case l.stage == pb.Description_SPARE:
 		l.Invite(first)
-	case known.ClusterId != first.ClusterId || known.Number == 1 && !proto.Equal(known, first):
+	case known.ClusterId != first.ClusterId || known.First() && !proto.Equal(known, first):
 		return pb.Refuse(pb.Reason_INVALID, "server %s already belongs to cluster %s", l.self.Name, known.ClusterId)
 	}
 	l.save()
@@ -174,7 +174,7 @@ func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
 	switch known := l.peers.Known(); {
 	case known.GetClusterId() != cluster || cluster == "":
 		return nil, pb.Refuse(pb.Reason_INVALID, "server %s is not reserved for cluster %s", l.self.Name, cluster)
-	case l.stage != pb.Description_JOINING || known.Number != 1:
+	case l.stage != pb.Description_JOINING || !known.First():
 		return nil, nil
 	default:
 		return known, nil

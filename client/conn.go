@@ -36,7 +36,8 @@ const (
 // A call is tried until it has a final answer or its context ends, so give it a deadline. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
-// A move or a drain is given an if_none_since, for the same reason.
+// A move, a drain or a registration is given an if_none_since, for the same reason. That is read afresh for each call, so a
+// caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
@@ -119,16 +120,23 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 			return err
 		}
 		err = c.invoke(ctx, method, dated(request, status.Revision), reply, options...)
-		if pb.RefusalOf(err).GetReason() != pb.Reason_TOO_OLD || errors.Is(err, ErrOutcomeUnknown) {
+		_, registers := request.(*pb.RegisterRequest) // Its id may be what is too old, which no later date would mend.
+		if pb.RefusalOf(err).GetReason() != pb.Reason_TOO_OLD || errors.Is(err, ErrOutcomeUnknown) || registers {
 			return err
 		}
 	}
 }
 
-// dated returns a copy of a move or a drain that has the revision as its if_none_since, or nil unless the request is one that
-// lacks it. These are repeated when an answer is lost, and the first copy, should it come after all, must undo nothing.
+// dated returns a copy of a request that has the revision as its if_none_since, or nil unless the request is one that
+// lacks it. These are repeated or given up when an answer is lost, and the first copy, should it come after all, must undo nothing.
 func dated(request any, revision uint64) any {
 	switch r := request.(type) {
+	case *pb.RegisterRequest:
+		if r != nil && r.IfNoneSince == nil {
+			r = proto.CloneOf(r)
+			r.IfNoneSince = &revision
+			return r
+		}
 	case *pb.MoveRequest:
 		if r != nil && r.IfNoneSince == nil {
 			r = proto.CloneOf(r)

@@ -119,6 +119,12 @@ func (s *stage) serve(name string, stream grpc.ServerStream) error {
 		return stream.SendMsg(&pb.StatusResponse{Revision: uint64(10 + len(s.drains))})
 	case strings.HasSuffix(method, "Drain"):
 		return s.drain(stream)
+	case strings.HasSuffix(method, "Register"):
+		request := &pb.RegisterRequest{}
+		if stream.RecvMsg(request) != nil || request.IfNoneSince == nil {
+			return stream.SendMsg(&pb.RegisterResponse{})
+		}
+		return pb.Refuse(pb.Reason_TOO_OLD, "overtaken since %d", *request.IfNoneSince)
 	case strings.HasSuffix(method, "Watch"):
 		for !expired() && stream.SendMsg(&pb.WatchResponse{Revision: 1}) == nil {
 			time.Sleep(500 * time.Millisecond)
@@ -253,6 +259,18 @@ func TestTheCopiesOfADrainShareADate(t *testing.T) {
 		})
 		if !slices.Equal(dates, []uint64{10, 11, 11}) {
 			t.Errorf("the copies are dated %v", dates)
+		}
+	})
+}
+
+// On the stage every registration arrives after a later one.
+func TestAConnDatesARegistration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.believe(1, "a", "a")
+		_, err := pb.NewNodeServiceClient(s.dial(client.Cluster{Servers: []string{"a:1"}})).Register(t.Context(), &pb.RegisterRequest{Node: "n"})
+		if pb.RefusalOf(err).GetMessage() != "overtaken since 10" {
+			t.Errorf("it ended with %v", err)
 		}
 	})
 }

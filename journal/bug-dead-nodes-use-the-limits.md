@@ -27,4 +27,6 @@ checks that none had a lease. Two bugs are planted against them.
 **What it cost.** A new command and a new record. At a limit, and only there, a node that is cut off until its leases have ended may come back to `STALE_INCARNATION`, and must start again as a superseded one does. If it was forgotten it
 is no longer drained. A call that makes room waits for two more commits, and a search of the nodes.
 
+**A forgotten node's receipts** go with it. No write acts twice for that, and none is answered wrongly: see [the suspicions](suspicions.md#a-forgotten-nodes-receipts).
+
 **What is left.** Thirty-two live nodes can fill the table between them. The metadata of a shard that nobody holds stays.

@@ -10,7 +10,7 @@ A sender that is refused and still lives asks again with the refusal's revision;
 The first of those is refused by the leader, and does not enter the log. A failed `Join` that has sent anything matches `ErrOutcomeUnknown`.
 
 The field is optional, since scripts register with a name alone. For a caller that leaves it out, no rule can tell the first copy of a delayed request from the request of
-a new process. Its later copies can be told only by remembering ids, and 1,024 are now kept beyond the last 16, as many as for writes. Refusing such callers once that memory was full
+a new process ([undated-registration](bug-undated-registration.md)). Its later copies can be told only by remembering ids, and 1,024 are now kept beyond the last 16, as many as for writes. Refusing such callers once that memory was full
 would have left no limit at all, but would lock a node out at its 1,041st start.
 
 `TestAJoinThatGivesUpSaysSoAndSupersedesNoLaterOne`, `TestACopyOfARegistrationOutlastsACrashLoopAndSupersedesNobody` and the story `late_registration` show it.

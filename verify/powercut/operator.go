@@ -2,6 +2,7 @@ package powercut
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -283,7 +284,8 @@ func (r *run) rollBack(dice *rand.Rand, voters []*pb.Server) {
 // addEntries lengthens the log by as many as get through.
 func (r *run) addEntries(n int) {
 	for range n {
-		_, _ = r.operator.Nodes.Register(r.ctx, &pb.RegisterRequest{Node: "one-more-entry"})
+		// With a date, so that the Conn reads none first.
+		_, _ = r.operator.Nodes.Register(r.ctx, &pb.RegisterRequest{Node: "one-more-entry", IfNoneSince: new(uint64(math.MaxUint64))})
 	}
 }
 

@@ -35,6 +35,7 @@ type PutRequest struct {
 	IfRevision *uint64 `protobuf:"varint,7,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	// Optional; rises within an incarnation and is the same in every copy of a request. A repeated
 	// write gets the first one's outcome. The last 1,024 are remembered; older ones are TOO_OLD.
+	// Once the incarnation has ended, a copy may be STALE_INCARNATION though the first took effect.
 	RequestId uint64 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. The node wants no more answers to requests below this id, so late copies of them are
 	// refused and their outcomes forgotten.

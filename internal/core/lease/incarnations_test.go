@@ -5,7 +5,23 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
+
+// The first process gave up, and its request arrives after the second's. Had it been started after the second, it would have sent the same.
+func TestADelayedRegistrationWithNoDateSupersedesNobody(t *testing.T) {
+	bug := known.Bug(t, "undated-registration")
+	table := NewTable(&wire.Head{})
+	delayed := &pb.RegisterRequest{Node: "n", RequestId: 1}
+	live := applyRequest(table, &pb.RegisterRequest{Node: "n", RequestId: 2}).GetRegister().GetIncarnation()
+	if _, refusal := table.Current("n", live); refusal != nil {
+		t.Fatal(refusal)
+	}
+	applyRequest(table, delayed)
+	if _, refusal := table.Current("n", live); refusal != nil {
+		bug.Errorf("the live process is told %v", refusal)
+	}
+}
 
 func TestACopyOfARegistrationOutlastsACrashLoopAndSupersedesNobody(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -190,6 +190,29 @@ func TestANewIncarnationStartsItsRequestIDsAgain(t *testing.T) {
 	s.expect("8 STALE_INCARNATION k=new", s.put("k", "new", &pb.PutRequest{RequestId: 1}), old)
 }
 
+// Its receipts go with it, so the fence alone must keep out a copy.
+func TestAWriteOfAForgottenNodeDoesNotTakeEffectAgain(t *testing.T) {
+	s := newServer(t)
+	old := s.put("k", "old", &pb.PutRequest{RequestId: 1})
+	s.expect("4 k=old", old)
+	s.release()
+	s.commit(raftpb.EntryNormal, &wire.Batch{Rules: wire.Rules, Commands: []*wire.Command{
+		{Kind: &wire.Command_Suspect{Suspect: &wire.Suspect{Node: "n1", Incarnation: s.incarnation}}},
+		{Kind: &wire.Command_Evict{Evict: &wire.Evict{Nodes: []string{"n1"}, Forget: true}}},
+	}})
+	if _, kept := s.disk[receiptsPrefix+"n1"]; kept {
+		t.Fatal("the node has not been forgotten")
+	}
+	s.expect("STALE_INCARNATION k=old", old)
+
+	s.register()
+	s.token = s.acquire("a")
+	again := s.put("k", "new", &pb.PutRequest{RequestId: 1})
+	s.expect("STALE_INCARNATION 12 STALE_INCARNATION k=new", old, again, old)
+	s.restart()
+	s.expect("STALE_INCARNATION 12 k=new", old, again)
+}
+
 func TestCompareAndSet(t *testing.T) {
 	s := newServer(t)
 	at := func(revision uint64, value string) *pb.Call {

@@ -201,7 +201,7 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 // rewindInPlace is for a server that is not running. pg_rewind destroys the data before it mends it, and only p can
 // finish the mending. So a copy is made first, with which the node can still promise if p is lost meanwhile.
 func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, fork lsn) error {
-	if err := os.RemoveAll(spareDir); err != nil {
+	if err := n.clearSpare(ctx); err != nil {
 		return err
 	}
 	if _, err := complete(ctx, "cp", "--archive", "--reflink=auto", "--no-target-directory", dataDir+"/.", spareDir); err != nil {
@@ -300,7 +300,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if stray, err := net.DialTimeout("tcp", n.Address, answerTime); err == nil {
 		return errors.Join(fmt.Errorf("a server that this node did not start answers at %s, and may be acknowledging. Stop it", n.Address), stray.Close())
 	}
-	if err := os.RemoveAll(spareDir); err != nil {
+	if err := n.clearSpare(ctx); err != nil {
 		return err
 	}
 	if err := n.tool(ctx, "pg_basebackup", "--dbname", conninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {

@@ -53,10 +53,12 @@ func (n *node) running() bool {
 }
 
 // processes are the postmaster and its children, which can outlive it.
-func (n *node) processes() (pids []int, err error) {
+func (n *node) processes() ([]int, error) { return processesWhere(n.serves) }
+
+func processesWhere(matches func(pid int) bool) (pids []int, err error) {
 	entries, err := os.ReadDir("/proc")
 	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && n.serves(pid) {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && matches(pid) {
 			pids = append(pids, pid)
 		}
 	}

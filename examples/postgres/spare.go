@@ -1,0 +1,38 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+)
+
+// clearSpare makes room for a copy of the data.
+//
+// pg_basebackup dies with us, but the child that streams its WAL does not. That opens each segment by its path, so it
+// would write into the next copy, and go on doing so once that had become the data.
+func (n *node) clearSpare(ctx context.Context) error {
+	err := until(ctx, func() (bool, error) {
+		pids, err := processesWhere(n.streamsToSpare)
+		for _, pid := range pids {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // It may have just ended.
+		}
+		return len(pids) == 0, err
+	})
+	if err != nil {
+		return fmt.Errorf("end what is left of an earlier clone: %w", err)
+	}
+	return os.RemoveAll(spareDir)
+}
+
+func (n *node) streamsToSpare(pid int) bool {
+	if cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); cwd != n.Dir {
+		return false
+	}
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return string(name) == "pg_basebackup\n" && bytes.Contains(args, []byte("\x00--pgdata\x00"+spareDir+"\x00"))
+}

@@ -96,6 +96,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [etcd](etcd.md) | running etcd at its best | stands |  |
 | [baseline](baseline.md) | the version from which tuning began, `cd13f83` | a record |  |
 | [bugs](bugs.md) | bugs, and what found each | a record |  |
+| [suspicions](suspicions.md) | what reviews suspected, and runs that nobody explained | a record |  |
 | [what-gives-way-first](what-gives-way-first.md) | what would break at ten times the size | older than heartbeats and paced granting |  |
 
 [The unreleased work](unreleased-work.md) says which features are in the history and not in the tree, and why.

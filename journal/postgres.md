@@ -108,7 +108,7 @@ Reading the code for more such premises found these. Nobody had met them, and ea
 | the premise | what would have happened | now |
 |---|---|---|
 | a rewound node can get the WAL from the fork | after a long absence it waited for ever, and could not promise | it clones |
-| `role.conf` sets `synchronous_standby_names` | after `alter system`, a primary committed alone, for good | the check and position hooks fail |
+| `role.conf` sets `synchronous_standby_names` | after `alter system`, a primary committed alone, for good | [it is on the command line](bug-pg-overridden-quorum.md) |
 | a standby's role names nobody | a primary that restarted while Tenure was away kept its role, and could commit if promoted by hand | it starts sealed |
 | a token has one holder | a node that was given another Tenure could count a promise made to a rival | a promise names the holder |
 | node names are unique | a second database's `pg1` would end the first's by registering | it waits, and says why |

@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"syscall"
 )
@@ -49,8 +48,8 @@ include '../role.conf'     # Keep this last.
 
 // A role is the settings that make PostgreSQL lead, follow or do neither. It changes by a reload.
 //
-// Each process takes up a reload in its own time. So every role has commits wait for some standby, if only
-// for one that does not exist, and a process that is late can only hold a commit back.
+// The standbys that a server waits for are on its command line: see quorum.go. So that one which is started by hand
+// commits nothing, every role names a standby that does not exist.
 type role string
 
 const (
@@ -58,38 +57,35 @@ const (
 	sealed role = `synchronous_standby_names = 'nobody'
 restore_command = 'case %f in *.history) ;; *) : >../` + drainedFile + `;; esac; exit 1'
 `
-	leadingForm = `synchronous_standby_names = 'ANY 1 (reign_%d)'
+	leadingForm = `synchronous_standby_names = 'nobody'  # The command line has ANY 1 of those that follow.
+tenure.token = %d
 `
 	followingForm = `synchronous_standby_names = 'nobody'
 wal_retrieve_retry_interval = 200ms
-primary_conninfo = 'host=%s port=%s application_name=reign_%d'
+primary_conninfo = 'host=%s port=%s application_name=%s'
 `
+	followedForm = "# It follows token %d.\n"
 )
 
 func leading(token uint64) role { return role(fmt.Sprintf(leadingForm, token)) }
 
-func following(p primary) role {
-	host, port, _ := net.SplitHostPort(p.address) // It has been connected to.
-	return role(fmt.Sprintf(followingForm, host, port, p.token))
+func following(p primary, as alias) role {
+	return streaming(p.address, as) + role(fmt.Sprintf(followedForm, p.token))
 }
 
-// copying is the role of a standby whose acknowledgements nobody counts, since no token is zero.
-func copying(address string) role { return following(primary{address: address}) }
+// copying is the role of a standby whose acknowledgements nobody counts.
+func copying(address string) role { return streaming(address, "copying") }
+
+func streaming(address string, as alias) role {
+	host, port, _ := net.SplitHostPort(address) // It has been connected to.
+	return role(fmt.Sprintf(followingForm, host, port, as))
+}
+
+// follows reports whether this is the role of one of p's standbys.
+func (r role) follows(p primary) bool { return r == following(p, aliasIn(string(r))) }
 
 // outlastsRestart is true of the role of a standby that follows under a token. Any other was for a step that is over.
-func (r role) outlastsRestart() bool { return followerOfAReign.MatchString(string(r)) }
-
-var followerOfAReign = regexp.MustCompile(`application_name=reign_[1-9]`)
-
-var quorumOfARole = regexp.MustCompile(`^(nobody|ANY 1 \(reign_\d+\))$`)
-
-// checkQuorum refuses a synchronous_standby_names that no role has. A primary with it could commit alone.
-func checkQuorum(setting string) error {
-	if !quorumOfARole.MatchString(setting) {
-		return fmt.Errorf("synchronous_standby_names is %q: nothing may override %s, not even alter system", setting, roleFile)
-	}
-	return nil
-}
+func (r role) outlastsRestart() bool { return aliasIn(string(r)) != "" }
 
 func (r role) save() error { return replace(roleFile, []byte(r)) }
 

@@ -25,36 +25,47 @@ type primary struct {
 	token         uint64
 }
 
-// history waits until the primary has been promoted under its token.
-func (p primary) history(ctx context.Context) (h history, why error) {
+// An upstream is what a standby needs to know of a primary that has been promoted.
+type upstream struct {
+	history
+	standbys alias
+}
+
+// promoted waits until the primary has been, under its token.
+func (p primary) promoted(ctx context.Context) (u upstream, why error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	s := session{address: p.address}
 	defer s.close()
 	_ = until(ctx, func() (bool, error) { // The last attempt's error says more than that time ran out.
-		h, why = p.reigning(ctx, &s)
+		u, why = p.reigning(ctx, &s)
 		return why == nil, nil
 	})
-	return h, why
+	return u, why
 }
 
-// reigning is the history of a primary that leads under its token now.
-func (p primary) reigning(ctx context.Context, s *session) (history, error) {
-	var text string
-	const query = `select pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history')
-		where not pg_is_in_recovery()`
-	if err := s.ask(ctx, query, &text); err != nil {
-		return nil, fmt.Errorf("ask %s for its history: %w", p.name, err)
+// reigning fails unless the primary leads under its token now. It asks one question, so that the alias is of that reign.
+func (p primary) reigning(ctx context.Context, s *session) (upstream, error) {
+	var text, quorum string
+	const query = `select pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history'),
+		current_setting('synchronous_standby_names') where not pg_is_in_recovery()`
+	if err := s.ask(ctx, query, &text, &quorum); err != nil {
+		return upstream{}, fmt.Errorf("ask %s for its history: %w", p.name, err)
 	}
 	h, err := parseHistory(text)
-	if err == nil && h.last().Token != p.token {
-		return nil, fmt.Errorf("%s leads under token %d, not %d", p.name, h.last().Token, p.token)
+	switch {
+	case err != nil:
+		return upstream{}, err
+	case h.last().Token != p.token:
+		return upstream{}, fmt.Errorf("%s leads under token %d, not %d", p.name, h.last().Token, p.token)
+	case aliasIn(quorum) == "":
+		return upstream{}, fmt.Errorf("%s was started by hand: its synchronous_standby_names is %q", p.name, quorum)
 	}
-	return h, err
+	return upstream{h, aliasIn(quorum)}, nil
 }
 
 // follow makes this node a standby of p, by the cheapest route that is safe. Its acknowledgements count once it
-// connects under p's token, so by then its WAL must be a prefix of p's.
+// connects under p's alias, so by then its WAL must be a prefix of p's.
 func (n *node) follow(ctx context.Context, p primary) error {
 	if last, err := promised(); err != nil || p.token < last.Token {
 		return err // Our news of the lease is old.
@@ -65,7 +76,7 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if _, err := n.knownHistory(); errors.Is(err, errUnknownData) {
 		return n.clone(ctx, p, err)
 	}
-	if following(p).isSaved() {
+	if savedRole().follows(p) {
 		return n.keepFollowing(ctx, p)
 	}
 	ours, at, err := n.seal(ctx, p)
@@ -81,29 +92,29 @@ func (n *node) follow(ctx context.Context, p primary) error {
 			return err
 		}
 	}
-	switch ours.routeTo(theirs, at.End) {
+	switch ours.routeTo(theirs.history, at.End) {
 	case byCloning:
 		return n.clone(ctx, p, fmt.Errorf("the reign of token %d came to nothing, and its timeline has been used again", at.Reign))
 	case byRewinding:
 		return n.rewind(ctx, p, ours, theirs)
 	}
-	return n.startFollowing(ctx, p)
+	return n.startFollowing(ctx, p, theirs.standbys)
 }
 
-// awaitReign is p's history. Until p has been promoted it may need our promise, which a server that was mute cannot show it.
-func (n *node) awaitReign(ctx context.Context, p primary, word promise) (history, error) {
+// awaitReign returns when p has been promoted. Until then it may need our promise, which a server that was mute cannot show it.
+func (n *node) awaitReign(ctx context.Context, p primary, word promise) (upstream, error) {
 	if !n.running() {
 		stop, err := n.announce(ctx, word)
 		if err != nil {
-			return nil, err
+			return upstream{}, err
 		}
 		defer stop()
 	}
-	return p.history(ctx)
+	return p.promoted(ctx)
 }
 
-func (n *node) startFollowing(ctx context.Context, p primary) error {
-	if err := errors.Join(n.start(ctx), n.assume(following(p))); err != nil {
+func (n *node) startFollowing(ctx context.Context, p primary, as alias) error {
+	if err := errors.Join(n.start(ctx), n.assume(following(p, as))); err != nil {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)
@@ -138,10 +149,11 @@ var errWALGone = errors.New("the primary no longer has the WAL")
 func (p primary) hasWAL(ctx context.Context, from lsn) error {
 	s := session{address: p.address}
 	defer s.close()
-	h, err := p.reigning(ctx, &s)
+	theirs, err := p.reigning(ctx, &s)
 	if err != nil {
 		return err
 	}
+	h := theirs.history
 	// A segment's name is its timeline, in eight digits, and then its number.
 	segment := func(at lsn) string { return fmt.Sprintf("substr(pg_walfile_name('0/1'::pg_lsn + %d), 9)", at) }
 	query := "select min(substr(name, 9)) <= " + segment(from)
@@ -159,8 +171,8 @@ func (p primary) hasWAL(ctx context.Context, from lsn) error {
 }
 
 // rewind takes back the WAL that this node has and p lacks, none of which was committed.
-func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) error {
-	fork := theirs[len(ours)].Start
+func (n *node) rewind(ctx context.Context, p primary, ours history, theirs upstream) error {
+	fork := theirs.history[len(ours)].Start
 	if err := p.hasWAL(ctx, fork); errors.Is(err, errWALGone) {
 		return n.clone(ctx, p, err)
 	}
@@ -189,13 +201,13 @@ func (n *node) rewind(ctx context.Context, p primary, ours, theirs history) erro
 	if err := n.halt(ctx, fast); err != nil {
 		return err
 	}
-	if err := n.rewindInPlace(ctx, p, theirs, fork); err != nil {
+	if err := n.rewindInPlace(ctx, p, theirs.history, fork); err != nil {
 		if err := n.undoRewind(ctx); err != nil {
 			return err
 		}
 		return n.clone(ctx, p, err)
 	}
-	return n.startFollowing(ctx, p)
+	return n.startFollowing(ctx, p, theirs.standbys)
 }
 
 // rewindInPlace is for a server that is not running. pg_rewind destroys the data before it mends it, and only p can
@@ -286,7 +298,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := n.confirm(ctx, p); err != nil {
 		return err
 	}
-	if _, err := p.history(ctx); err != nil {
+	if _, err := p.promoted(ctx); err != nil {
 		return err
 	}
 	slog.Warn("cloning", "primary", p.name, "token", p.token, "because", why)

@@ -98,8 +98,8 @@ func (n *node) openGate(ctx context.Context, token uint64) error {
 		if begun == 0 && local.ask(ctx, "select pg_current_wal_flush_lsn() - '0/0'", &begun) != nil {
 			return false, nil
 		}
-		const query = "select from pg_stat_replication where application_name = 'reign_%d' and flush_lsn - '0/0' >= %d"
-		return local.ask(ctx, fmt.Sprintf(query, token, begun)) == nil, nil
+		const query = "select from pg_stat_replication where sync_priority > 0 and flush_lsn - '0/0' >= %d"
+		return local.ask(ctx, fmt.Sprintf(query, begun)) == nil, nil
 	})
 	if err != nil {
 		return err

@@ -26,18 +26,13 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	var end lsn
-	var quorum string
-	const query = `select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
-		current_setting('synchronous_standby_names') where pg_is_in_recovery()`
+	const query = "select greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' where pg_is_in_recovery()"
 	asking, cancel := context.WithTimeout(ctx, hintTime)
 	defer cancel()
-	if why := ask(asking, n.Address, query, &end, &quorum); why != nil {
-		if end, quorum, err = n.muteHint(ctx, why); err != nil {
+	if why := ask(asking, n.Address, query, &end); why != nil {
+		if end, err = n.muteHint(ctx, why); err != nil {
 			return 0, errors.Join(why, err)
 		}
-	}
-	if err := checkQuorum(quorum); err != nil {
-		return 0, err
 	}
 	const lsnBits = 50 // A pebibyte of WAL.
 	return uint64(len(h.reached(end)))<<lsnBits + uint64(end), nil
@@ -47,16 +42,12 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 const hintTime = 400 * time.Millisecond
 
 // muteHint is for a standby that has failed to answer. It fails unless a promotion would cure that.
-func (n *node) muteHint(ctx context.Context, why error) (end lsn, quorum string, err error) {
+func (n *node) muteHint(ctx context.Context, why error) (lsn, error) {
 	var refusal *pgconn.PgError
 	if errors.As(why, &refusal) && refusal.Code != cannotConnectNow || mayLead() || !greets(ctx, n.Address) {
-		return 0, "", errNotStandby
+		return 0, errNotStandby
 	}
-	if end, err = n.replayed(); err != nil {
-		return 0, "", err
-	}
-	quorum, err = n.setting(ctx, "synchronous_standby_names")
-	return end, quorum, err
+	return n.replayed()
 }
 
 func (n *node) printPosition(ctx context.Context) error {
@@ -217,13 +208,9 @@ func (n *node) monitor(ctx context.Context, token uint64) error {
 	return <-why
 }
 
-// check fails if the primary does not answer, or commits alone. That it has died is for monitor to say.
+// check fails if the primary does not answer. That it has died is for monitor to say.
 func (n *node) check(ctx context.Context) error {
-	var quorum string
-	if err := ask(ctx, n.Address, "select current_setting('synchronous_standby_names') where not pg_is_in_recovery()", &quorum); err != nil {
-		return err
-	}
-	return checkQuorum(quorum)
+	return ask(ctx, n.Address, "select where not pg_is_in_recovery()")
 }
 
 // mayLead is false only if no process of the server can write. PostgreSQL removes the file before any does.

@@ -3,13 +3,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // PostgreSQL will not run a standby with less of these than its primary had. They are by their names in pg_controldata.
@@ -49,11 +48,10 @@ func (n *node) raisedLimits(ctx context.Context) (options []string, err error) {
 	return options, nil
 }
 
-// lowerLimits restarts a server that has just been promoted with such options. It is the same reign, and the gate is still closed.
+// lowerLimits restarts a server that has just been promoted with such options. It is the same reign, with the same alias, and the gate is still closed.
 func (n *node) lowerLimits(ctx context.Context) error {
-	pid, _ := n.postmaster()
-	command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // If it has died, the monitor hook says so.
-	if !bytes.Contains(command, []byte("\x00--max_")) {
+	command := n.commandLine() // If it has died, the monitor hook says so.
+	if !strings.Contains(command, "\x00--max_") {
 		return nil
 	}
 	if raised, err := n.raisedLimits(ctx); err != nil || len(raised) == 0 {
@@ -63,7 +61,7 @@ func (n *node) lowerLimits(ctx context.Context) error {
 	if err := n.halt(ctx, fast); err != nil {
 		return err
 	}
-	if err := n.launch(ctx); err != nil {
+	if err := n.launch(ctx, aliasIn(command)); err != nil {
 		return err
 	}
 	return until(ctx, func() (bool, error) {

@@ -3,14 +3,14 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, history.go and witness.go, and the steps
+// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go and witness.go, and the steps
 // that keep them in seal.go, mute.go, lead.go, gate.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind
 //	charter        the shard, the database and the members that this node belongs to
 //	promise        the latest that this node has made
-//	role.conf      whom it follows, or whose acknowledgements it needs
+//	role.conf      whom it follows, or under which token it leads
 //	rewinding      if present, pg_rewind may have left the data in pieces. So says data/rewinding, for a copy of that alone
 //	doubt          if present, the data may be an old copy
 //	options        the server's command line. Its processes are known by having this open

@@ -65,9 +65,9 @@ func processesWhere(matches func(pid int) bool) (pids []int, err error) {
 	return pids, err
 }
 
-// start runs the server, unless it is running. It only ever starts as a standby: nothing but promote makes a primary.
+// start runs the server, unless one that we started is running. It only ever starts as a standby: nothing but promote makes a primary.
 func (n *node) start(ctx context.Context) error {
-	if n.running() {
+	if aliasIn(n.commandLine()) != "" {
 		return nil
 	}
 	return n.restart(ctx, "")
@@ -89,7 +89,7 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.attest(ctx); err != nil {
 		return err
 	}
-	// A reign is over, for one. Were it promoted by hand in that role, standbys that have not heard so would acknowledge.
+	// A reign is over, for one.
 	if r != "" || !savedRole().outlastsRestart() {
 		if err := cmp.Or(r, sealed).save(); err != nil {
 			return err
@@ -102,7 +102,7 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
-	return n.launch(ctx, raised...)
+	return n.launch(ctx, newAlias(), raised...)
 }
 
 // closeLatch keeps anything else from starting the server, such as pg_ctl or the system's own unit. A primary's data
@@ -119,7 +119,7 @@ func closeLatch() error {
 }
 
 // launch is for a server that has no process left.
-func (n *node) launch(ctx context.Context, options ...string) error {
+func (n *node) launch(ctx context.Context, standbys alias, options ...string) error {
 	if err := closeLatch(); err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func (n *node) launch(ctx context.Context, options ...string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port}, options...)...)
+	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port, standbys.option()}, options...)...)
 	cmd.ExtraFiles = append(make([]*os.File, optionsFD-3), key) // They begin at 3.
 	cmd.Stdout = log
 	cmd.Stderr = log

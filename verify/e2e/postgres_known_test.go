@@ -21,23 +21,6 @@ func (d *database) freezeOurs(n *postgres) {
 	}
 }
 
-func TestAcceptancePostgresCommitsNothingAloneWhateverIsSet(t *testing.T) {
-	bug := known.Sometimes(t, "pg-overridden-quorum")
-	d, primary := idle(t)
-	for _, n := range d.others(primary) {
-		d.crash(n)
-	}
-	ctx := within(t, patience/6)
-	conn := must(primary.connect(ctx))
-	defer conn.Close(ctx)
-	for _, statement := range []string{"alter system set synchronous_standby_names = ''", "select pg_reload_conf()", "insert into writes values (-1)"} {
-		if _, err := conn.Exec(ctx, statement); err != nil {
-			return
-		}
-	}
-	bug.Errorf("a row has been committed with both standbys down")
-}
-
 func TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary(t *testing.T) {
 	bug := known.Sometimes(t, "pg-frozen-postmaster")
 	d, primary := idle(t, "TENURE_TTL=4s")

@@ -197,8 +197,7 @@ func (d *database) keepWriting(ctx context.Context, n *postgres, replicated bool
 		}
 		for ; ctx.Err() == nil && !conn.IsClosed(); time.Sleep(2 * time.Millisecond) {
 			w := write{id: rand.Int64(), node: n, replicated: replicated}
-			err = conn.QueryRow(ctx, `insert into writes values ($1)
-				returning substring(current_setting('synchronous_standby_names') from 'reign_(\d+)')::bigint`, w.id).Scan(&w.token)
+			err = conn.QueryRow(ctx, "insert into writes values ($1) returning current_setting('tenure.token')::bigint", w.id).Scan(&w.token)
 			if w.acked = time.Now(); err != nil {
 				time.Sleep(10 * time.Millisecond)
 				continue
@@ -604,20 +603,40 @@ func (d *database) dropWAL(primary *postgres) {
 	d.run(primary, "alter system reset wal_keep_size", "select pg_reload_conf()")
 }
 
-func TestAcceptancePostgresDeposesAPrimaryThatWouldCommitAlone(t *testing.T) {
-	d := newCluster(t).founded().database()
-	stop := d.application()
-	first := d.primaryAfter(0)
-	stop()
-	d.run(first.node, "alter system set synchronous_standby_names = ''", "select pg_reload_conf()")
-	first.node.prints(`(?s)nothing may override.*stepping down.*msg=following`)
-	d.tenure("lease", "move", "postgres", first.node.name, "--no-wait").succeeds()
-	// What the promote hook prints is logged by a process of its own, so these come in either order.
-	first.node.prints(`(?s)msg=following.*nothing may override`)
-	first.node.prints(`(?s)msg=following.*stepping down.*the promote hook`)
+// The setting is overridden under a primary, and then before a promotion.
+func TestAcceptancePostgresCommitsNothingAloneWhateverIsSet(t *testing.T) {
+	d, first := idle(t)
+	override := []string{"alter system set synchronous_standby_names = ''", "select pg_reload_conf()"}
+	d.commitsNothingAlone(first, override...)
+	for _, n := range d.others(first) {
+		d.run(n, override...)
+	}
+	d.tenure("lease", "move", "postgres", d.others(first)[0].name).succeeds()
+	d.commitsNothingAlone(d.settled())
+	d.allAgree()
 }
 
-// Nobody has told the standbys that the reign is over. Were it promoted by hand in its old role, they would acknowledge.
+// commitsNothingAlone has a primary run some statements while its standbys are frozen, and then sees a commit wait for them.
+func (d *database) commitsNothingAlone(primary *postgres, statements ...string) {
+	d.t.Helper()
+	for _, n := range d.others(primary) {
+		receiver := int(n.column("select pid from pg_stat_wal_receiver")[0])
+		check(d.t, syscall.Kill(receiver, syscall.SIGSTOP))
+		defer syscall.Kill(receiver, syscall.SIGCONT)
+	}
+	d.run(primary, statements...)
+	ctx := within(d.t, time.Second)
+	conn, err := primary.connect(d.t.Context())
+	check(d.t, err)
+	defer conn.Close(ctx)
+	for ctx.Err() == nil { // The reload is not waited for.
+		if _, err := conn.Exec(ctx, "insert into writes values ($1)", -rowIDs.Add(1)); err == nil {
+			d.t.Fatalf("%s has committed a row that no standby has", primary.name)
+		}
+	}
+}
+
+// Nobody has told the standbys that the reign is over. Were it promoted by hand and still to count them, they would acknowledge.
 func TestAcceptancePostgresRestartsAnOldPrimarySealed(t *testing.T) {
 	d := newCluster(t).founded().database()
 	stop := d.application()
@@ -629,7 +648,12 @@ func TestAcceptancePostgresRestartsAnOldPrimarySealed(t *testing.T) {
 	d.crash(primary)
 	d.start(primary)
 	eventually(t, "it to start as a standby", func() bool { return primary.startedAt() != nil })
-	equal(t, primary.column("select (current_setting('synchronous_standby_names') = 'nobody')::int"), []int64{1})
+	counted := primary.column(`select hashtext(substring(current_setting('synchronous_standby_names') from '^ANY 1 \((\w+)\)$'))`)
+	equal(t, len(counted), 1)
+	for _, n := range d.others(primary) {
+		equal(t, n.column(fmt.Sprintf(`select (hashtext(substring(current_setting('primary_conninfo') from 'application_name=(\w+)')) = %d)::int`, counted[0])), []int64{0})
+	}
+	equal(t, primary.column("select (current_setting('tenure.token', true) is null)::int"), []int64{1})
 }
 
 // A node that has been given another Tenure may hold the same token as we do.

@@ -1,0 +1,42 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+)
+
+// An alias is the application_name of the standbys whose acknowledgements a server counts.
+//
+// It is on the server's command line, which `alter system` cannot override. So it cannot be the token, which is not known
+// when a standby starts. It does as well: each standby is started with a new one, is promoted at most once, and is
+// asked for it only together with the token that it leads under.
+type alias string
+
+func newAlias() alias { return alias(fmt.Sprint("reign_", rand.Uint64())) }
+
+// option has each commit wait for one standby of that name.
+func (a alias) option() string { return fmt.Sprintf("--synchronous_standby_names=ANY 1 (%s)", a) }
+
+var aliasForm = regexp.MustCompile(`(?:ANY 1 \(|application_name=)(reign_[1-9]\d*)`)
+
+// aliasIn is the one in a setting, a role or a command line, if there is one.
+func aliasIn(text string) alias {
+	if m := aliasForm.FindStringSubmatch(text); m != nil {
+		return alias(m[1])
+	}
+	return ""
+}
+
+// commandLine is the postmaster's, and empty if there is none.
+func (n *node) commandLine() string {
+	pid, running := n.postmaster()
+	if !running {
+		return ""
+	}
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have just ended.
+	return string(text)
+}

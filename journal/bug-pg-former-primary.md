@@ -1,6 +1,6 @@
 # pg-former-primary: a former primary answered beside its successor
 
-**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. If the postmaster is frozen too, its open sessions still read.
+**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. A few sessions can outlast a postmaster that no signal thaws.
 
 It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` and the watchdog were killed or frozen together. Each defence needed one of our processes to run.
 
@@ -8,7 +8,7 @@ It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` a
 A parent-death signal and a timer in `tenure-postgres` would have been shorter, but a pause of that process alone would then kill a healthy primary, and it knows nothing of the lease.
 `data/postmaster.opts` is a link to a descriptor that only we pass, and PostgreSQL does not start unless it can write there. A setting would not do: `postgresql.conf` gets replaced from templates.
 
-`TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs` shows all three. `TestAcceptancePostgres` had required that such a primary stay up, to see that it commits nothing; it now freezes the postmaster too, which keeps the open sessions alive.
-[That case](bug-pg-frozen-postmaster.md) remains: it takes `hold`, its watchdog and the postmaster to be frozen, and the backends not.
+`TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs` shows all three. `TestAcceptancePostgres` had required that such a primary stay up, to see that it commits nothing; it now holds the pipes open, which keeps the open sessions alive.
+[A postmaster that is frozen too](bug-pg-frozen-postmaster.md) took more.
 
 It costs a descriptor in `hold`'s interface, and `tenure-postgres` no longer leads under an older `tenure`.

@@ -4,7 +4,7 @@
 
 `pg_rewind` destroys the data before it mends it, and only the primary has the WAL that finishes the mending. With that lost, one node was whole, and it takes two to promote.
 
-To rewind the copy and swap it in would not do, since rewound data is not whole until it has streamed. So the node streams under token zero until then, and has acknowledged nothing that the copy lacks. The rule that a node
+To rewind the copy and swap it in would not do, since rewound data is not whole until it has streamed. So the node streams under a name that nobody counts until then, and has acknowledged nothing that the copy lacks. The rule that a node
 rewinds only while the third follows has gone. `TestAcceptancePostgresFailsOverInTheMiddleOfARewind` shows it.
 
 It costs a local copy of the database for each rewind, unless the file system has reflinks, and the room for it. The copy takes the place of whatever was in `spare/`.

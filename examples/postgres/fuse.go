@@ -15,19 +15,43 @@ import (
 // hold and its watchdog can be killed or frozen together, and so can we. So the monitor hook is also a fuse, which
 // needs no process to run: the kernel kills the hook when the lease is nearly over, and shuts the primary down when
 // the hook has died, of that or of anything else.
+//
+// The kernel also thaws a postmaster that has been sent SIGSTOP, so that it ends its backends. No signal does that for one
+// that a cgroup or a debugger has frozen. So hold is told of the backends, and has the kernel kill them itself.
+
+// maxPids is as many as hold takes.
+const maxPids = 128
+
+// printPids leaves out the postmaster. Were that killed, nothing would end a busy backend that has begun since.
+func (n *node) printPids() error {
+	pids, err := n.children()
+	if err != nil {
+		return err
+	}
+	for _, pid := range pids[:min(len(pids), maxPids)] {
+		if _, err := fmt.Println(pid); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // deadlinesFD is where hold tells the monitor hook, again and again, until when the database may lead.
 const deadlinesFD = 3
 
-// shutDownWithUs has the kernel ask a postmaster for a fast shutdown when this process ends. Whichever end of a pipe
-// is closed first, the owner of the other is sent its signal.
+// shutDownWithUs has the kernel ask a postmaster for a fast shutdown when this process ends.
 func shutDownWithUs(postmaster int) error {
+	return errors.Join(signalAtOurEnd(postmaster, syscall.SIGINT), signalAtOurEnd(postmaster, syscall.SIGCONT))
+}
+
+// signalAtOurEnd leaves a pipe open. Whichever end is closed first, the owner of the other is sent its signal.
+func signalAtOurEnd(postmaster int, signal syscall.Signal) error {
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return err
 	}
 	for _, fd := range ends {
-		for _, set := range [][2]int{{unix.F_SETOWN, postmaster}, {unix.F_SETSIG, int(syscall.SIGINT)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		for _, set := range [][2]int{{unix.F_SETOWN, postmaster}, {unix.F_SETSIG, int(signal)}, {unix.F_SETFL, unix.O_ASYNC}} {
 			if _, err := unix.FcntlInt(uintptr(fd), set[0], set[1]); err != nil {
 				return fmt.Errorf("tie the postmaster to the monitor hook: %w", err)
 			}

@@ -55,6 +55,7 @@ type commands struct {
 	Promote  struct {
 		Token uint64 `env:"TENURE_TOKEN" required:""`
 	} `cmd:"" hidden:""`
+	Pids    struct{} `cmd:"" hidden:""`
 	Check   struct{} `cmd:"" hidden:""`
 	Monitor struct {
 		Token uint64 `env:"TENURE_TOKEN" required:""`
@@ -90,6 +91,8 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 		return n.printPosition(ctx)
 	case "promote":
 		return n.promote(ctx, c.Promote.Token)
+	case "pids":
+		return n.printPids()
 	case "check":
 		return n.check(ctx)
 	case "monitor":

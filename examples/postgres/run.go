@@ -96,7 +96,7 @@ func (c *runCommand) hold(ctx context.Context, n *node) error {
 	args := []string{"hold", c.Shard, "--node", n.Name, "--address", n.Address, "--ttl", c.TTL.String(),
 		"--servers", strings.Join(c.Servers, ","), "--certs", c.Certs, "--state-file", "servers.json",
 		"--promote-time", c.PromoteTime.String(), "--demote-time", hookTime, "--stop-time", hookTime, "--stop-is-final"}
-	for _, hook := range []string{"position", "promote", "check", "monitor", "demote", "stop"} {
+	for _, hook := range []string{"position", "promote", "pids", "check", "monitor", "demote", "stop"} {
 		args = append(args, "--"+hook, `exec "$TENURE_POSTGRES" `+hook)
 	}
 	cmd := exec.CommandContext(ctx, "tenure", args...)

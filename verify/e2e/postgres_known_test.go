@@ -21,17 +21,23 @@ func (d *database) freezeOurs(n *postgres) {
 	}
 }
 
-func TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary(t *testing.T) {
+// The session begins after hold's last look.
+func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *testing.T) {
 	bug := known.Sometimes(t, "pg-frozen-postmaster")
 	d, primary := idle(t, "TENURE_TTL=4s")
-	session := must(primary.connectApplication(t.Context()))
-	defer session.Close(t.Context())
-	check(t, syscall.Kill(int(primary.column(postmasterID)[0]), syscall.SIGSTOP))
+	postmaster := int(primary.column(postmasterID)[0])
 	d.freezeOurs(primary)
+	session, err := primary.connectApplication(t.Context())
+	if err != nil {
+		return // The fuse has been quicker.
+	}
+	defer session.Close(t.Context())
+	if trap(t, postmaster) != nil {
+		return
+	}
 	d.commit(d.others(primary)...)
-	var rows int
-	if session.QueryRow(within(t, patience/6), "select count(*) from writes where not pg_is_in_recovery() and id = $1", d.writes[len(d.writes)-1].id).Scan(&rows) == nil {
-		bug.Errorf("the old primary answers as one, and has %d of the rows that its successor has committed", rows)
+	if d.readsStale(session, func() {}) {
+		bug.Errorf("the old primary answers as one, and lacks a row that its successor has committed")
 	}
 }
 

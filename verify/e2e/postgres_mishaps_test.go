@@ -3,20 +3,25 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sys/unix"
 )
 
 // idle is a whole database with no application, whose rows come from commit.
@@ -239,6 +244,75 @@ func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 			grep 'postmaster.opts' by-hand.log`, postgresBin, host, port))
 		d.start(primary)
 		primary = d.settled()
+	}
+}
+
+// send does not wait for an answer.
+func send(session *pgx.Conn, query string) {
+	session.PgConn().Frontend().Send(&pgproto3.Query{String: query})
+	session.PgConn().Frontend().Flush() // If it has been closed, there is no answer.
+}
+
+// readsStale asks a session for the last row, lets it go on, and reports whether it says as a primary that there is none.
+func (d *database) readsStale(session *pgx.Conn, release func()) bool {
+	send(session, fmt.Sprintf("select where not pg_is_in_recovery() and not exists (select from writes where id = %d)", d.writes[len(d.writes)-1].id))
+	release()
+	session.PgConn().Conn().SetReadDeadline(time.Now().Add(patience / 6))
+	for {
+		message, err := session.PgConn().Frontend().Receive()
+		if _, isRow := message.(*pgproto3.DataRow); isRow || err != nil {
+			return isRow
+		}
+	}
+}
+
+// trap freezes a process as a debugger does, which no signal undoes. Nor does any thaw a cgroup.
+func trap(t *testing.T, pid int) error {
+	trapped := make(chan error)
+	go func() {
+		runtime.LockOSThread() // It is never unlocked, so the thread ends with us, and lets its tracee go.
+		trapped <- errors.Join(unix.PtraceSeize(pid), unix.PtraceInterrupt(pid))
+		<-t.Context().Done()
+	}()
+	return <-trapped
+}
+
+func TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary(t *testing.T) {
+	for _, how := range []string{"by a signal", "by a debugger"} {
+		t.Run(how, func(t *testing.T) {
+			d, primary := idle(t, "TENURE_TTL=4s")
+			d.shell(primary, "mkfifo -m 666 pipe")
+			postmaster := int(primary.column(postmasterID)[0])
+			var sessions [3]*pgx.Conn
+			for i := range sessions {
+				sessions[i] = must(primary.connectApplication(t.Context()))
+				defer sessions[i].Close(t.Context())
+			}
+			awake, frozen, busy := sessions[0], sessions[1], sessions[2]
+			send(busy, "select where pg_read_file('../pipe') is null")
+			check(t, syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGSTOP))
+			if how == "by a signal" { // As a rule, hold has not yet heard of the sessions.
+				check(t, syscall.Kill(postmaster, syscall.SIGSTOP))
+			} else {
+				eventually(t, "hold to know of the sessions", func() bool {
+					tied, free := primary.jamFuse()
+					free()
+					return slices.Contains(tied, int(busy.PgConn().PID()))
+				})
+				check(t, trap(t, postmaster))
+			}
+			d.freezeOurs(primary)
+			d.commit(d.others(primary)...)
+			if d.readsStale(awake, func() {}) {
+				t.Error("a session that was idle has read stale rows")
+			}
+			if d.readsStale(frozen, func() { syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGCONT) }) {
+				t.Error("a session that was frozen has read stale rows")
+			}
+			if d.readsStale(busy, func() { d.shell(primary, ": <>pipe") }) {
+				t.Error("a session that was busy has read stale rows")
+			}
+		})
 	}
 }
 

@@ -780,15 +780,17 @@ func TestAcceptancePostgres(t *testing.T) {
 		m.kill()
 	}
 
-	t.Log("the third primary's hold, watchdog and postmaster are all frozen, so nothing demotes it, and its sessions go on")
+	t.Log("the third primary's hold, watchdog and postmaster are all frozen, and the kernel is kept from ending it, so nothing demotes it, and its sessions go on")
 	session := must(third.node.connect(t.Context()))
 	defer session.Close(t.Context())
 	postmaster := int(third.node.column(postmasterID)[0])
-	check(t, syscall.Kill(postmaster, syscall.SIGSTOP)) // Or it would obey the fuse.
+	check(t, syscall.Kill(postmaster, syscall.SIGSTOP))
 	frozenAt := time.Now()
 	third.node.signalBelow(syscall.SIGSTOP, "tenure watchdog")
 	third.node.signalBelow(syscall.SIGSTOP, "tenure hold")
 	third.node.signal(syscall.SIGSTOP)
+	_, free := third.node.jamFuse()
+	defer free()
 	fourth := d.primaryAfter(third.token)
 	check(t, session.QueryRow(within(t, patience), "select where not pg_is_in_recovery()").Scan())
 	check(t, syscall.Kill(postmaster, syscall.SIGCONT))
@@ -803,6 +805,34 @@ func TestAcceptancePostgres(t *testing.T) {
 	d.noRowIsLost(third.node.rows())
 	// A primary that nothing demotes can still take writes that ask for no standby. README.md says so.
 	d.noReignsOverlap(func(w write) bool { return w.replicated || w.token != third.token || w.acked.Before(frozenAt) })
+}
+
+// jamFuse holds open the pipes whose closing has the kernel signal a primary's processes, and says which those are.
+func (n *postgres) jamFuse() (tied []int, free func()) {
+	var pipes []int
+	for pid, command := range descendants(n.cmd.Process.Pid) {
+		if !strings.HasPrefix(command, "tenure watchdog") && !strings.HasSuffix(command, "/tenure-postgres monitor ") {
+			continue
+		}
+		process := must(unix.PidfdOpen(pid, 0))
+		defer unix.Close(process)
+		for _, entry := range must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))) {
+			fd, err := unix.PidfdGetfd(process, must(strconv.Atoi(entry.Name())), 0)
+			if err != nil {
+				continue // It has been closed.
+			}
+			if owner, _ := unix.FcntlInt(uintptr(fd), unix.F_GETOWN, 0); owner > 0 {
+				tied, pipes = append(tied, owner), append(pipes, fd)
+			} else {
+				unix.Close(fd)
+			}
+		}
+	}
+	return tied, sync.OnceFunc(func() {
+		for _, fd := range pipes {
+			unix.Close(fd)
+		}
+	})
 }
 
 func (d *database) noRowIsLost(rows []int64) {

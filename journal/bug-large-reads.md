@@ -1,9 +1,25 @@
-# large-reads: the leader drops the answers to many large reads, and they wait
+# large-reads: many large reads waited for seconds, and were not refused
 
-**Open.** With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads wait out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls can share their fate.
+**Fixed.** With 64 readers of a value of 1 MiB on an idle cluster, about 7% of the reads waited out their follower's 1.5 s, and the slowest took 5.5 s. With 800 it was 7.8 s. Other nodes' small calls could share their fate.
 
-**Cause.** The leader reads all that it is asked for, and its queue for the follower that relays drops what exceeds 32 MiB (`server/transport/queue.go`). Nobody is told.
+**Causes.**
 
-**What has been tried.** A queue of 256 MiB only moves the limit. The store's reads should be paced by the lane, or `OVERLOADED` sent in place of a large answer.
+1. The leader's queue for the follower that relays dropped what exceeded 32 MiB, and told nobody. Large answers now [give way to a refusal](callers.md#what-we-got-wrong) there, as they do in a session. That saved the other nodes' calls, but 800 readers still waited 7.4 s.
+2. A node asked again for a read that had been turned away, for as long as 10 s, and put it at the back of the line each time. New reads were not paced at all, so the server's 8 MB overflowed again after each hint.
 
-**Test.** `TestManyLargeReadsAreAllAnsweredInTime` in `client`. It needs half a minute and a quiet machine, so only `make known` runs it.
+**Fix.** Both halves are in `holder/calls/reads.go`. A node expects answers like its last ones, and has only 6 MB of those open, so it is seldom turned away, and the rest wait their turn at the gate for a second at most.
+While servers do turn reads away, one that waits in the node is refused after a second, with a hint, and one that a server has after 1.5 s. That begins only 0.4 s after the first refusal, since a read that has waited through an election is
+turned away once for its age.
+
+| one node, three servers, all on three cores | before | after |
+|---|--:|--:|
+| 24 readers: reads a second | 97 | 480 |
+| 24 readers: the slowest | 0.79 s | 0.31 s |
+| 64 readers: the slowest | 5.5 s | 0.16 s |
+
+**Cost.** A read that overload would have delayed for 1 to 10 s now fails with `ErrOverloaded`. So does one that waits behind 6 MB of others through an outage of over a second. A node gets at most 6 MB in a round trip.
+
+**Wrong guesses.** A queue of 256 MiB only moves the limit. The window alone was not enough for a first burst, whose size nobody knows: the slow start counted the answers from before the refusal, and overflowed again.
+
+**Tests.** `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
+The first used to run on real servers, and needed half a minute and a quiet machine.

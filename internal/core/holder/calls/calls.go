@@ -85,8 +85,10 @@ type Table struct {
 	admittedAt mono.Instant
 	renewedAt  mono.Instant // When renewals last left.
 
-	writes writeWindow
-	stands queue[*Op] // Only the first is under way, so they apply in order.
+	writes  writeWindow
+	reads   readWindow
+	backlog readBacklog
+	stands  queue[*Op] // Only the first is under way, so they apply in order.
 
 	ready     [classes]queue[*Op]
 	heldUntil [classes]mono.Instant // By a retry hint.
@@ -152,6 +154,9 @@ func (t *Table) Start(now mono.Instant, op *Op) {
 	case op.purpose == ForCaller:
 		op.giveUpAt = now.Add(t.cfg.CallerTimeout)
 		t.callers.push(op)
+		if op.class == reading {
+			t.backlog.young.push(op)
+		}
 	default:
 		op.giveUpAt = now.Add(t.cfg.Timeout)
 		t.mortal.push(op)
@@ -210,6 +215,9 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	if !refusal.GetReason().Transient() {
 		t.served(now, op)
 	}
+	if refusal == nil && op.class == reading && op.purpose != ToProbe {
+		t.reads.answered(answer)
+	}
 	switch {
 	case op.purpose == ToProbe:
 		return Pending
@@ -221,6 +229,9 @@ func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outc
 	op.Unaccounted = op.Unaccounted || refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN
 	if op.turnedAway {
 		t.hold(now, op.class, refusal)
+	}
+	if op.turnedAway && op.class == reading {
+		t.backlog.turnedAway(now, Hint(refusal))
 	}
 	if refusal.GetReason().Transient() && !op.outOfPatience(now) {
 		t.retry(now, op, refusal)
@@ -253,7 +264,7 @@ func (t *Table) served(now mono.Instant, op *Op) {
 
 // outOfPatience reports whether a transient refusal is for the caller to hear, and not a reason to ask again. A write that
 // may not be shed is asked again for as long as a copy is in doubt: nothing else can tell its caller what became of that. A read
-// is always asked again, since it is usually refused only because its node's earlier answers are still on their way.
+// is asked again until refuseBacklog ends it, since it is usually refused only because its node's earlier answers are still on their way.
 func (op *Op) outOfPatience(now mono.Instant) bool {
 	heldBack := now.Sub(op.Started) >= timing.HeldBack
 	switch {
@@ -331,7 +342,9 @@ func (t *Table) finish(now mono.Instant, op *Op, err error) {
 	}
 	if !op.class.AboutLeases() {
 		t.gateOf(op.class).finished(op)
-		t.rereads.finished(op)
+	}
+	if op.class == reading {
+		t.readFinished(op)
 	}
 	if op.purpose.persistent() {
 		i := slices.Index(t.immortal, op)

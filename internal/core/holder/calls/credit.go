@@ -72,6 +72,8 @@ func (t *Table) admit(now mono.Instant) {
 			op := g.pass(q)
 			if c == writing {
 				t.writes.number(op)
+			} else {
+				t.reads.open++
 			}
 			t.enqueue(op)
 			t.admittedAt = now
@@ -80,7 +82,7 @@ func (t *Table) admit(now mono.Instant) {
 }
 
 func (t *Table) hasRoom(c Class) bool {
-	return t.credit.Allows(t.gateOf(c).open) && (c != writing || t.writes.hasRoom())
+	return t.credit.Allows(t.gateOf(c).open) && (c == writing && t.writes.hasRoom() || c == reading && t.reads.hasRoom())
 }
 
 // refuseHeld fails the reads and writes that have waited too long to be sent, so that none waits unseen.
@@ -114,36 +116,4 @@ func dropFinished(q *queue[*Op]) {
 	for q.len() > 0 && q.first().done {
 		q.pop()
 	}
-}
-
-// A slowStart is how many reads that were turned away may be sent again now. Credit cannot pace them, since it counts
-// calls and nobody knows the size of an answer beforehand. Sent together, all would be read again for a few to be delivered.
-type slowStart int
-
-// resent makes up for a copy that has come to nothing, so that some read is always on its way or may be sent.
-func (s *slowStart) resent(op *Op) {
-	switch {
-	case op.class != reading:
-	case op.turnedAway:
-		*s = 1
-	default:
-		*s++
-	}
-}
-
-func (s *slowStart) finished(op *Op) {
-	if op.class == reading {
-		*s += 2
-	}
-}
-
-func (s *slowStart) take(op *Op) bool {
-	if op.class != reading || !op.turnedAway {
-		return true
-	}
-	if *s == 0 {
-		return false
-	}
-	*s--
-	return true
 }

@@ -166,6 +166,7 @@ func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	if s := streamFor(writing); s != nil {
 		t.credit = s.credit
 	}
+	t.refuseBacklog(now)
 	t.admit(now)
 	t.refuseHeld(now)
 	var p parcel

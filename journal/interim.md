@@ -89,5 +89,5 @@ Since that was mended, the last has been run only at a tenth of the size, once i
 ## What is left
 
 - Nothing else is served in the interim, so a shard that falls vacant stays so. A dead node's ttl is counted from when the leader takes office, unless it was suspected before.
-- A node that has a warning, or a registration or revocation that the new leader has not applied, waits as all did before. So does a renewal that names a grant which it has not applied.
+- A node that has a warning, or a registration that the new leader has not applied, waits as all did before. So does a renewal that names a grant which it has not applied.
 - The election itself still needs one sync of the slow voter, behind those that it has begun. A lease that is shorter than that lapses, and then resumes.

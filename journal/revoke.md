@@ -46,6 +46,8 @@ lapsed, and is not extended.
 3. **Keep nothing while a lease is revoked.** Chosen. The answer already had a `kept` field that clients must check. The node names its tokens instead, learns
    which one is stale, and keeps the rest. The argument for one holder is as it was. The price is a list and a second round trip for each heartbeat of that one node, for one ttl.
 
+That price [cost nodes their other leases](bug-one-lease-costs-the-others.md), so the first was built later, for callers that ask for it.
+
 For the table, a revoked lease is like one of a superseded incarnation. It is fenced at once, and every server counts it down. The call names the token, so that a
 late copy cannot strike the next holder.
 

@@ -96,6 +96,9 @@ const (
 	KeepsAll
 	// Merged marks a Renew or a Heartbeat that its node, being behind, sent in one request with others.
 	Merged
+	// Withheld marks a token for which an answer must not be counted, and the outcome is Refused. A Renew has named it.
+	// A Heartbeat stands beside the one that KeepsAll, with the same node and times, and excepts its Token.
+	Withheld
 )
 
 // An Op is one request. Record every grant, renewal and release from the first, since who holds a
@@ -130,6 +133,11 @@ func (op *Op) Attempted() Time { return cmp.Or(op.Attempt, op.Sent) }
 // InDoubt reports whether the request may have had an effect that its answer does not tell of.
 func (op *Op) InDoubt() bool { return op.Outcome == Unknown || op.Flags&Doubt != 0 }
 
+// Withholding returns the record that a heartbeat which keeps all leases has withheld one.
+func (op *Op) Withholding(token uint64) Op {
+	return Op{Kind: Heartbeat, Outcome: Refused, Flags: Withheld, Node: op.Node, Token: token, Due: op.Due, Sent: op.Sent, Ended: op.Ended}
+}
+
 // Server is the name of the server that a probe was sent to.
 func (op *Op) Server() string { return fmt.Sprint("s", op.Node) }
 
@@ -141,6 +149,9 @@ func (op *Op) Describe(origin Time) string {
 		asked = ""
 		if op.Flags&KeepsAll != 0 {
 			asked = " keeping all"
+		}
+		if op.Flags&Withheld != 0 {
+			asked = fmt.Sprint(" for token ", op.Token)
 		}
 	case Renew, Release:
 		asked += fmt.Sprintf(" token %d", op.Token)

@@ -17,7 +17,7 @@ func at(seconds float64) history.Time { return time.Duration(seconds * float64(t
 
 // parse reads a history of shard 0, whose key 0 is preloaded. A line is
 //
-//	SENT ENDED nNODE KIND [tTOKEN] [kKEY] [vVALUE] [hHOLDER] [@ATTEMPT] OUTCOME [final] [doubt] [all]
+//	SENT ENDED nNODE KIND [tTOKEN] [kKEY] [vVALUE] [hHOLDER] [@ATTEMPT] OUTCOME [final] [doubt] [all] [withheld]
 //
 // or "TIME TIME nNODE killed". Times are seconds, and the value v0 is the preloaded one.
 func parse(t *testing.T, script string) *history.Record {
@@ -32,10 +32,11 @@ func parse(t *testing.T, script string) *history.Record {
 		return n
 	}
 	words := map[string]func(*history.Op){
-		"final": func(op *history.Op) { op.Flags |= history.Final },
-		"doubt": func(op *history.Op) { op.Flags |= history.Doubt },
-		"all":   func(op *history.Op) { op.Flags |= history.KeepsAll },
-		"v0":    func(op *history.Op) { op.Value = history.Preloaded(0, 0) },
+		"final":    func(op *history.Op) { op.Flags |= history.Final },
+		"doubt":    func(op *history.Op) { op.Flags |= history.Doubt },
+		"all":      func(op *history.Op) { op.Flags |= history.KeepsAll },
+		"withheld": func(op *history.Op) { op.Flags |= history.Withheld },
+		"v0":       func(op *history.Op) { op.Value = history.Preloaded(0, 0) },
 		"killed": func(op *history.Op) {
 			r.Add(history.NodeChange{At: op.Sent, Nodes: []int32{op.Node}, Now: history.Killed})
 		},
@@ -275,6 +276,20 @@ func TestAHeartbeatThatKeepsAllRenewsWhatIsHeldWhenItIsAnswered(t *testing.T) {
 		found := Answers(parse(t, granted+heartbeats+regranted))
 		if overlap != (len(found) > 0) || overlap && found[0].Check != TwoHolders {
 			t.Errorf("%s\ngave %v", heartbeats, found)
+		}
+	}
+}
+
+func TestAHeartbeatRenewsAllButWhatItWithholds(t *testing.T) {
+	const kept, regranted = "1 2 n1 acquire t5 ok\n8 9 n1 heartbeat ok all\n16 17 n1 heartbeat ok all\n", "\n22 23 n2 acquire t6 ok"
+	for withheld, overlap := range map[string]bool{
+		"16 17 n1 heartbeat t5 refused withheld": false,
+		"16 17 n1 heartbeat t4 refused withheld": true,
+		"16 17 n3 heartbeat t5 refused withheld": true,
+		"14 15 n1 heartbeat t5 refused withheld": true,
+	} {
+		if found := Answers(parse(t, kept+withheld+regranted)); overlap != (len(found) > 0) {
+			t.Errorf("%s\ngave %v", withheld, found)
 		}
 	}
 }

@@ -32,7 +32,7 @@ type claim struct {
 // grant or renewal until it sends a release, is killed, or a ttl has passed since it sent the attempt
 // that was answered. Being told that its token is stale does not end that: it may have acted already.
 // A heartbeat that keeps all leases renews those that are held when its answer arrives, and those
-// whose grant was on its way and would have been.
+// whose grant was on its way and would have been, unless it withholds them.
 func (r *run) holdings(ops []*history.Op) []holding {
 	var acks, refusals []*history.Op
 	released := map[claim]history.Time{}
@@ -78,15 +78,23 @@ type keeping struct {
 	last *history.Op
 }
 
-func keepingsOf(ops []history.Op, ttl time.Duration) map[int32][]keeping {
-	beats := map[int32][]*history.Op{}
+func keepingsOf(ops []history.Op, ttl time.Duration) map[claim][]keeping {
+	beats := map[claim][]*history.Op{}
+	withheld := map[claim][]span{}
 	for i := range ops {
-		if op := &ops[i]; op.Flags&history.KeepsAll != 0 && op.Outcome == history.OK && op.Ended < op.Attempted()+ttl {
-			beats[op.Node] = append(beats[op.Node], op)
+		switch op := &ops[i]; {
+		case op.Flags&history.KeepsAll != 0 && op.Outcome == history.OK && op.Ended < op.Attempted()+ttl:
+			beats[claim{node: op.Node}] = append(beats[claim{node: op.Node}], op)
+		case op.Flags&history.Withheld != 0 && op.Kind == history.Heartbeat:
+			withheld[claim{op.Node, op.Token}] = append(withheld[claim{op.Node, op.Token}], span{op.Sent, op.Ended})
 		}
 	}
-	keepings := map[int32][]keeping{}
-	for node, ops := range beats {
+	for c, times := range withheld {
+		withholds := func(op *history.Op) bool { return slices.Contains(times, span{op.Sent, op.Ended}) }
+		beats[c] = slices.DeleteFunc(slices.Clone(beats[claim{node: c.node}]), withholds)
+	}
+	keepings := map[claim][]keeping{}
+	for c, ops := range beats {
 		var runs []keeping
 		for _, op := range sortedBy(ops, func(op *history.Op) history.Time { return op.Ended }) {
 			switch i, until := len(runs)-1, op.Attempted()+ttl; {
@@ -97,7 +105,7 @@ func keepingsOf(ops []history.Op, ttl time.Duration) map[int32][]keeping {
 				runs[i].last = op
 			}
 		}
-		keepings[node] = runs
+		keepings[c] = runs
 	}
 	return keepings
 }
@@ -105,7 +113,10 @@ func keepingsOf(ops []history.Op, ttl time.Duration) map[int32][]keeping {
 // keptUntil returns when a lease would lapse if nothing named it after ack, and the request that sets that time.
 func (r *run) keptUntil(ack *history.Op) (history.Time, *history.Op) {
 	lapse := ack.Attempted() + r.setup.TTL
-	runs := r.keepings[ack.Node]
+	runs, withheld := r.keepings[claim{ack.Node, ack.Token}]
+	if !withheld {
+		runs = r.keepings[claim{node: ack.Node}]
+	}
 	i := sort.Search(len(runs), func(i int) bool { return runs[i].to > lapse })
 	if (ack.Ended < lapse || ack.Kind == history.Acquire) && i < len(runs) && runs[i].from < lapse {
 		return runs[i].to, runs[i].last

@@ -145,8 +145,8 @@ type run struct {
 	excused spans
 	// shards lists each shard's requests.
 	shards [][]*history.Op
-	// keepings lists each node's, in order.
-	keepings map[int32][]keeping
+	// keepings lists each node's in order, under the token zero, and under each token that some of them withheld.
+	keepings map[claim][]keeping
 }
 
 func newRun(record *history.Record) *run {

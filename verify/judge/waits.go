@@ -197,7 +197,7 @@ func (t *tally) troubled(op *history.Op, wait time.Duration, end history.Time) b
 	if op.Kind == history.Acquire || !t.node(op.Node).healthy.covers(op.Due, end) {
 		return false
 	}
-	return wait > steadyLimit || op.Outcome == history.Refused
+	return wait > steadyLimit || op.Outcome == history.Refused && op.Flags&history.Withheld == 0
 }
 
 func (t *tally) disturb(due, end history.Time) {

@@ -5,7 +5,8 @@
 // applies the lease's expiry while the holder may still act.
 //
 // A renewal is sent, confirmed and answered in one step. That is the worst case: the holder counts from the sending, and
-// servers that confirm a leader later would have done so then. Nothing crashes, since a server may do nothing for as long as it likes.
+// servers that confirm a leader later would have done so then. An answer that withholds the lease is one that the holder does not count.
+// Nothing crashes, since a server may do nothing for as long as it likes.
 package models
 
 import (
@@ -36,6 +37,8 @@ const (
 	PollOfTheOldVoters
 	CountBeginsAtElection
 	RevocationHasNoTime
+	ProposedRevocationNotWithheld
+	LoggedRevocationNotWithheld
 )
 
 // A Model is the bounds of one search.
@@ -365,7 +368,10 @@ func (m Model) confirming(w *world, leader *server) set {
 func (m Model) renew(w world, i int, out emit) {
 	s := &w.servers[i]
 	switch {
-	case !m.quorum(s, m.confirming(&w, s)), s.unrenewable(), s.pending(suspect, revoke):
+	case !m.quorum(s, m.confirming(&w, s)), s.unrenewable(), s.pending(suspect):
+	case s.pending(revoke) && m.Flaw != ProposedRevocationNotWithheld:
+		s.remaining = ttl // The leader counts the heartbeat for all of the node's leases.
+		out(w, step{who: i, does: "withholds the lease"})
 	case s.pending(expire) && w.holder == 0:
 	default:
 		w.holder, s.remaining = ttl, ttl
@@ -379,7 +385,8 @@ func (m Model) renewInInterim(w world, i int, out emit) {
 	switch {
 	case !m.polled(&w, s), s.revoked:
 	case s.warned && m.Flaw != AppliedWarningIgnored:
-	case s.pending(warn, revoke) && m.Flaw != LogNotRead:
+	case s.pending(warn) && m.Flaw != LogNotRead:
+	case s.pending(revoke) && m.Flaw != LoggedRevocationNotWithheld: // To withhold the lease changes nothing here.
 	case s.suspected, s.pending(suspect, expire): // With the whole rule, a warning has been found already.
 	default:
 		w.holder = ttl

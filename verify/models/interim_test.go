@@ -48,6 +48,8 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"the interim polls both majorities":          flawed(PollOfTheOldVoters, warn, expire, leave),
 		"counts begin on taking office":              flawed(CountBeginsAtElection, warn, expire),
 		"a revocation leaves a whole ttl":            flawed(RevocationHasNoTime, revoke, expire),
+		"a leader withholds what it may revoke":      flawed(ProposedRevocationNotWithheld, revoke, expire),
+		"the interim withholds what its log revokes": flawed(LoggedRevocationNotWithheld, revoke, expire),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

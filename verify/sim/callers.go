@@ -176,6 +176,7 @@ func (c *caller) renew(incarnation uint64) *pb.Call {
 	if byToken.KeepAll && c.Chance(0.3) {
 		byToken.IfTokenSum = new(c.lease().token)
 	}
+	byToken.InPart = c.Chance(0.5)
 	byToken.Late = c.late
 	if c.Chance(0.3) {
 		byToken.Complete = &pb.TokenRange{First: pick(c.run, 0, c.lease().token), Last: pick(c.run, math.MaxUint64, c.lease().token)}

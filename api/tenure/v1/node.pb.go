@@ -315,7 +315,9 @@ type HeartbeatRequest struct {
 	Late bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	// Optional, with keep_all: the sum of the tokens that the caller has, modulo 2^64. Unless the cluster's is the same,
 	// nothing is kept but what is named. So a lease that the caller does not know of runs out, and needs no release.
-	IfTokenSum    *uint64 `protobuf:"varint,8,opt,name=if_token_sum,json=ifTokenSum,proto3,oneof" json:"if_token_sum,omitempty"`
+	IfTokenSum *uint64 `protobuf:"varint,8,opt,name=if_token_sum,json=ifTokenSum,proto3,oneof" json:"if_token_sum,omitempty"`
+	// The caller heeds the answer's withheld. So a lease that is being revoked or released need not hold up its others.
+	InPart        bool `protobuf:"varint,9,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *HeartbeatRequest) GetIfTokenSum() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetInPart() bool {
+	if x != nil {
+		return x.InPart
+	}
+	return false
+}
+
 // A TokenRange includes both its ends.
 type TokenRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +470,7 @@ func (x *TokenRange) GetLast() uint64 {
 
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tokens that were named and not renewed. They are dead for good.
+	// The tokens that were named, and are dead for good.
 	Stale []uint64 `protobuf:"varint,1,rep,packed,name=stale,proto3" json:"stale,omitempty"`
 	// With keep_all: the sum of the incarnation's live tokens, modulo 2^64. If it goes on differing from the caller's,
 	// a grant's answer or a release was lost, and heartbeats would keep that lease for ever. The simple cure is if_token_sum.
@@ -474,8 +483,12 @@ type HeartbeatResponse struct {
 	// at that very moment, you neither have its token nor are asking for its shard; and from then on never use the token.
 	Orphans []*HeartbeatResponse_Orphan `protobuf:"bytes,3,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	// The server has acted on keep_all. Without this, count the heartbeat only for the tokens that it named, and name the
-	// rest at once. It does not act while one of the node's leases is revoked, or if if_token_sum differs.
+	// rest at once. It does not act if if_token_sum differs; nor while one of the node's leases is revoked or about
+	// to be, unless the request is in_part and those are at most 256.
 	Kept bool `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Only if the request is in_part: tokens for which this heartbeat must not be counted, whether it named them or says kept.
+	// Unless it is stale too, one may yet live: name it again to find out. One may be of a grant whose answer is still on its way.
+	Withheld []uint64 `protobuf:"varint,10,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// The leader is new, and has yet to commit an entry. The renewal is as good as any, but the answer has no token_sum
 	// and no revision.
 	Interim bool `protobuf:"varint,9,opt,name=interim,proto3" json:"interim,omitempty"`
@@ -541,6 +554,13 @@ func (x *HeartbeatResponse) GetKept() bool {
 		return x.Kept
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetWithheld() []uint64 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetInterim() bool {
@@ -1384,7 +1404,7 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"releaseAll\x12%\n" +
 	"\rrelease_token\x18\x04 \x01(\x04H\x00R\freleaseTokenB\t\n" +
 	"\arelease\"\x14\n" +
-	"\x12DeregisterResponse\"\x9d\x02\n" +
+	"\x12DeregisterResponse\"\xb6\x02\n" +
 	"\x10HeartbeatRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
@@ -1394,17 +1414,20 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\x12\x12\n" +
 	"\x04late\x18\a \x01(\bR\x04late\x12%\n" +
 	"\fif_token_sum\x18\b \x01(\x04H\x00R\n" +
-	"ifTokenSum\x88\x01\x01B\x0f\n" +
+	"ifTokenSum\x88\x01\x01\x12\x17\n" +
+	"\ain_part\x18\t \x01(\bR\x06inPartB\x0f\n" +
 	"\r_if_token_sum\"6\n" +
 	"\n" +
 	"TokenRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x94\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb0\x02\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x03(\x04R\x05stale\x12\x1b\n" +
 	"\ttoken_sum\x18\x02 \x01(\x04R\btokenSum\x12=\n" +
 	"\aorphans\x18\x03 \x03(\v2#.tenure.v1.HeartbeatResponse.OrphanR\aorphans\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\bR\x04kept\x12\x18\n" +
+	"\x04kept\x18\x04 \x01(\bR\x04kept\x12\x1a\n" +
+	"\bwithheld\x18\n" +
+	" \x03(\x04R\bwithheld\x12\x18\n" +
 	"\ainterim\x18\t \x01(\bR\ainterim\x12)\n" +
 	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +

@@ -162,7 +162,7 @@ func (t *Table) drop(id ShardID) {
 	}
 	n.disown(s)
 	if s.revoked {
-		n.revoked--
+		delete(n.revoked, s.Token)
 		t.revoked--
 	}
 	last := n.Held[len(n.Held)-1]

@@ -53,12 +53,13 @@ type Interim struct {
 	// What the commands foreseen may do, if they commit.
 	changing map[string]bool
 	ending   map[Token]bool
-	unknown  bool   // Anything at all.
-	revision uint64 // No higher than this.
+	revoking map[string]tokenSet // By node.
+	unknown  bool                // Anything at all.
+	revision uint64              // No higher than this.
 }
 
 func (t *Table) BeginInterim() *Interim {
-	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revision: t.Revision()}
+	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, revision: t.Revision()}
 }
 
 // Foresee takes a command that is in the log, and may or may not commit. One that it does not know stops all renewals.
@@ -70,7 +71,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 	case *wire.Command_Warn:
 		i.changing[k.Warn.Node] = true
 	case *wire.Command_Revoke:
-		i.changing[k.Revoke.Node] = true
+		i.foreseeRevocation(k.Revoke)
 	case *wire.Command_Expire:
 		i.revision += uint64(len(k.Expire.Tokens)) // Its leases are of a node that was warned, or are no longer its own.
 	case *wire.Command_Suspect, *wire.Command_Clear: // Both follow a warning, which is applied or foreseen.
@@ -78,6 +79,13 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 	case *wire.Command_Step, *wire.Command_LiftEmbargo:
 	default:
 		i.unknown = true
+	}
+}
+
+func (i *Interim) foreseeRevocation(m *wire.Revoke) {
+	for _, token := range m.Tokens {
+		i.ending[Token(token)] = true
+		i.revoking[m.Node] = i.revoking[m.Node].with(Token(token))
 	}
 }
 
@@ -99,8 +107,8 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 	}
 }
 
-// Renew answers a Heartbeat or a Renew that succeeds whichever of the log's entries commit. It returns nil for any other,
-// which must wait for the Office: the table may be behind what its caller knows, so it can neither refuse nor call a token stale.
+// Renew answers a Heartbeat or a Renew with what holds whichever of the log's entries commit. It returns nil for one
+// that must wait for the Office: the table may be behind what its caller knows, so it can neither refuse nor call a token stale.
 func (i *Interim) Renew(c *pb.Call) *pb.Answer {
 	n := i.renewsFor(c)
 	if n == nil {
@@ -127,14 +135,22 @@ func (i *Interim) renewsFor(c *pb.Call) *Node {
 }
 
 func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
-	doubtful := func(token uint64) bool { return !i.live(n, i.table.tokens.shard(Token(token)), Token(token)) }
-	switch {
-	case r.Complete != nil, slices.ContainsFunc(r.Tokens, doubtful):
-		return nil
-	case r.KeepAll && !n.mayKeep(r):
+	if r.Complete != nil {
 		return nil
 	}
-	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: &pb.HeartbeatResponse{Kept: r.KeepAll, Interim: true}}}
+	var ending []uint64
+	for _, token := range r.Tokens {
+		switch {
+		case i.live(n, i.table.tokens.shard(Token(token)), Token(token)):
+		case r.InPart && (i.ending[Token(token)] || token <= i.table.Revision()):
+			ending = append(ending, token)
+		default: // It may be a grant that we have yet to apply, and that cannot afford to miss its turn.
+			return nil
+		}
+	}
+	revoked, kept := n.mayKeep(r, i.revoking[n.Name])
+	response := &pb.HeartbeatResponse{Kept: kept, Withheld: inOrder(ending, revoked), Interim: true}
+	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
 }
 
 func (i *Interim) renewByName(n *Node, leases []*pb.RenewRequest_Held) *pb.Answer {

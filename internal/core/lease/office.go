@@ -25,9 +25,10 @@ type Office struct {
 	*Table
 	proposals []*wire.Command
 
-	// How many proposals that are not yet applied may end each lease, or change each node's standing.
-	// A renewal waits for those, and for no others, so it does not wait for a disk.
+	// How many proposals that are not yet applied may end or revoke each lease, or change each node's standing.
+	// A renewal waits for those, or withholds that lease. It waits for no others, so it does not wait for a disk.
 	ending    map[Token]int
+	revoking  map[string]tokenSet // By node.
 	changing  map[string]int
 	dying     map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
@@ -54,6 +55,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 		panic("a leader takes office before the last has left")
 	}
 	t.office = &Office{Table: t, ending: map[Token]int{}, changing: map[string]int{}, dying: map[process]int{}, expiring: map[string]int{}}
+	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
 	t.office.draining = map[string]int{}
 	t.office.backlog = newBacklog()
@@ -118,7 +120,7 @@ func (o *Office) count(cmd *wire.Command, by int) {
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
 	case cmd.GetRevoke() != nil:
-		add(o.changing, cmd.GetRevoke().Node, by)
+		o.countRevocation(cmd.GetRevoke(), by)
 	case cmd.GetEvict() != nil:
 		o.evictions.proposed += by
 		for _, node := range cmd.GetEvict().Nodes {
@@ -203,27 +205,29 @@ func (o *Office) Renew(now mono.Instant, c *pb.Call) *pb.Answer {
 }
 
 func (o *Office) heartbeat(now mono.Instant, n *Node, r *pb.HeartbeatRequest) *pb.Answer {
-	revoking := o.revokeIfLate(now, n, r.Late)
-	if revoking {
-		return nil
-	}
-	var stale []uint64
+	o.revokeIfLate(now, n, r.Late)
+	var stale, ending []uint64
 	for _, token := range r.Tokens {
 		if o.ending[Token(token)] > 0 {
-			return nil
+			ending = append(ending, token)
+			continue
 		}
 		if !o.Shard(o.tokens.shard(Token(token))).renew(now, n, Token(token)) {
 			stale = append(stale, token)
 		}
 	}
-	if stale == nil && !r.KeepAll && r.Complete == nil {
+	if ending != nil && !r.InPart {
+		return nil
+	}
+	if stale == nil && ending == nil && !r.KeepAll && r.Complete == nil {
 		return &pb.Answer{}
 	}
-	response := &pb.HeartbeatResponse{Stale: stale}
+	revoked, kept := n.mayKeep(r, o.revoking[n.Name])
+	response := &pb.HeartbeatResponse{Stale: stale, Withheld: inOrder(ending, revoked)}
 	if r.KeepAll {
 		response.TokenSum = n.tokenSum
 	}
-	if r.KeepAll && n.mayKeep(r) {
+	if kept {
 		// This need not wait for a release or an expiry: by the time that one is proposed, the holder has stopped.
 		n.kept = now
 		response.Kept = true

@@ -12,10 +12,16 @@ import (
 // A lease is revoked by an operator, or because its holder's answers come too late for it to lead. Revoking takes no
 // time from a holder, which may never hear of it. It only ends the renewals, and the lease expires as any other does:
 //
-//   - renewals of the node wait from when it is proposed (Office.count), so none is later than the command;
-//   - from then on the lease is not its node's (Shard.heldBy), just as if the incarnation had been superseded. Its
-//     token is stale, and every server counts its time down, so that elections do not prolong it;
-//   - until it has expired, its node's heartbeats keep nothing (Node.mayKeep).
+//   - from when it is proposed no answer renews the lease (Office.count), so none is later than the command;
+//   - from when it is applied the lease is not its node's (Shard.heldBy), just as if the incarnation had been superseded.
+//     Its token is stale, and every server counts its time down, so that elections do not prolong it;
+//   - from the proposal until it has expired, each heartbeat that keeps its node's leases withholds it (Node.mayKeep).
+//
+// A holder counts no answer for a lease that it withholds. So to that lease the answer is as one that was lost, and to every
+// other lease it is a heartbeat like any. The node's others thus wait for no disk, and for no second round trip.
+
+// maxWithheld keeps a heartbeat cheap. A node with more revoked leases, as when it is late, has to name any others.
+const maxWithheld = 256
 
 // revoke applies the command.
 func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
@@ -41,17 +47,50 @@ func (t *Table) revoke(now mono.Instant, m *wire.Revoke) {
 
 func (t *Table) markRevoked(n *Node, s *Shard) {
 	s.revoked = true
-	n.revoked++
+	n.revoked = n.revoked.with(s.Token)
 	t.revoked++
 }
 
-// mayKeep reports whether a heartbeat may keep all of the node's leases. Its holder counts such a heartbeat for every
-// lease that has not lapsed, even one whose grant is still on its way. So it must extend them all, or say that it kept none.
-func (n *Node) mayKeep(r *pb.HeartbeatRequest) bool {
-	if n.revoked > 0 {
-		return false
+// mayKeep reports whether a heartbeat may keep the node's leases, and which it must then withhold: those that are revoked, and
+// those that the log may yet revoke, since another server may have applied that already and be counting down. The holder counts
+// the heartbeat for every other lease that has not lapsed, even one whose grant is still on its way.
+func (n *Node) mayKeep(r *pb.HeartbeatRequest, revoking tokenSet) (withheld []uint64, may bool) {
+	switch doomed := len(n.revoked) + len(revoking); {
+	case !r.KeepAll, r.IfTokenSum != nil && *r.IfTokenSum != n.tokenSum:
+		return nil, false
+	case doomed == 0:
+		return nil, true
+	case !r.InPart, doomed > maxWithheld:
+		return nil, false
 	}
-	return r.IfTokenSum == nil || *r.IfTokenSum == n.tokenSum
+	for _, tokens := range []tokenSet{n.revoked, revoking} {
+		for token := range tokens {
+			withheld = append(withheld, uint64(token))
+		}
+	}
+	return withheld, true
+}
+
+// inOrder returns the tokens of both lists, each once.
+func inOrder(some, more []uint64) []uint64 {
+	all := append(some, more...)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// countRevocation follows a command from its proposal until it is applied. No two at once have a token in common.
+func (o *Office) countRevocation(m *wire.Revoke, by int) {
+	for _, token := range m.Tokens {
+		add(o.ending, Token(token), by)
+		if by > 0 {
+			o.revoking[m.Node] = o.revoking[m.Node].with(Token(token))
+		} else {
+			delete(o.revoking[m.Node], Token(token))
+		}
+	}
+	if len(o.revoking[m.Node]) == 0 {
+		delete(o.revoking, m.Node)
+	}
 }
 
 // Revoke answers an operator. It returns nil if the call must wait for a proposal, which it may have made.
@@ -62,7 +101,7 @@ func (o *Office) Revoke(r *pb.RevokeRequest) *pb.Answer {
 		return pb.Refuse(pb.Reason_STALE_TOKEN, "shard %s has no lease with token %d", r.Shard, r.Token).Answer()
 	case s.revoked:
 		return &pb.Answer{}
-	case o.changing[holder.Name] == 0: // Otherwise a copy of this call may have proposed it already.
+	case !o.revoking[holder.Name][s.Token]: // Otherwise a copy of this call has proposed it already.
 		o.proposeRevoke(holder, []uint64{r.Token}, false)
 	}
 	return nil
@@ -126,11 +165,11 @@ func (o *Office) Late(now mono.Instant, n *Node) bool {
 	return found && late.incarnation == n.newest() && late.by(now, n) > lateGrace
 }
 
-// revokeIfLate takes what a heartbeat says, and reports whether it has proposed to revoke the node's leases.
-func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
+// revokeIfLate takes what a heartbeat says, and may propose to revoke the node's leases.
+func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) {
 	o.lateness.note(now, n, late)
-	if !o.Late(now, n) || now < o.lateness.nextRevoke || n.usable == 0 {
-		return false
+	if !o.Late(now, n) || now < o.lateness.nextRevoke || n.usable == 0 || len(o.revoking[n.Name]) > 0 {
+		return
 	}
 	var tokens []uint64
 	for _, id := range n.Held {
@@ -141,7 +180,6 @@ func (o *Office) revokeIfLate(now mono.Instant, n *Node, late bool) bool {
 	slices.Sort(tokens)
 	o.proposeRevoke(n, tokens, true)
 	o.lateness.nextRevoke = now.Add(revokeEvery)
-	return true
 }
 
 // Unusable counts the leases under which nobody can go on leading: those that are revoked, or are about to be.
@@ -149,7 +187,7 @@ func (o *Office) Unusable(now mono.Instant) int {
 	count := o.revoked
 	for id := range o.lateness.nodes {
 		if n := o.Node(id); o.Late(now, n) {
-			count += len(n.Held) - n.revoked
+			count += len(n.Held) - len(n.revoked)
 		}
 	}
 	return count

@@ -87,13 +87,18 @@ func (s *story) play() {
 		s.office = s.leader.TakeOffice(s.clock(s.leader))
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
-	case "renew": // NODE [token=N], or NODE SHARD token=N.
+	case "renew": // NODE [token=N] [in_part=yes], or NODE SHARD token=N.
 		s.say("%s: %s", s.line(), describe(s.office.Renew(now, s.renewal())))
-	case "keep": // NODE [token=N] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
+	case "keep": // NODE [token=N] [in_part=yes] [sum=N] [late=yes] [first=N [last=N]], where first makes the list complete.
 		s.say("%s: %s", s.line(), describeKept(s.office.Renew(now, s.keeping())))
 	case "interim": // [logged] RENEW-OR-KEEP [seen=N], at the follower. With logged, its log has what is proposed.
 		line := s.line()
-		s.say("%s: %s", line, describe(s.interim()))
+		answer := s.interim()
+		if s.words[0] == "keep" && answer != nil && !answer.GetHeartbeat().Kept {
+			s.say("%s: %s, nothing kept", line, describe(answer))
+		} else {
+			s.say("%s: %s", line, describe(answer))
+		}
 	case "revoke": // SHARD token=N
 		s.say("%s: %s", s.line(), describe(s.office.Revoke(&pb.RevokeRequest{Shard: s.words[1], Token: s.number("token")})))
 	case "standing": // NODE
@@ -173,6 +178,7 @@ func (s *story) renewal() *pb.Call {
 	if token != 0 {
 		heartbeat.Tokens = []uint64{token}
 	}
+	heartbeat.InPart = s.option("in_part") != ""
 	return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: heartbeat}}
 }
 
@@ -291,6 +297,8 @@ func describe(a *pb.Answer) string {
 		return fmt.Sprint("tokens ", a.GetAccept().Tokens)
 	case len(a.GetHeartbeat().GetStale())+len(a.GetRenew().GetStale()) > 0:
 		return "stale"
+	case len(a.GetHeartbeat().GetWithheld()) > 0:
+		return fmt.Sprint("withholds ", a.GetHeartbeat().Withheld)
 	}
 	return "ok"
 }

@@ -15,8 +15,8 @@
 //     mono.AtMost(ttl) from sending the request, and the leader mono.AtLeast(ttl) from acting on it. Any
 //     copy of an accept may be the one that was granted, so there the holder counts from the first;
 //   - a heartbeat that names no lease cannot say which it has kept. So the holder counts it only for a lease whose
-//     time has not run out when the answer comes, which for that very reason no leader has begun to expire. While one
-//     of the node's leases is revoked, and so is extended no more, such a heartbeat keeps none (revoke.go);
+//     time has not run out when the answer comes, which for that very reason no leader has begun to expire. A lease that is
+//     revoked is extended no more, so the answer to such a heartbeat says that it is withheld, or else keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
 //     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
@@ -61,9 +61,9 @@ type Node struct {
 	Held   []ShardID // By any of its incarnations.
 	Stands []ShardID
 
-	tokenSum uint64 // Of the current incarnation's leases.
-	usable   int    // How many those are.
-	revoked  int    // How many of Held are.
+	tokenSum uint64   // Of the current incarnation's leases.
+	usable   int      // How many those are.
+	revoked  tokenSet // Those of Held that are.
 	dirty    bool
 
 	// The rest is not replicated.

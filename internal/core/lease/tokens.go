@@ -3,6 +3,17 @@ package lease
 // tokensInRun is as many ids as fit in half a cache line.
 const tokensInRun = 8
 
+// A tokenSet may be nil.
+type tokenSet map[Token]bool
+
+func (s tokenSet) with(token Token) tokenSet {
+	if s == nil {
+		s = tokenSet{}
+	}
+	s[token] = true
+	return s
+}
+
 // liveTokens finds the shard that each live token is of. An accept's tokens are consecutive, and they tend to expire
 // together too, so they are kept in runs: one cache miss then serves several.
 type liveTokens struct {

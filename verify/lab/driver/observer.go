@@ -67,6 +67,16 @@ func (n *node) Finished(sent *client.Op) {
 func (n *node) recordBeat(sent *client.Op, beat *pb.HeartbeatRequest) {
 	record := func(op history.Op) {
 		n.conclude(&op, sent)
+		withheld := sent.Answer.GetHeartbeat().GetWithheld()
+		if op.Outcome == history.OK && op.Kind == history.Renew && slices.Contains(withheld, op.Token) {
+			op.Outcome = history.Refused
+			op.Flags |= history.Withheld
+		}
+		if op.Flags&history.KeepsAll != 0 {
+			for _, token := range withheld {
+				n.host.Journal().Add(op.Withholding(token)) // First, in case the process is killed.
+			}
+		}
 		n.host.Journal().Add(op)
 	}
 	op := n.begin(sent)

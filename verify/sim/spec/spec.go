@@ -194,12 +194,45 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 	if r == nil {
 		return true
 	}
-	if a.GetHeartbeat().GetInterim() { // It has no sum and no revision, and cannot speak for a complete list.
-		return r.Complete == nil && a.Revision == 0 && proto.Equal(a.GetHeartbeat(), &pb.HeartbeatResponse{Interim: true, Kept: r.KeepAll})
+	p, got := actor(call), cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{})
+	if !s.mayWithhold(r, got) {
+		return false
 	}
-	want := s.steps[s.stepAt(a.Revision)].heartbeat(actor(call), r)
-	want.Notice = a.GetHeartbeat().GetNotice() // It gives no rights.
-	return a.Revision >= call.SeenRevision && proto.Equal(cmp.Or(a.GetHeartbeat(), &pb.HeartbeatResponse{}), want)
+	if got.Interim { // It has no sum and no revision, and cannot speak for a complete list.
+		kept := r.KeepAll && (got.Kept || r.IfTokenSum == nil && !s.mayKeepNothing(p, r))
+		return r.Complete == nil && a.Revision == 0 && proto.Equal(got, &pb.HeartbeatResponse{Interim: true, Kept: kept, Withheld: got.Withheld})
+	}
+	want := s.steps[s.stepAt(a.Revision)].heartbeat(p, r, got)
+	want.Kept = want.Kept && (got.Kept || !s.mayKeepNothing(p, r))
+	want.Notice = got.Notice // It gives no rights.
+	return a.Revision >= call.SeenRevision && proto.Equal(got, want)
+}
+
+// mayWithhold reports whether there is a reason for each token that is withheld. The spec cannot see what has been proposed, only
+// what might have been. That every token is withheld which must be is for state.keeps and checkExpiry to say.
+func (s *Spec) mayWithhold(r *pb.HeartbeatRequest, got *pb.HeartbeatResponse) bool {
+	needless := func(token uint64) bool {
+		return !r.InPart || !slices.Contains(r.Tokens, token) && (!got.Kept || !s.mayBeRevoked(r.Node, token))
+	}
+	return !slices.ContainsFunc(got.Withheld, needless)
+}
+
+// mayKeepNothing reports whether a revocation can be the reason for that. No run has more of them than an answer can withhold.
+func (s *Spec) mayKeepNothing(p process, r *pb.HeartbeatRequest) bool {
+	for token := range s.tenures {
+		if !r.InPart && s.mayBeRevoked(p.name, token) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Spec) mayBeRevoked(node string, token uint64) bool {
+	t := s.tenures[token]
+	if t == nil || t.owner.name != node {
+		return false
+	}
+	return s.saidLate[t.owner] || s.copiesOf(identify(pb.CallOf(&pb.RevokeRequest{Shard: t.shard, Token: token}))).sent > 0
 }
 
 // notePromises takes a success. A caller counts a ttl from before the call arrived, so it may act until then.
@@ -216,13 +249,14 @@ func (s *Spec) notePromises(now time.Duration, w Window, a *pb.Answer) {
 			}
 		}
 	case *pb.Call_Heartbeat:
-		for _, token := range r.Heartbeat.Tokens {
+		withheld := a.GetHeartbeat().GetWithheld()
+		for _, token := range without(r.Heartbeat.Tokens, withheld) {
 			if !slices.Contains(a.GetHeartbeat().GetStale(), token) {
 				s.promise(token, w.arrived)
 			}
 		}
 		if a.GetHeartbeat().GetKept() {
-			s.promiseAll(now, actor(w.call), w.arrived)
+			s.promiseAll(now, actor(w.call), w.arrived, withheld)
 		}
 	case *pb.Call_Renew:
 		for _, held := range r.Renew.Leases {
@@ -241,9 +275,9 @@ func (s *Spec) promise(token uint64, from time.Duration) {
 
 // promiseAll takes a heartbeat that keeps every lease whose time has not run out. None of those can have expired
 // without checkExpiry having said so.
-func (s *Spec) promiseAll(now time.Duration, p process, from time.Duration) {
+func (s *Spec) promiseAll(now time.Duration, p process, from time.Duration, withheld []uint64) {
 	for _, l := range s.latest().leases {
-		if l.by == p && now < s.tenures[l.token].promisedUntil {
+		if l.by == p && now < s.tenures[l.token].promisedUntil && !slices.Contains(withheld, l.token) {
 			s.promise(l.token, from)
 		}
 	}

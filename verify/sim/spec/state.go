@@ -100,7 +100,9 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 	p, reason := actor(call), a.GetRefusal().GetReason()
 	switch r := call.Request.(type) {
 	case *pb.Call_Heartbeat:
-		return s.renews(p, a, slices.Equal(a.GetHeartbeat().GetStale(), s.staleTokens(p, r.Heartbeat.Tokens)))
+		got := a.GetHeartbeat()
+		rightOnesStale := slices.Equal(got.GetStale(), s.staleTokens(p, decided(r.Heartbeat, got)))
+		return s.renews(p, a, rightOnesStale) && (!got.GetKept() || s.keeps(p, got.Withheld))
 	case *pb.Call_Renew:
 		return s.renews(p, a, a.GetRenew() != nil && slices.Equal(a.GetRenew().Stale, s.staleShards(p, r.Renew.Leases)))
 	case *pb.Call_Acquire:
@@ -149,13 +151,29 @@ func (s *state) renews(p process, a *pb.Answer, rightOnesStale bool) bool {
 	return a.GetRefusal() == nil && rightOnesStale
 }
 
-// heartbeat returns the whole response that the state gives.
-func (s *state) heartbeat(p process, r *pb.HeartbeatRequest) *pb.HeartbeatResponse {
-	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, r.Tokens), Kept: r.KeepAll}
-	for shard, l := range s.leases {
-		if l.by.name == p.name && l.revoked {
-			response.Kept = false
+// keeps reports whether a heartbeat may keep all leases but those that it withholds.
+func (s *state) keeps(p process, withheld []uint64) bool {
+	for _, l := range s.leases {
+		if l.by.name == p.name && l.revoked && !slices.Contains(withheld, l.token) {
+			return false
 		}
+	}
+	return true
+}
+
+func without(tokens, others []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(tokens), func(token uint64) bool { return slices.Contains(others, token) })
+}
+
+// decided returns the tokens that a heartbeat named, and that its answer says are either renewed or stale.
+func decided(r *pb.HeartbeatRequest, got *pb.HeartbeatResponse) []uint64 {
+	return without(r.Tokens, without(got.GetWithheld(), got.GetStale()))
+}
+
+// heartbeat returns the whole response that the state gives, if it withholds what got does.
+func (s *state) heartbeat(p process, r *pb.HeartbeatRequest, got *pb.HeartbeatResponse) *pb.HeartbeatResponse {
+	response := &pb.HeartbeatResponse{Stale: s.staleTokens(p, decided(r, got)), Kept: r.KeepAll && s.keeps(p, got.Withheld), Withheld: got.Withheld}
+	for shard, l := range s.leases {
 		if !l.usableBy(p) {
 			continue
 		}

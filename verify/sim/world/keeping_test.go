@@ -35,7 +35,6 @@ func (s story) lapses(n *Node, shard string, within time.Duration) bool {
 
 func TestRevokingOneLeaseCostsANodeNoOther(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "one-lease-costs-the-others")
 	for slow, slowDown := range map[string]func(*Server, *Node, Range){
 		"answers": func(server *Server, n *Node, by Range) { server.To(&n.Machine).Delay = by },
 		"disks":   func(server *Server, _ *Node, by Range) { server.SlowSyncs(by.plus(by)) },
@@ -53,7 +52,39 @@ func TestRevokingOneLeaseCostsANodeNoOther(t *testing.T) {
 		}
 		s.Leader().Call(pb.CallOf(&pb.RevokeRequest{Shard: "doomed", Token: tokens[0]}), func(*pb.Answer) {})
 		if s.lapses(n, "other", 6*time.Second) {
-			bug.Errorf("with slow %s, the lease that was not revoked has lapsed", slow)
+			t.Errorf("with slow %s, the lease that was not revoked has lapsed", slow)
+		}
+	}
+}
+
+// Entries are lost, so that the leader's successors commit nothing, and can only renew.
+func TestGivingUpOneLeaseInAnInterimCostsANodeNoOther(t *testing.T) {
+	t.Parallel()
+	byName := holder.Config{RenewInterval: 500 * time.Millisecond, RenewPhase: func(string) time.Duration { return 0 }}
+	for style, cfg := range map[string]holder.Config{"heartbeats": {}, "name": byName} {
+		for _, how := range []string{"revoked", "being revoked", "being released"} {
+			s := newStory(t)
+			cfg.TTL = 3 * time.Second
+			n, tokens := s.holding(cfg, "doomed", "other")
+			old, heir, laggard := s.Leader(), s.followers()[0], s.followers()[1]
+			if how != "revoked" {
+				heir.To(&old.Machine).Cut = true // So it has the entry, and nobody knows whether that is committed.
+			}
+			old.To(&laggard.Machine).NoEntries = true
+			heir.To(&laggard.Machine).NoEntries = true
+			if how == "being released" {
+				n.Do(func(h *holder.Node, now mono.Instant) { h.Release(now, holder.Token(tokens[0])) })
+			} else {
+				old.Call(pb.CallOf(&pb.RevokeRequest{Shard: "doomed", Token: tokens[0]}), func(*pb.Answer) {})
+			}
+			s.Run(30 * time.Millisecond)
+			old.PowerOff()
+			if s.lapses(n, "other", 3*cfg.TTL) {
+				t.Errorf("renewed by %s, beside a lease that is %s, the other has lapsed", style, how)
+			}
+			if slices.ContainsFunc(n.Acting(), func(t Tenure) bool { return t.Shard == "doomed" }) {
+				t.Errorf("renewed by %s, the lease that is %s is still acted on", style, how)
+			}
 		}
 	}
 }

@@ -98,12 +98,18 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 			kept.Kind = history.Heartbeat
 			kept.Flags |= history.KeepsAll
 			w.ops = append(w.ops, kept)
+			for _, token := range a.GetHeartbeat().Withheld {
+				w.ops = append(w.ops, kept.Withholding(token))
+			}
 		}
 		for _, token := range r.Heartbeat.Tokens {
 			renewal := op
 			renewal.Kind, renewal.Shard, renewal.Token = history.Renew, shard(w.granted[token]), token
 			if slices.Contains(a.GetHeartbeat().GetStale(), token) {
 				renewal.Outcome = history.Stale
+			} else if slices.Contains(a.GetHeartbeat().GetWithheld(), token) {
+				renewal.Outcome = history.Refused
+				renewal.Flags |= history.Withheld
 			}
 			w.ops = append(w.ops, renewal)
 		}

@@ -84,7 +84,7 @@ func (t *Table) sendMerged(now mono.Instant, s *Stream, p *parcel, ops []*Op) {
 // merge returns a call that does all that each of a copy's renewals would. They differ only in their tokens and their news.
 func merge(c Copy) *pb.Call {
 	like := c.Op.Call.GetHeartbeat()
-	r := &pb.HeartbeatRequest{Node: like.Node, Incarnation: like.Incarnation, KeepAll: like.KeepAll}
+	r := &pb.HeartbeatRequest{Node: like.Node, Incarnation: like.Incarnation, KeepAll: like.KeepAll, InPart: like.InPart}
 	newest := c.Op.Started
 	for op := range c.Ops {
 		op.Merged = true

@@ -97,6 +97,7 @@ func (s *Sender) beat(now, due mono.Instant, tokens []uint64) {
 
 func (s *Sender) newOp(purpose calls.Purpose, now mono.Instant, r *pb.HeartbeatRequest) *calls.Op {
 	r.Late = s.book.Late(now)
+	r.InPart = true
 	r.Node = s.calls.Node()
 	r.Incarnation = uint64(s.calls.Incarnation())
 	return calls.NewOp(purpose, &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: r}})
@@ -114,7 +115,7 @@ func (s *Sender) Finished(now mono.Instant, op *calls.Op) (resumed, orphans []le
 	}
 	response := op.Answer.GetHeartbeat()
 	resumed = s.book.Renewed(now, op.Sent, beat, response)
-	if beat.KeepAll && !response.GetInterim() {
+	if beat.KeepAll {
 		s.reconcile(now, op.Sent, response)
 	}
 	return resumed, s.orphans(response)

@@ -10,27 +10,27 @@ import (
 	"tenure/internal/core/mono"
 )
 
-// A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed,
+// A node whose heartbeats keep all of its leases names tokens for three reasons: to resume those that have lapsed or were withheld,
 // to renew them while the leader will not keep them all, and to find out why the cluster's tokens are not the same as
 // its own. A list costs the leader a step for each lease, so a node has only one open at a time, and a slow
 // leader is sent fewer. Lists that stand in for heartbeats may be two, as those may.
 
 // listUnkept sends a list beside a heartbeat that will probably keep nothing. To wait for that answer would cost the leases a second
-// round trip, and a new leader gives none until it has taken office.
+// round trip.
 func (s *Sender) listUnkept(now mono.Instant) {
 	if s.unkept && s.openLists < 2 && !s.book.Empty() {
 		s.list(now, s.book.Tokens(), false)
 	} else {
-		s.listLapsed(now)
+		s.listDoubtful(now)
 	}
 }
 
-func (s *Sender) listLapsed(now mono.Instant) {
+func (s *Sender) listDoubtful(now mono.Instant) {
 	if !s.cfg.KeepAll || s.openLists > 0 {
 		return
 	}
-	if lapsed := s.book.Lapsed(); len(lapsed) > 0 {
-		s.list(now, lapsed, false)
+	if doubtful := s.book.Doubtful(); len(doubtful) > 0 {
+		s.list(now, doubtful, false)
 	}
 }
 
@@ -38,16 +38,19 @@ func (s *Sender) listLapsed(now mono.Instant) {
 func (s *Sender) reconcile(now, sent mono.Instant, response *pb.HeartbeatResponse) {
 	newlyUnkept := !s.unkept && !response.GetKept()
 	s.unkept = !response.GetKept()
-	s.sums.add(sent, response.GetTokenSum()-s.book.TokenSum())
+	hasSum := !response.GetInterim()
+	if hasSum {
+		s.sums.add(sent, response.GetTokenSum()-s.book.TokenSum())
+	}
 	switch {
 	case s.openLists > 0:
-	case s.sums.unexplained(s.cfg.TTL):
+	case hasSum && s.sums.unexplained(s.cfg.TTL):
 		s.sums.listed()
 		s.list(now, s.book.Tokens(), true)
 	case newlyUnkept && !s.book.Empty():
 		s.list(now, s.book.Tokens(), false)
 	default:
-		s.listLapsed(now)
+		s.listDoubtful(now)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package leases says when a node may act as a shard's holder. It is all of the holder's safety, and
 // imports no other part of the holder: it cannot see a session, a retry or a candidacy.
 //
-// The application acts on a token only as the Book's events allow. They keep three rules:
+// The application acts on a token only as the Book's events allow. They keep four rules:
 //
 //  1. A lease has a [deadline], counted from a moment no later than the leader's own count began. The
 //     leader counts for longer, and grants the shard to nobody else meanwhile, unless it is released.
@@ -9,6 +9,8 @@
 //     and no later answer brings the token back.
 //  3. A heartbeat that keeps all leases counts only for those that have not lapsed ([Book.share]). One that
 //     has may have expired, and resumes only when a request that names it succeeds.
+//  4. No answer counts for a token that it withholds: not if the request named it ([Book.Renewed]), not by way of
+//     the shared deadline ([Book.keep]), and not if its grant is still on its way ([Book.deadlineOfGrant]).
 //
 // The Book relies on the rest of the holder for two facts: that it is given each answer with its own call,
 // and times no later than that call's copies left; and that the node's leases are released only by the
@@ -65,6 +67,7 @@ type Book struct {
 
 	kept      mono.Instant // The deadline of the shared leases. It never moves backwards.
 	keptSince mono.Instant // From this answer on, kept has never run out.
+	partialAt mono.Instant // When an answer last kept leases and withheld some token.
 	shared    int          // How many there are.
 	alone     []*lease     // The others, and some that have been forgotten.
 	nextLapse mono.Instant // None of those lapses before this.
@@ -95,6 +98,7 @@ type lease struct {
 	deadline mono.Instant // Never moves backwards. A shared lease has the Book's instead.
 	shared   bool
 	lapsed   bool
+	withheld bool // By the answer that last moved the shared deadline on.
 	yielding bool
 
 	renewAt mono.Instant
@@ -104,7 +108,7 @@ type lease struct {
 // New returns an empty Book, which appends to events what the application must be told.
 func New(terms Terms, events *[]Event) *Book {
 	return &Book{
-		terms: terms, events: events, kept: longAgo,
+		terms: terms, events: events, kept: longAgo, partialAt: longAgo,
 		byToken: map[Token]*lease{}, byShard: map[string]*lease{},
 		spent: map[string]Token{}, sought: map[string]Token{}, releasing: map[Token]int{},
 	}
@@ -155,8 +159,12 @@ type Grant struct {
 
 // deadlineOfGrant counts the heartbeats that were answered while the grant was on its way, as if the node had
 // known of the lease all along; see share. So a node that is alive can use a grant however slow the log is.
+// It counts none if one of them withheld a token, which may have been this very one.
 func (b *Book) deadlineOfGrant(g Grant) mono.Instant {
 	own := deadline(g.From, b.terms.TTL)
+	if b.partialAt >= g.From {
+		return own
+	}
 	if b.keptSince < b.stopAt(own) {
 		return max(own, b.kept)
 	}
@@ -205,7 +213,9 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	b.byShard[l.Shard] = l
 	b.schedule.add(l)
 	b.tokenSum += uint64(l.Token)
-	b.share(now, l)
+	if until == b.kept { // A later one would be from a heartbeat that deadlineOfGrant has not counted.
+		b.share(now, l)
+	}
 	if !l.shared {
 		b.alone = append(b.alone, l)
 	}
@@ -213,7 +223,7 @@ func (b *Book) Take(now mono.Instant, g Grant) (began bool) {
 	return true
 }
 
-// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale ones, and
+// Renewed takes the response to a heartbeat, which has renewed all of its tokens but the stale and the withheld ones, and
 // may have kept the rest. It returns the leases that had lapsed, and have resumed.
 func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, response *pb.HeartbeatResponse) (resumed []Lease) {
 	for _, token := range response.GetStale() {
@@ -223,9 +233,13 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 	}
 	until := deadline(sent, b.terms.TTL)
 	b.lateness.answered(now, sent, b.stopAt(until))
+	withheld := map[Token]bool{}
+	for _, token := range response.GetWithheld() {
+		withheld[Token(token)] = true
+	}
 	for _, token := range beat.Tokens {
 		l := b.byToken[Token(token)]
-		if l == nil {
+		if l == nil || withheld[l.Token] {
 			continue
 		}
 		began := b.extend(now, l, until)
@@ -234,13 +248,26 @@ func (b *Book) Renewed(now, sent mono.Instant, beat *pb.HeartbeatRequest, respon
 		}
 	}
 	if beat.KeepAll && response.GetKept() {
-		b.keep(now, until)
+		b.withhold(now, response.GetWithheld())
+		b.keep(now, until, withheld)
 	}
 	return resumed
 }
 
+// withhold leaves leases with the deadline that they have, before the shared one is moved on.
+func (b *Book) withhold(now mono.Instant, tokens []uint64) {
+	for _, token := range tokens {
+		b.partialAt = now
+		b.lapseSharedIfDue(now)
+		if l := b.byToken[Token(token)]; l != nil && l.shared {
+			b.setApart(l)
+			b.tell(now, l, Renewed)
+		}
+	}
+}
+
 // keep moves the shared deadline on, and then shares it with those that were granted or resumed since the last time.
-func (b *Book) keep(now, until mono.Instant) {
+func (b *Book) keep(now, until mono.Instant, withheld map[Token]bool) {
 	b.lapseSharedIfDue(now)
 	if until <= b.kept || now >= b.stopAt(until) {
 		return
@@ -258,6 +285,10 @@ func (b *Book) keep(now, until mono.Instant) {
 			return true
 		}
 		b.lapseIfDue(now, l)
+		l.withheld = withheld[l.Token]
+		if l.withheld {
+			return false
+		}
 		b.share(now, l)
 		if l.shared {
 			b.tell(now, l, Renewed)
@@ -268,7 +299,7 @@ func (b *Book) keep(now, until mono.Instant) {
 
 // share gives a lease the shared deadline, if that is no worse and the lease still has time. No leader can have begun
 // to expire such a lease. So each heartbeat that has been answered either found it live and kept it, or came before
-// its grant, from which the leader counts.
+// its grant, from which the leader counts, or has withheld it.
 func (b *Book) share(now mono.Instant, l *lease) {
 	if now < b.stopAt(l.deadline) && l.deadline <= b.kept {
 		l.shared = true
@@ -282,6 +313,13 @@ func (b *Book) unshare(l *lease) {
 	b.shared--
 }
 
+// setApart takes a shared lease that has not lapsed.
+func (b *Book) setApart(l *lease) {
+	b.unshare(l)
+	b.alone = append(b.alone, l)
+	b.nextLapse = min(b.nextLapse, b.stopAt(l.deadline))
+}
+
 func (b *Book) forgotten(l *lease) bool { return b.byToken[l.Token] != l }
 
 func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed bool) {
@@ -289,10 +327,8 @@ func (b *Book) extend(now mono.Instant, l *lease, until mono.Instant) (resumed b
 	if until <= b.deadlineOf(l) || now >= b.stopAt(until) {
 		return false
 	}
-	if l.shared { // The others may not have been renewed: a heartbeat keeps nothing while one lease is revoked.
-		b.unshare(l)
-		b.alone = append(b.alone, l)
-		b.nextLapse = min(b.nextLapse, b.stopAt(until))
+	if l.shared { // The others may not have been renewed: a heartbeat may keep nothing while one lease is revoked.
+		b.setApart(l)
 	}
 	b.noteUsed(now, l.deadline)
 	l.deadline = until

@@ -48,6 +48,7 @@ type adversary struct {
 	book   *leases.Book
 	leader leader
 	keeps  bool
+	inPart bool
 	search int // Odd while the shard is sought.
 	// What may happen at any later time, any number of times. Only the latest few are drawn from.
 	possible []func()
@@ -76,6 +77,10 @@ func (a *adversary) step() {
 		a.keepAll()
 	case dice == 10 && a.IntN(10) == 0:
 		a.leader.revoked = a.leader.live
+	case dice == 11 && a.inPart:
+		a.beatInPart()
+	case dice == 12 && a.inPart && a.IntN(10) == 0: // A revocation is proposed, or is lost with its leader.
+		a.leader.revoked = a.leader.live * leases.Token(a.IntN(2))
 	case len(a.possible) > 0:
 		recent := a.possible[max(0, len(a.possible)-12):]
 		recent[a.IntN(len(recent))]()
@@ -152,6 +157,25 @@ func (a *adversary) keepAll() {
 	})
 }
 
+// beatInPart keeps all leases, or names one. Its answer withholds the token that is revoked.
+func (a *adversary) beatInPart() {
+	beat := &pb.HeartbeatRequest{InPart: true, KeepAll: a.IntN(4) > 0}
+	if !beat.KeepAll {
+		beat.Tokens = []uint64{uint64(a.leader.live)}
+	}
+	sent := a.now
+	a.may(func() {
+		response := &pb.HeartbeatResponse{Kept: beat.KeepAll}
+		switch live := uint64(a.leader.live); {
+		case !beat.KeepAll && beat.Tokens[0] != live:
+			response.Stale = beat.Tokens
+		case live != 0 && a.leader.grant(a.now) == 0:
+			response.Withheld = []uint64{live}
+		}
+		a.may(func() { a.book.Renewed(a.now, sent, beat, response) })
+	})
+}
+
 func (a *adversary) release(token leases.Token) {
 	l := leases.Lease{Shard: shard, Token: token}
 	request := a.book.Surrender(a.now, l)
@@ -166,10 +190,10 @@ func (a *adversary) release(token leases.Token) {
 
 func TestWhateverTheRestDoesTheNodeActsOnlyOnALiveToken(t *testing.T) {
 	seen := map[leases.Change]int{}
-	for seed := range uint64(4000) {
+	for seed := range uint64(10_000) {
 		var events []leases.Event
 		terms := leases.Terms{TTL: ttl, Margin: time.Duration(seed%3) * time.Second, RenewInterval: time.Second}
-		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 0)), book: leases.New(terms, &events), keeps: seed >= 2000}
+		a := &adversary{Rand: rand.New(rand.NewPCG(seed, 0)), book: leases.New(terms, &events), keeps: seed >= 2000, inPart: seed >= 4000}
 		var acting leases.Event
 		for range 1000 {
 			a.step()
@@ -211,5 +235,29 @@ func TestAHeartbeatKeepsNothingUnlessTheServerSaysSo(t *testing.T) {
 	book.Renewed(half, half, &pb.HeartbeatRequest{KeepAll: true}, nil)
 	if _, held := book.Held(2*half, "s"); held {
 		t.Error("a server that knows nothing of keep_all has kept the lease")
+	}
+}
+
+// The token is withheld before the node knows of it. By the time that it does, the lease may have expired, and be in no answer.
+func TestNoHeartbeatCountsForAGrantThatWasWithheldOnItsWay(t *testing.T) {
+	second := func(n int) mono.Instant { return mono.Instant(time.Duration(n) * time.Second) }
+	for _, arrives := range []int{5, 9, 13} {
+		var events []leases.Event
+		book := leases.New(leases.Terms{TTL: ttl}, &events)
+		book.Seek(shard)
+		for now := 1; now <= 13; now++ {
+			response := &pb.HeartbeatResponse{Kept: true}
+			if now <= 10 {
+				response.Withheld = []uint64{1}
+			}
+			book.Renewed(second(now), second(now), &pb.HeartbeatRequest{KeepAll: true, InPart: true}, response)
+			g := leases.Grant{Lease: leases.Lease{Shard: shard, Token: 1}}
+			if now == arrives && book.Judge(second(now), g) == leases.Usable {
+				book.Take(second(now), g)
+			}
+			if _, held := book.Held(second(now), shard); held != (arrives <= now && now < 10) {
+				t.Errorf("with a grant that arrives at %d s, held is %t at %d s", arrives, held, now)
+			}
+		}
 	}
 }

@@ -45,10 +45,10 @@ func (b *Book) TakeDue(limit, next mono.Instant) (tokens []uint64) {
 	return tokens
 }
 
-// Lapsed returns the tokens that have lapsed, in order.
-func (b *Book) Lapsed() (tokens []uint64) {
+// Doubtful returns the tokens that heartbeats do not keep, since they have lapsed or were withheld, in order.
+func (b *Book) Doubtful() (tokens []uint64) {
 	for _, l := range b.alone {
-		if l.lapsed && !b.forgotten(l) {
+		if (l.lapsed || l.withheld) && !b.forgotten(l) {
 			tokens = append(tokens, uint64(l.Token))
 		}
 	}

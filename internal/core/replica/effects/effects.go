@@ -92,7 +92,7 @@ func (r Reply) Size() int {
 	if a.GetListMeta() != nil || a.GetListLeases() != nil || a.GetListNodes() != nil || a.GetRenew() != nil || a.GetHeartbeat().GetOrphans() != nil || n != nil {
 		return a.SizeVT() + n.SizeVT()
 	}
-	return 256 + len(a.GetRefusal().GetMessage()) + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetAccept().GetTokens()))
+	return 256 + len(a.GetRefusal().GetMessage()) + len(a.GetGetMeta().GetValue()) + 10*(len(a.GetHeartbeat().GetStale())+len(a.GetHeartbeat().GetWithheld())+len(a.GetAccept().GetTokens()))
 }
 
 // An Append is written atomically: a commit index stored apart from its entries can be two

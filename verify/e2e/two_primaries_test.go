@@ -164,6 +164,7 @@ func TestHoldLetsNoPromotionOutliveItsLease(t *testing.T) {
 		"a daemon has it, and the hook is killed":        {handedOver, released + "--promote-time=12s", []fault{killedBelow("/bin/sh ./db ask")}},
 		"the hook is done first, and the shard is moved": {background, released, []fault{moved}},
 		"the hook is done first, and the promoter dies":  {background, released + "--promote-time=12s", []fault{promoterKilled, moved}},
+		"it has forked twice, and the promoter dies":     {hangs, released + "--promote-time=12s", []fault{promoterKilled}},
 		"it has forked twice, and the hook fails":        {doubleFork + "; sleep 2; false", released, nil},
 		"it has forked twice, and the hook is late":      {hangs, released + "--promote-time=3s", nil},
 		"it has forked twice, and hold is killed":        {hangs, unawaited, []fault{killed}},
@@ -416,30 +417,63 @@ func TestAPromotionThatCannotBeKilledMakesNoSecondPrimary(t *testing.T) {
 // No intent holds b back, and nothing that a does can keep the lease. So the hook has to die with the promoter.
 func TestAPromotionWhoseStopIsFinalDoesNotOutliveItsPromoter(t *testing.T) {
 	t.Parallel()
-	bothLead := func(t *testing.T, promote string) bool {
-		p := newPair(t)
-		p.delayPromotions()
-		a := p.node("a", "--promote", promote, "--stop-is-final", "--promote-time=10m")
-		p.comes("promotions")
-		p.successor()
-		killedBelow("tenure promoter")(p, a)
-		leases := p.operator().Leases
-		token := must(leases.Get(t.Context(), &pb.GetLeaseRequest{Shard: "orders"})).Token
-		must(leases.Revoke(t.Context(), &pb.RevokeRequest{Shard: "orders", Token: token}))
-		p.comes("b.leads")
-		p.processesEnd("promotions")
-		return p.has("both")
+	const (
+		plain = `exec "$@"`
+		// In a user namespace hold has every capability, whoever runs the test.
+		asRoot = `exec unshare -Ur "$@"`
+	)
+	alone := killedBelow("tenure promoter")
+	whileFrozen := func(_ pair, a *process) {
+		a.freeze()
+		a.signalBelow(syscall.SIGKILL, "tenure promoter") // On a slow machine the watchdog may come first.
 	}
-	t.Run("it is in the hook's group", func(t *testing.T) {
-		if bothLead(t, "./db slowly 0; exit") {
-			t.Error("both databases led")
-		}
-	})
-	t.Run("it has left the group", func(t *testing.T) {
-		if bug := known.Sometimes(t, "promoter-gone"); bothLead(t, "setsid ./db slowly 0 & wait") {
-			bug.Errorf("both databases led")
-		}
-	})
+	for name, test := range map[string]struct {
+		script, promote string
+		fault           fault
+	}{
+		"it is in the hook's group":          {plain, "./db slowly 0; exit", alone},
+		"it has left the group":              {plain, "setsid ./db slowly 0 & wait", alone},
+		"it has forked twice":                {plain, "(env -i setsid ./db slowly 0 >/dev/null 2>&1 &); sleep 600", alone},
+		"it has left, and hold is frozen":    {plain, "setsid ./db slowly 0 & wait", whileFrozen},
+		"it has changed its limits, as root": {asRoot, "prlimit --locks=1000 setsid ./db slowly 0 & wait", alone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if exec.Command("sh", "-c", test.script, "sh", "true").Run() != nil {
+				t.Skip("this needs user namespaces")
+			}
+			p := newPair(t)
+			p.delayPromotions()
+			a := p.nodeUnder(test.script, "a", "--promote", test.promote, "--stop-is-final", "--promote-time=10m")
+			p.comes("promotions")
+			p.successor()
+			test.fault(p, a)
+			leases := p.operator().Leases
+			if lease := must(leases.Get(t.Context(), &pb.GetLeaseRequest{Shard: "orders"})); lease.Holder == "a" {
+				_, _ = leases.Revoke(t.Context(), &pb.RevokeRequest{Shard: "orders", Token: lease.Token}) // It may have just been released.
+			}
+			p.comes("b.leads")
+			p.processesEnd("promotions")
+			p.neverBothLed()
+		})
+	}
+}
+
+// The second hold has relieved the watchdog, and so has to undo the promotion in its place.
+func TestAHoldThatRelievesAWatchdogDoesNotLeaveBeforeThePromotionIsOver(t *testing.T) {
+	p := newPair(t)
+	p.daemon("0")
+	proceed := p.delayPromotions()
+	first := p.node("a", "--promote", "exec ./db ask", "--promote-time=10m")
+	p.comes("promotions")
+	killed(p, first)
+	second := p.node("a", "--position", "false")
+	second.prints("standing")
+	await(t, "the watchdog to close its output", first.Exited())
+	terminated(p, second)
+	time.Sleep(time.Second) // In which it might leave.
+	proceed()
+	p.comes("promoted")
+	p.goes("a.leads")
 }
 
 // The promote time is longer than the test's patience.

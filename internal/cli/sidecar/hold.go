@@ -11,7 +11,7 @@
 //   - The schedule is kept twice, because a process can be killed or frozen. For as long as the database
 //     may be leading, a second process has the time at which Stop must start (watchdog.go).
 //   - A demotion proves nothing while a promotion may still take effect, so a lease is released only after
-//     a demotion that began later than that (promotion.go, and keeper.doubtUntil).
+//     a demotion that began later than that (promotion.go, brand_linux.go, and keeper.doubtUntil).
 //   - A node that is cut off cannot keep its lease, so it records each promotion in Tenure beforehand, and the next
 //     holder waits out one that was not seen to its end (intent.go).
 //   - Without the lease the database is demoted again and again, in case something that we cannot see
@@ -105,6 +105,12 @@ type Options struct {
 func Run(ctx context.Context, o Options) error {
 	ctx, leave := context.WithCancel(ctx)
 	defer leave()
+	if o.StopIsFinal {
+		if err := checkIndelible(); err != nil {
+			o.Log.Warn("doing without --stop-is-final: a promotion could not be killed if its promoter died", "because", err)
+			o.StopIsFinal = false
+		}
+	}
 	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
 		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, host: o.Host, demotions: newDemotions()})

@@ -47,7 +47,7 @@ func (k *keeper) doubt(until client.Instant) {
 // keepWatch demotes the database whenever it has no lease. It calls started after the first time, and
 // returns once ctx has ended, the database does not lead, and nothing that we began can make it.
 func (k *keeper) keepWatch(ctx context.Context, started func()) {
-	leavePost := k.takePost()
+	leavePost := k.takePost(ctx)
 	defer func() { leavePost() }()
 	defer k.db.demotions.look() // Which clears away what is left of strays that have ended.
 	// It may have been left leading, with no watchdog to say otherwise.
@@ -56,7 +56,7 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 	for pause(ctx, checkEvery) == nil {
 		k.takeTurn()
 		if !k.alone.Load() {
-			leavePost = k.takePost()
+			leavePost = k.takePost(ctx)
 		}
 		if ctx.Err() == nil { // Otherwise the database may by now be our successor's.
 			k.keepDown()
@@ -69,8 +69,17 @@ func (k *keeper) keepWatch(ctx context.Context, started func()) {
 	k.resolveDoubt(func() bool { return true })
 }
 
-func (k *keeper) takePost() (leave func()) {
-	leave, taken := k.db.takePost(keeping)
+// takePost lets a dead keeper's watchdog hand over its doubt. That is accepted only before keepWatch has its last turn.
+func (k *keeper) takePost(ctx context.Context) (leave func()) {
+	leave, taken := k.db.takePost(keeping, func(until client.Instant) bool {
+		k.takeTurn()
+		defer k.endTurn()
+		if ctx.Err() != nil {
+			return false
+		}
+		k.doubt(until)
+		return true
+	})
 	if taken {
 		k.db.findStrays()
 		k.alone.Store(true)

@@ -48,7 +48,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		return
 	}
 	untie := db.tieHook(hook)
-	leavePost, _ := db.takePost(Promoter) // See awaitPromotions.
+	leavePost, _ := db.takePost(Promoter, nil) // See awaitPromotions.
 	defer leavePost()
 	timeUp := time.After(db.PromoteTime)
 	exited, childless := reap(hook)
@@ -107,12 +107,12 @@ func awaitOrder(ctx context.Context, input io.Reader) (database, error) {
 	}
 }
 
-// tieHook has the kernel kill the hook's process group if we die. Only we could have killed it, and where the stop is final
-// no intent makes the next holder wait for it.
+// tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us. Where the
+// stop is final, no intent makes the next holder wait for it.
 func (db database) tieHook(hook int) (untie func()) {
 	if db.StopIsFinal {
-		if f, err := newFuse(); err == nil { // Only Linux has one.
-			_ = f.set([]int{-hook}, mono.Never) // Without it, the lease is still kept while the hook may be running.
+		if f, err := newFuse(); err == nil {
+			_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
 			return f.defuse
 		}
 	}
@@ -168,13 +168,19 @@ type promotion struct {
 	pid      int
 	outcome  outcome // Set before reported is closed.
 	reported event
-	orphaned bool // Set before over is closed, if the promoter has died and left the promotion to itself.
+	exited   event // The promoter has, so its id may be another's.
 	over     event
+	// These are set before over is closed. The promoter has died, and then everything that had its brand has been killed.
+	orphaned, swept bool
 }
 
-func followPromotion(pid int, report io.ReadCloser) *promotion {
-	p := &promotion{pid: pid, reported: make(event), over: make(event)}
+// followPromotion is called before the hook begins. If the promoter dies, it does the killing that was left undone, provided that
+// the promotion has a brand.
+func followPromotion(pid int, brandValue string, report io.ReadCloser) *promotion {
+	p := &promotion{pid: pid, reported: make(event), exited: make(event), over: make(event)}
+	brand := brandOf(pid, brandValue)
 	go func() {
+		defer brand.close()
 		defer report.Close()
 		lines := json.NewDecoder(report)
 		if lines.Decode(&p.outcome) != nil {
@@ -182,6 +188,11 @@ func followPromotion(pid int, report io.ReadCloser) *promotion {
 		}
 		close(p.reported)
 		p.orphaned = lines.Decode(&farewell{}) != nil
+		close(p.exited)
+		if p.orphaned && !p.succeeded() && brand != nil {
+			brand.killAll()
+			p.swept = true
+		}
 		close(p.over)
 	}()
 	return p
@@ -194,7 +205,10 @@ func (p *promotion) succeeded() bool { return p.answered() && p.outcome.Error ==
 func (p *promotion) outOfSight() bool { return !p.answered() || p.over.happened() && p.orphaned }
 
 // hookHasEnded reports whether all that is left of the promotion is what the hook has meant to leave, or has handed on.
-func (p *promotion) hookHasEnded() bool { return p.succeeded() || p.over.happened() && !p.orphaned }
+// It is for a stop that is final, since only then is the brand indelible.
+func (p *promotion) hookHasEnded() bool {
+	return p.succeeded() || p.over.happened() && (!p.orphaned || p.swept)
+}
 
 // settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns,
 // and what is out of sight of this one, can no longer take effect.
@@ -205,11 +219,10 @@ func (p *promotion) settled(doubtUntil, deadline client.Instant) bool {
 
 // abort has the promotion killed unless it has succeeded, and waits a while for that to be done.
 func (p *promotion) abort(patience time.Duration) {
-	if p.over.happened() {
-		return
+	if !p.exited.happened() {
+		_ = syscall.Kill(p.pid, syscall.SIGTERM) // It may have just ended.
+		_ = syscall.Kill(p.pid, syscall.SIGCONT) // It may be frozen.
 	}
-	_ = syscall.Kill(p.pid, syscall.SIGTERM) // It may have just ended.
-	_ = syscall.Kill(p.pid, syscall.SIGCONT) // It may be frozen.
 	if !p.succeeded() {
 		p.over.await(patience)
 	}
@@ -239,6 +252,7 @@ func (e event) await(patience time.Duration) bool {
 type promoter struct {
 	*promotion
 	db    database
+	brand string
 	input io.WriteCloser
 	// secondReport is for the watchdog.
 	secondReport *os.File
@@ -269,8 +283,9 @@ func (db database) startPromoter() (*promoter, error) {
 	cmd.Stderr = output
 	cmd.ExtraFiles = []*os.File{theirSecond}
 	input, err := cmd.StdinPipe()
+	var brand string
 	if err == nil {
-		err = cmd.Start()
+		brand, err = startBranded(cmd, db.StopIsFinal) // Then no intent makes the next holder wait for what gets away.
 	}
 	if err != nil {
 		report.Close()
@@ -278,7 +293,7 @@ func (db database) startPromoter() (*promoter, error) {
 		return nil, err
 	}
 	go cmd.Wait()
-	return &promoter{promotion: followPromotion(cmd.Process.Pid, report), db: db, input: input, secondReport: secondReport}, nil
+	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brand: brand, input: input, secondReport: secondReport}, nil
 }
 
 // promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts

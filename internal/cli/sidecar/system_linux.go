@@ -3,7 +3,9 @@ package sidecar
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -11,9 +13,12 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"tenure/client"
 )
 
 // adoptOrphans makes this process the parent of any descendant that loses its own. It needs no privilege.
@@ -76,8 +81,7 @@ func survey(sessions map[int]bool) map[process]uint64 {
 			continue
 		}
 		p, err := candidate.Stat()
-		dead := err != nil || p.State == "Z" && p.NumThreads <= 1 // In a container there may be nobody to reap it.
-		if sessions[p.Session] && !dead {
+		if sessions[p.Session] && !isDead(p, err) {
 			members[p.Session] = append(members[p.Session], p)
 		}
 	}
@@ -92,6 +96,11 @@ func survey(sessions map[int]bool) map[process]uint64 {
 		}
 	}
 	return runs
+}
+
+// isDead counts a zombie, since in a container there may be nobody to reap it.
+func isDead(p procfs.ProcStat, err error) bool {
+	return err != nil || p.State == "Z" && p.NumThreads <= 1
 }
 
 func contextSwitches(pid int) (sum uint64) {
@@ -119,13 +128,60 @@ func processesMarked(mark string) (marked []process) {
 // post names an abstract socket, which the kernel takes away with the process that listens on it.
 func (db database) post(role Role) string { return "@" + db.mark(role) }
 
-// takePost tells other processes that this one has a role for the database. It fails if another still has.
-func (db database) takePost(role Role) (leave func(), taken bool) {
-	listener, err := net.Listen("unix", db.post(role))
+// takePost tells other processes that this one has a role for the database. It fails if another still has. Each doubt that
+// is handed over is put to accept, if there is one.
+func (db database) takePost(role Role, accept func(until client.Instant) bool) (leave func(), taken bool) {
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: db.post(role)})
 	if err != nil {
 		return func() {}, !errors.Is(err, syscall.EADDRINUSE) // Where nobody can have a post, nobody waits for one.
 	}
+	if accept != nil {
+		go func() {
+			for conn, err := listener.AcceptUnix(); !errors.Is(err, net.ErrClosed); conn, err = listener.AcceptUnix() {
+				if err != nil {
+					time.Sleep(retryEvery)
+					continue
+				}
+				receiveDoubt(conn, accept)
+			}
+		}()
+	}
 	return func() { listener.Close() }, true
+}
+
+func receiveDoubt(conn *net.UnixConn, accept func(until client.Instant) bool) {
+	defer conn.Close()
+	_ = conn.SetReadDeadline(time.Now().Add(checkEvery)) // A socket can always have one.
+	var until client.Instant
+	if isOurUser(conn) && json.NewDecoder(conn).Decode(&until) == nil && accept(until) {
+		fmt.Fprintln(conn)
+	}
+}
+
+// handOver reports whether a keeper has undertaken to go on demoting the database until then.
+func (db database) handOver(doubtUntil client.Instant) bool {
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: db.post(keeping)})
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(feedEvery)) // Our own next demotion is due.
+	if !isOurUser(conn) || json.NewEncoder(conn).Encode(doubtUntil) != nil {
+		return false
+	}
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
+}
+
+// isOurUser is needed because any user can take a post, or call at one.
+func isOurUser(peer *net.UnixConn) (ours bool) {
+	if raw, err := peer.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // If it fails, nobody is trusted.
+			who, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+			ours = err == nil && int(who.Uid) == os.Geteuid()
+		})
+	}
+	return ours
 }
 
 func (db database) postIsTaken(role Role) bool {

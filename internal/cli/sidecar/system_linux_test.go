@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tenure/client"
 	"tenure/internal/core/mono"
 )
 
@@ -56,7 +57,7 @@ func TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold(t *testing.T) {
 		Demote: "echo demote >>" + hooks, Stop: "echo stop >>" + hooks, StopIsFinal: true,
 		PromoteTime: time.Hour, DemoteTime: time.Minute, StopTime: time.Minute,
 	}}
-	leave, _ := db.takePost(keeping)
+	leave, _ := db.takePost(keeping, func(client.Instant) bool { return true })
 	defer leave()
 	report, reporting := io.Pipe()
 	go func() {

@@ -5,6 +5,7 @@ package sidecar
 import (
 	"crypto/rand"
 	"errors"
+	"os/exec"
 	"sync"
 	"syscall"
 
@@ -27,11 +28,23 @@ func survey(map[int]bool) map[process]uint64 { return nil }
 
 func processesMarked(string) []process { return nil }
 
-func (database) takePost(Role) (leave func(), taken bool) { return func() {}, true }
+func (database) takePost(Role, func(client.Instant) bool) (leave func(), taken bool) {
+	return func() {}, true
+}
+
+func (database) handOver(client.Instant) bool { return false }
 
 func (database) postIsTaken(Role) bool { return false }
 
 var machine = sync.OnceValue(rand.Text)
+
+type brand struct{}
+
+func checkIndelible() error                              { return errors.New("that needs Linux") }
+func startBranded(cmd *exec.Cmd, _ bool) (string, error) { return "", cmd.Start() }
+func brandOf(int, string) *brand                         { return nil }
+func (*brand) killAll()                                  {}
+func (*brand) close()                                    {}
 
 type fuse struct{}
 

@@ -29,8 +29,9 @@ const (
 type charge struct {
 	Database database
 	order
-	// Promoter is the id of the process whose report the watchdog has been given.
+	// Promoter is the id of the process whose report the watchdog has been given, and Brand is what that passes on.
 	Promoter int
+	Brand    string
 	// DoubtUntil is the keeper's, from before this promotion.
 	DoubtUntil client.Instant
 	// Intent is the revision of the keeper's, if it has one.
@@ -60,7 +61,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	db := c.Database
 	db.host = host
 	db.demotions = newDemotions()
-	promotion := followPromotion(c.Promoter, report)
+	promotion := followPromotion(c.Promoter, c.Brand, report)
 	orders := readOrders(lines, input)
 	setFuse, endFuse, err := db.armFuse(c.order)
 	if err != nil {
@@ -96,7 +97,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		} else {
 			db.under(0).keepDown()
 		}
-		if !last && orders.relieved(db, promotion) {
+		if !last && orders.relieved(db, promotion, max(c.DoubtUntil, promoteBy)) {
 			return nil
 		}
 	}
@@ -172,16 +173,17 @@ func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended 
 }
 
 // relieved waits until the next demotion is due, and reports whether the database is somebody else's business again:
-// the keeper's, if that has thawed, or its successor's, if it has died. But a successor knows nothing of our promotion's
-// processes, and waits for them before it registers. Nor would it run a stop that is to be final: it only demotes.
-func (s orders) relieved(db database, p *promotion) bool {
+// the keeper's, if that has thawed, or its successor's, if it has died. That has to take over the doubt, or it might exit
+// at once. But a successor knows nothing of our promotion's processes, and waits for them before it registers. Nor would it
+// run a stop that is to be final: it only demotes.
+func (s orders) relieved(db database, p *promotion, doubtUntil client.Instant) bool {
 	timeout := time.After(checkEvery)
 	for {
 		select {
 		case o, open := <-s:
 			if !open {
 				<-timeout
-				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.postIsTaken(keeping)
+				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(doubtUntil)
 			}
 			if o.Dismissed {
 				return true
@@ -235,7 +237,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, DoubtUntil: doubtUntil, Intent: intent})
+		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, Brand: p.brand, DoubtUntil: doubtUntil, Intent: intent})
 		for ; err == nil; err = dog.tell(next()) {
 			time.Sleep(feedEvery)
 		}

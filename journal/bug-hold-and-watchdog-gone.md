@@ -11,17 +11,20 @@
 - The watchdog has both ends of a pipe, with `O_ASYNC`, `F_SETOWN` for the database and `F_SETSIG` for SIGKILL. When the watchdog dies, the kernel closes one end and so signals the owner of the other.
 - A POSIX timer on the lease's clock sends the watchdog SIGKILL half of `--stop-time` before the lease can end. Each renewal puts it off. It ends even a stopped process, and so closes the pipe.
 
+The hook is run during a promotion too, which may start the database long before it ends, and the promote hook's own group is tied to its promoter.
+
 Neither needs a privilege, nor that `hold` started the database. It has to be a flag, because hooks are opaque, and nothing else tells `hold` which processes the database is.
 
 **Why the rest has no cure.** Take a database that leads until some command is run, and has no process that we may kill: a file, as in the tests, or a server on another machine. Kill or freeze every process of ours on its node.
 
 1. The cluster sees only silence, exactly as if the machine had died. So it must either grant the shard to another node, or never fail over from a dead machine, which is what it is for.
 2. So the database has to be stopped from its own node, by the command, and no process of ours is left to run that.
-3. What is left is what we have asked of the kernel beforehand. It will send signals, close descriptors and reset the machine, and none of those stops this database. It starts programs only by settings that are
-   root's and the whole machine's, such as `core_pattern`, and those would die with the next kill too.
+3. What is left is what we have asked of the kernel beforehand. It will send signals, close descriptors and reset the machine, and none of those stops this database. It starts programs only as the machine's root, outside every container,
+   by `core_pattern` or the `release_agent` of a cgroup v1. The second could run a stop hook when the watchdog has gone, but it is the best-known way out of a container, needs that root, and is being withdrawn with cgroup v1.
+   It has not been tried, since a sidecar has no business there.
 
-A third process would survive a fault that names two, and not one that names three. A service manager's `ExecStopPost` is such a process, and [production.md](../docs/operate/production.md#a-database-that-knows-nothing-of-tenure) advises it.
-Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel.
+So the claim is for a `hold` without the machine's root, and the fault is that of all its processes. A third process would survive a fault that names two, as the test's does, and not a kill of the cgroup, which the test stands for. A service manager's `ExecStopPost` is such a process, and [production.md](../docs/operate/production.md#a-database-that-knows-nothing-of-tenure) advises it.
+Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel, and for a process that a promotion starts after the fault or just before it, which nobody is left to name.
 
 | what else was considered | why not |
 |---|---|
@@ -30,6 +33,6 @@ Only the token protects such a database. The same holds for a machine that is pa
 | a watchdog device | there is one for the machine, it is root's, and it takes every other shard down |
 
 **The tests.** `TestTheKernelKillsADatabaseThatNothingIsLeftToStop` requires the process to be dead when its successor is promoted. Each case fails without `--pids`, and `fuse-has-no-timer` is the planted bug.
-`TestADatabaseThatWasDemotedIsNotKilled` shows that the fuse is taken out again. `TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog` shows what remains, and is expected to fail.
+`TestAPromotionDoesNotOutliveEveryProcessOfHolds` kills the promoter as well. `TestADatabaseThatWasDemotedIsNotKilled` shows that the fuse is taken out again. `TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog` shows what remains, and is expected to fail.
 
 **The cost.** With the flag, the death of the watchdog alone, or of `hold` alone, kills the database, where it would have been demoted or stopped by its hook. One more hook runs twice a second.

@@ -1,16 +1,34 @@
-# promoter-gone: under --stop-is-final, a promotion outlived its promoter and its lease
+# promoter-gone: a promotion outlived its promoter and its lease
 
-**Partly fixed.** The hook's process group now dies with the promoter. A process that has left that group does not.
+**Fixed.** If `hold` and its watchdog die with the promoter, that is [another bug](bug-hold-and-watchdog-gone.md).
 
 **How it showed.** With `--stop-is-final`, `tenure promoter` was killed during a promotion, and the lease was then revoked. The hook ran on, and promoted its database beside the next holder's, until the next demotion.
+Without the flag the same befell a hook that was late: nothing killed it when `--promote-time` was up, and the lease was released.
 
-**The cause.** The flag spares the [intent](bug-promotion-outlives-its-lease.md), because the promotion will have been killed before the lease can end. But only the promoter kills it. Without the promoter, `hold` could only keep the lease, which a node that is revoked or cut off cannot.
+**The cause.** Only the promoter killed a promotion, and it knows the processes by their being its descendants. The kernel forgets that when the promoter dies. The flag spares the [intent](bug-promotion-outlives-its-lease.md),
+so all that `hold` could do was to keep the lease, which a node that is revoked or cut off cannot.
 
-**The fix.** The promoter ties the hook's group to a [fuse](bug-hold-and-watchdog-gone.md) until the hook has succeeded, so the kernel kills it if the promoter dies. It needs Linux.
+**The fix.** Each promotion has a *brand*, which its processes inherit and `/proc` shows (`sidecar/brand_linux.go`). When the promoter dies, `hold` and the watchdog each kill whatever has the brand, and only then is the promotion over.
 
-**What remains.** A process in a group of its own, as under `setsid` or `timeout`, is known to be the promotion's only by being the promoter's descendant, and the kernel forgets that when the promoter dies.
-An intent would cover it, and is what `hold` writes without the flag. To write one only when the promoter dies does nothing for a node that is already cut off. To find the processes by a mark in their environment, or by a cgroup, has not been tried.
+- The brand is a random hard limit on file locks, which Linux has not enforced since 2.4. It survives `setsid`, a double fork, `env -i` and closed descriptors, and needs no privilege.
+- `su`, `runuser` and `sudo` reset every limit that they may. Without the flag that costs nothing, since `--promote-time` is still waited out. With it, a `hold` that may raise limits uses a UTS namespace as the brand.
+- Where neither can be had, `hold` logs that it does without the flag, and writes intents.
+- A process may fork and end between the listing of `/proc` and the look at it. So a sweep counts only when two listings in a row have lost nobody.
 
-**The test.** `TestAPromotionWhoseStopIsFinalDoesNotOutliveItsPromoter` has both cases. The second is expected to fail.
+The promoter also ties the hook's group to a [fuse](bug-hold-and-watchdog-gone.md), which needs nobody to be left.
 
-**The cost.** With the flag, a database that the hook has started in its own group is killed if the promoter dies before the hook has succeeded. The stop hook would have followed anyway.
+| what else was considered | why not |
+|---|---|
+| a mark in the environment, or a descriptor that is inherited | `env -i` and `su -` drop the first, and databases write their titles over it. Python's `subprocess` closes the second |
+| the soft limit alone | tried: `su` and `runuser` reset it even without the capability |
+| a cgroup | it needs delegation, and `pam_systemd` moves processes out of it |
+| a PID namespace under the promoter | a database that the hook starts would die with the promoter, and have other ids than its pid file says |
+| `PTRACE_O_EXITKILL` | it would need nobody to be left, but a traced database loses its file capabilities, and a filter of system calls may kill the tracer |
+| an intent when the promoter dies | a node that is cut off cannot write one |
+
+**The tests.** `TestAPromotionWhoseStopIsFinalDoesNotOutliveItsPromoter`, the case "it has forked twice, and the promoter dies" of `TestHoldLetsNoPromotionOutliveItsLease`, and `TestNoProcessOutrunsItsBrand`,
+whose relay of short processes escapes a single listing. The planted bug is `promotion-outlives-its-promoter`.
+
+**The cost.** A database that the hook has started is killed if the promoter dies before the hook has succeeded. The stop hook would have followed anyway.
+Under a promote hook, `ulimit -x unlimited` fails for want of privilege. Under root with the flag, the hook and what it starts have their own copy of the host's name, so a change on either side is not seen on the other.
+A process that lowers that limit or leaves that namespace on purpose, as a container's runtime does, is work that the hook has handed on.

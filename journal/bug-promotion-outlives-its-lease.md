@@ -27,7 +27,7 @@ The planted bug is `successor-ignores-an-intent`.
 - A promotion begins after a read and a write of Tenure's, so it needs a cluster that takes writes. [Full disks](bug-full-disks.md) would thus have stopped every failover,
   so the servers pay for that one small key, `tenure-hold/promotion`, from their reserve, as they do for leases. The story `full_disks_stop_only_puts` has the case.
 - If a node is lost in the middle of a promotion, or within `--promote-time` of one that has left processes running, the shard is unled for that time as well as the ttl: 67.5 s more by default.
-  If only `hold` is killed or frozen then, it is `--promote-time`. [`--stop-is-final`](bug-pause-in-promotion.md) spares the write and the waits. Four cases of the tests, whose promotions can be killed, now give it, and keep their timing.
+  If only `hold` is killed or frozen then, it is `--promote-time`, unless a new `hold` relieves the watchdog and another node is chosen. [`--stop-is-final`](bug-pause-in-promotion.md) spares the write and the waits. Four cases of the tests, whose promotions can be killed, now give it, and keep their timing.
 
 **What was not chosen.** Renewal by the watchdog alone cures only two of the four faults. To hang up a pseudo-terminal signals another user's process, but that may ignore it, and a daemon never hears.
 To hand the promotion's session to the stop hook would have left safety to each operator's script.

@@ -267,6 +267,38 @@ func TestTheKernelKillsADatabaseThatNothingIsLeftToStop(t *testing.T) {
 	}
 }
 
+// Whatever kills by the program's name takes the promoter too.
+func TestAPromotionDoesNotOutliveEveryProcessOfHolds(t *testing.T) {
+	t.Parallel()
+	const (
+		startsServer = "setsid sh -c 'echo $$ >>promotions; echo $$ >a.pid; exec sleep 600' & sleep 600"
+		// By its fourth answer, the first has long been passed on.
+		pids = "--pids=cat a.pid && echo >>answers && { [ $(wc -l <answers) -lt 4 ] || touch ready; }"
+	)
+	for name, flags := range map[string][]string{
+		"it has started the database": {"--promote", startsServer, pids},
+		"it has yet to":               {"--promote", "echo $$ >>promotions; sleep 1; touch ready; sleep 600"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			a := p.node("a", append(flags, "--ttl=60s", "--promote-time=10m")...)
+			p.comes("ready")
+			ours := []int{a.cmd.Process.Pid}
+			for pid, command := range descendants(a.cmd.Process.Pid) {
+				if strings.HasPrefix(command, "tenure ") {
+					ours = append(ours, pid)
+				}
+			}
+			for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+				for _, pid := range ours {
+					syscall.Kill(pid, signal)
+				}
+			}
+			p.processesEnd("promotions")
+		})
+	}
+}
+
 func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	p := newPair(t)
 	server, pids := p.server()

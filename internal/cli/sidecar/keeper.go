@@ -213,7 +213,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		return err
 	}
 	_, stirred := db.demotions.look()
+	enoughPids := dog.keepFindingPids(lease.Context())
 	why := promoter.promote(lease.Context())
+	enoughPids()
 	if why == nil {
 		why = dog.findPids(lease.Context())
 	}

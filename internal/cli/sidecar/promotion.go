@@ -47,7 +47,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		report(outcome{Answered: true, Error: err.Error()})
 		return
 	}
-	untie := db.tieHook(hook)
+	untie := tieHook(hook)
 	leavePost, _ := db.takePost(Promoter, nil) // See awaitPromotions.
 	defer leavePost()
 	timeUp := time.After(db.PromoteTime)
@@ -107,16 +107,14 @@ func awaitOrder(ctx context.Context, input io.Reader) (database, error) {
 	}
 }
 
-// tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us. Where the
-// stop is final, no intent makes the next holder wait for it.
-func (db database) tieHook(hook int) (untie func()) {
-	if db.StopIsFinal {
-		if f, err := newFuse(); err == nil {
-			_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
-			return f.defuse
-		}
+// tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us.
+func tieHook(hook int) (untie func()) {
+	f, err := newFuse()
+	if err != nil {
+		return func() {} // Only Linux has one.
 	}
-	return func() {}
+	_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
+	return f.defuse
 }
 
 func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitStatus) outcome {

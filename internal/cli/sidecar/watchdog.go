@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -267,6 +268,21 @@ func (w *watchdog) findPids(ctx context.Context) error {
 	}
 	w.pids.Store(&pids)
 	return nil
+}
+
+// keepFindingPids is for the time of a promotion, which may start the database long before it ends.
+func (w *watchdog) keepFindingPids(ctx context.Context) (enough func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var finding sync.WaitGroup
+	finding.Go(func() {
+		for pause(ctx, checkEvery) == nil {
+			_ = w.findPids(ctx) // It may not be running yet.
+		}
+	})
+	return func() {
+		cancel()
+		finding.Wait()
+	}
 }
 
 // announcements are events that happen in order, one for each byte that is written.

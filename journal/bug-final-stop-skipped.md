@@ -8,4 +8,4 @@
 
 **The fix.** A watchdog that owes a final stop is not relieved by a new `hold`. `TestAWatchdogDoesNotLeaveAFinalStopToTheNextHold` shows it.
 
-**The cost.** The new `hold` declines the shard until that stop is over. In 36 restarts at random moments, with and without the flag and a rival, two never led, and under the flag the shard was led again within 0.6 s of the last stop.
+**The cost.** The new `hold` declines the shard until that stop is over. In 36 restarts at random moments, with and without the flag and a rival, two never led, and under the flag the shard was led again within a second of the last stop.

@@ -45,7 +45,8 @@ func checkIndelible() error {
 		if err := unix.Getrlimit(unix.RLIMIT_LOCKS, &locks); err != nil || locks.Max < math.MaxInt {
 			return errors.New("the hard limit on file locks is not unlimited")
 		}
-		return nil
+		_, err := readLimit(os.Getpid())
+		return err
 	}
 	if !capable(unix.CAP_SYS_PTRACE) {
 		return errors.New("CAP_SYS_PTRACE is needed to see the namespaces of other users")

@@ -20,6 +20,7 @@ These are all the places where work grew with what a node holds.
 | | now |
 |---|---|
 | `Register`, `Deregister` and `Drain` walk its leases | charged |
+| a conditional write reads the value that it would replace | it no longer does; see [costly-condition](bug-costly-condition.md) |
 | a `Stand` stores again each page of 128 candidacies that it touches | charged |
 | a heartbeat with a complete range | charged; see [costly-heartbeat](bug-costly-heartbeat.md) |
 | a heartbeat that says `late`, from a node whose leases are all revoked or an earlier incarnation's | the node's usable leases are counted, so it walks none |

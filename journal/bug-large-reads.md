@@ -22,4 +22,4 @@ turned away once for its age.
 **Wrong guesses.** A queue of 256 MiB only moves the limit. The window alone was not enough for a first burst, whose size nobody knows: the slow start counted the answers from before the refusal, and overflowed again.
 
 **Tests.** `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
-The first used to run on real servers, and needed half a minute and a quiet machine.
+The first has a twin in `client`, on real servers. That needs half a minute and a quiet machine, so only `make known` runs it.

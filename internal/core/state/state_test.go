@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -228,6 +229,58 @@ func TestCompareAndSet(t *testing.T) {
 		}}}
 	}
 	s.expect("CONFLICT CONFLICT 10 CONFLICT 12 k=", create, remove(4), remove(6), create, remove(0))
+}
+
+// A meter counts the bytes that are read.
+type meter struct {
+	records
+	read int
+}
+
+func (m *meter) Get(key []byte) ([]byte, bool, error) {
+	m.read += len(m.records[string(key)])
+	return m.records.Get(key)
+}
+
+func TestConditionsDoNotReadALargeValueAgainAndAgain(t *testing.T) {
+	s := newServer(t)
+	s.do(s.put("k", strings.Repeat("v", pb.MaxValueBytes), &pb.PutRequest{}))
+	conflicts := &Update{Head: &wire.Head{}}
+	for range 100 {
+		conflicts.Writes = append(conflicts.Writes, Write{Call: s.put("k", "", &pb.PutRequest{IfRevision: new(uint64(1))})})
+	}
+	for storer, values := range map[*Storer]int{s.storer: 0, NewStorer(): 1} { // The second is after a restart.
+		disk := &meter{records: s.disk}
+		_, err := storer.Store(disk, conflicts)
+		if must(t, err); disk.read/pb.MaxValueBytes != values {
+			t.Errorf("they have read %d bytes, and should have read the value %d times", disk.read, values)
+		}
+	}
+}
+
+func TestConditionsFollowAKeyThroughValuesOfEverySize(t *testing.T) {
+	s := newServer(t)
+	rng, revision, last := rand.New(rand.NewPCG(1, 2)), uint64(0), uint64(0)
+	for range 2000 {
+		if rng.IntN(10) == 0 {
+			s.restart()
+		}
+		condition := []*uint64{nil, new(revision), new(last), new(uint64(0))}[rng.IntN(4)]
+		write := s.put("k", strings.Repeat("v", largeValue-rng.IntN(2)), &pb.PutRequest{IfRevision: condition})
+		if rng.IntN(3) == 0 {
+			write = pb.CallOf(&pb.DeleteRequest{Shard: "a", Token: s.token, Node: "n1", Incarnation: s.incarnation, Key: "k", IfRevision: condition})
+		}
+		answer := s.do(write)[0]
+		if holds := condition == nil || *condition == revision; holds != (answer.GetWrite() != nil) {
+			t.Fatalf("the key is at %d and the condition holds: %v, but the answer is %v", revision, holds, answer)
+		} else if !holds {
+			continue
+		}
+		last = revision
+		if revision = 0; write.GetPut() != nil {
+			revision = answer.GetWrite().Revision
+		}
+	}
 }
 
 // pagesOfMeta lists the shard "a" to its end.

@@ -16,11 +16,12 @@ import (
 type Storer struct {
 	receipts map[string]*receipts // By node; read from disk on first use.
 	dirty    []*receipts
+	large    largeValues
 	key      []byte
 	value    []byte
 }
 
-func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}} }
+func NewStorer() *Storer { return &Storer{receipts: map[string]*receipts{}, large: largeValues{}} }
 
 // Store writes an update, and returns the answers to its awaited writes, in order.
 func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
@@ -140,7 +141,7 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 	s.key = appendMetaKey(s.key[:0], req.GetShard(), req.GetKey())
 	done := receipt{id: id, revision: lease.Revision(write.Revision)}
 	if ifRevision != nil {
-		_, current, err := getMeta(w, s.key)
+		current, err := s.large.revisionOf(w, s.key)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -155,8 +156,10 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 	case put != nil:
 		s.value = append(binary.BigEndian.AppendUint64(s.value[:0], write.Revision), put.Value...)
 		w.Set(s.key, s.value)
+		s.large.note(s.key, len(put.Value), write.Revision)
 	default:
 		w.Delete(s.key)
+		s.large.forget(s.key)
 	}
 	if id != 0 {
 		r.add(incarnation, min(req.GetSettledBelow(), id), done)
@@ -167,6 +170,34 @@ func (s *Storer) finish(w Writer, write Write) (revision uint64, refusal *pb.Ref
 	}
 	return done.outcome()
 }
+
+// largeValue is where a value comes to cost more to read than a small write does to carry out. An entry for each is a
+// two-hundredth of their size, or a sixteenth with the longest keys.
+const largeValue = 16 << 10
+
+// largeValues has the revisions of those that this Storer has written or read. A revision is stored in front of its value. Without
+// this, a conditional write of fifty bytes would make every server read a megabyte, as often as it was sent, while all else waited.
+type largeValues map[string]uint64
+
+// revisionOf returns zero for a key that is absent.
+func (l largeValues) revisionOf(r Reader, key []byte) (uint64, error) {
+	if revision, known := l[string(key)]; known {
+		return revision, nil
+	}
+	value, revision, err := getMeta(r, key)
+	l.note(key, len(value), revision)
+	return revision, err
+}
+
+func (l largeValues) note(key []byte, size int, revision uint64) {
+	if size >= largeValue {
+		l[string(key)] = revision
+	} else {
+		l.forget(key)
+	}
+}
+
+func (l largeValues) forget(key []byte) { delete(l, string(key)) }
 
 // receiptsOf keeps only those of nodes known to exist, so that made-up names cannot fill the memory.
 func (s *Storer) receiptsOf(w Reader, node string, exists bool) (*receipts, error) {

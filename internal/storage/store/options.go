@@ -32,6 +32,7 @@ func options(d disk.Disk) *pebble.Options {
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].BlockSizeThreshold = 1         // A value that does not fit begins a new block, or to read a small one could cost a megabyte.
 	o.Experimental.ReadSamplingMultiplier = -1 // Reads start no compactions.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{

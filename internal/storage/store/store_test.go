@@ -219,3 +219,20 @@ func TestWhatPebbleHasOnlyInMemoryIsNotSynced(t *testing.T) {
 		t.Errorf("entry 1 was flushed, and entry %d is said to be synced", got)
 	}
 }
+
+func TestASmallValueIsReadWithoutItsLargeNeighbour(t *testing.T) {
+	s := create(t)
+	defer s.Close()
+	large := make([]byte, 1<<20)
+	must(t, s.Update(func(w state.Writer) error {
+		w.Set([]byte("k1"), large[:minSeparatedValue])
+		w.Set([]byte("k2"), large)
+		return nil
+	}))
+	must(t, s.Flush())
+	_, _, err := s.Get([]byte("k1"))
+	must(t, err)
+	if cached := s.db.Metrics().BlockCache.Size; cached >= int64(len(large)) {
+		t.Errorf("%d bytes have been read", cached)
+	}
+}

@@ -167,7 +167,7 @@ func (c *Conn) invoke(ctx context.Context, method string, request, reply any, op
 		err = server.Invoke(ctx, method, request, reply, append(slices.Clip(options), grpc.Peer(&reached))...)
 		refusal := pb.RefusalOf(err)
 		if status.Code(err) == codes.DeadlineExceeded && refusal == nil && reached.Addr != nil {
-			timeout *= 2 // A server whose disks are slow keeps a call open for as long as its writes take.
+			timeout *= 2 // A server that runs in slices keeps a call open for as long as they delay it.
 		}
 		if refusal.GetReason() == pb.Reason_OUTCOME_UNKNOWN || unanswered(err) && reached.Addr != nil {
 			unaccounted = unaccounted || !kind.Is(pb.ReadOnly)

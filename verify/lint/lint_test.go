@@ -26,11 +26,12 @@ var (
 	}
 	// Of these they may use only the names given, none of which reads a clock, draws or writes by itself.
 	inPart = map[string][]string{
-		"time":         {"Duration", "Time", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
-		"math/rand/v2": {"Rand"},
-		"log/slog":     {"Level", "LevelDebug", "LevelInfo", "LevelWarn", "LevelError"},
-		"log":          {"New"},
-		"io":           {"Discard"},
+		"time":          {"Duration", "Time", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"},
+		"math/rand/v2":  {"Rand"},
+		"log/slog":      {"Level", "LevelDebug", "LevelInfo", "LevelWarn", "LevelError"},
+		"log":           {"New"},
+		"io":            {"Discard"},
+		"crypto/sha256": {"Size", "Sum256"},
 		// The exception: it draws, as every Go map does, for a hash table whose order nothing can see.
 		"hash/maphash": {"Seed", "MakeSeed", "String"},
 	}

@@ -30,8 +30,8 @@ const (
 //
 // A session may be opened to any member. One that is not the leader relays the calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
-// connection. Every call is answered within 2 s, in any order, but for a known bug when commits take
-// over half a second (held-open-on-slow-disks, in the README). While 8 MiB of answers wait to be sent,
+// connection. Every call is answered within 2 s, in any order. One whose commit takes longer is
+// OUTCOME_UNKNOWN, and a copy that is sent to the same server gets its outcome. While 8 MiB of answers wait to be sent,
 // reads of metadata and lists are refused as OVERLOADED; at 16 MiB the session is ended.
 //
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,
@@ -76,8 +76,8 @@ type SessionService_OpenClient = grpc.BidiStreamingClient[Calls, Delivery]
 //
 // A session may be opened to any member. One that is not the leader relays the calls, holds them
 // through an election, and passes them on to the winner, so a change of leader needs no new
-// connection. Every call is answered within 2 s, in any order, but for a known bug when commits take
-// over half a second (held-open-on-slow-disks, in the README). While 8 MiB of answers wait to be sent,
+// connection. Every call is answered within 2 s, in any order. One whose commit takes longer is
+// OUTCOME_UNKNOWN, and a copy that is sent to the same server gets its outcome. While 8 MiB of answers wait to be sent,
 // reads of metadata and lists are refused as OVERLOADED; at 16 MiB the session is ended.
 //
 // The Go client opens the same session without gRPC, which costs a server far less. On the same port,

@@ -25,7 +25,7 @@ func newCallers() callers { return callers{incarnations: map[string]uint64{}} }
 
 func (s *script) callOn(c command) {
 	switch c.verb {
-	case "ask": // SERVER CALL [via=session] [seen=REVISION]. It waits for the answer.
+	case "ask": // SERVER CALL [via=session] [seen=REVISION] [follow=yes, see world.Follow]. It waits for the answer.
 		s.wait(s.send(c, s.show(c)))
 	case "send": // The same, but the answer shows when it comes. With every=DURATION [for=DURATION] it never does.
 		if every := c.options["every"]; every != "" {
@@ -67,6 +67,9 @@ func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 	submit := server.Call
 	if c.options["via"] == "session" {
 		submit = server.Relay
+	}
+	if once := submit; c.options["follow"] == "yes" {
+		submit = func(call *pb.Call, then func(*pb.Answer)) { world.Follow(once, call, then) }
 	}
 	s.open++
 	submit(call, func(a *pb.Answer) {

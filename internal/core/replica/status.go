@@ -56,7 +56,7 @@ func (r *Replica) InOffice() uint64 {
 func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall,
-		CallTimeout: r.requests.Timeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
+		CallTimeout: r.requests.PausedTimeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
 		Load: r.requests.Load(),
 	}
 	if r.state != nil {

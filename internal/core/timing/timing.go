@@ -46,6 +46,8 @@ const (
 const (
 	// CallTimeout is how long a server keeps a call open before it refuses it.
 	CallTimeout = 1500 * time.Millisecond
+	// SlowCallTimeout is how long it keeps a caller waiting instead, while its disks are too slow for that.
+	SlowCallTimeout = 1800 * time.Millisecond
 	// LoopGrace is how much longer a unary call waits, in case the loop itself is held up.
 	LoopGrace = 400 * time.Millisecond
 	// LastMoment is when a caller is refused at the latest, so that it hears within the Promise.

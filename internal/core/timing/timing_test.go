@@ -19,6 +19,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		part, whole time.Duration
 	}{
 		{"a refused call can be sent again within the promise", CallTimeout + MinRetryHint + RetrySpread + travel, Promise},
+		{"on slow disks the loop refuses a call before its host has to", SlowCallTimeout + 2*Tick, LastMoment},
 		{"a unary call is refused within the promise, whatever the loop does", CallTimeout + LoopGrace, Promise},
 		{"a client gives a server the time to refuse", Promise + travel, ClientAttempt},
 		{"a call outlasts the loss of a leader, just after another", silent + election, CallTimeout},

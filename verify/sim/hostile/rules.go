@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"encoding/binary"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -40,7 +41,7 @@ func (c *cluster) longestOutage() time.Duration {
 
 // A writer is a node that writes through the sound servers, whatever happens.
 type writer struct {
-	incarnation, token uint64
+	incarnation, token, writes uint64
 
 	servedAt   world.Time // When a write last succeeded.
 	letDownAt  world.Time // When one last failed, or was late.
@@ -82,8 +83,6 @@ func (c *cluster) acquire(at *world.Server) {
 	at.Relay(&pb.Call{Request: &pb.Call_Acquire{Acquire: r}}, func(a *pb.Answer) { c.token = max(c.token, a.GetAcquire().GetToken()) })
 }
 
-var value = make([]byte, valueBytes)
-
 // write sends one through a sound server, and one to whoever leads. Either will do: a node that cannot be served through
 // one server tries another, and ill links do not come between nodes and servers.
 func (c *cluster) write() {
@@ -97,8 +96,13 @@ func (c *cluster) write() {
 	}
 	for _, s := range []*world.Server{c.door(), c.Leader()} {
 		if s != nil {
+			c.writes++ // Or one would be taken for a retry of another, and be answered sooner.
+			value := binary.BigEndian.AppendUint64(make([]byte, valueBytes-8, valueBytes), c.writes)
 			r := &pb.PutRequest{Shard: "orders", Token: c.token, Node: "writer", Incarnation: c.incarnation, Key: "k", Value: value}
-			s.Relay(&pb.Call{Request: &pb.Call_Put{Put: r}}, answered)
+			if c.sync > 0 { // A commit may outlast the answer, and only an id is then sure to find its outcome.
+				r.RequestId = c.writes
+			}
+			world.Follow(s.Relay, &pb.Call{Request: &pb.Call_Put{Put: r}}, answered)
 		}
 	}
 	c.After(c.promptly(), func() {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/known"
 	"tenure/verify/sim/world"
@@ -253,7 +255,6 @@ func TestWritesGoOnWhenAVoterThatLagsIsNeeded(t *testing.T) {
 
 func TestACallIsAnsweredInTimeHoweverSlowTheDisks(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "held-open-on-slow-disks")
 	c := serving(t, 1, 3)
 	for _, s := range c.Servers {
 		s.SlowSyncs(exactly(1500 * ms))
@@ -262,7 +263,50 @@ func TestACallIsAnsweredInTimeHoweverSlowTheDisks(t *testing.T) {
 	answered := false
 	c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: 1}), func(*pb.Answer) { answered = true })
 	if !c.RunUntil(world.Promptly, func() bool { return answered }) {
-		bug.Errorf("it has been neither answered nor refused in 2 s")
+		t.Errorf("it has been neither answered nor refused in 2 s")
+	}
+}
+
+// A caller that pauses for a second, as HTTP's hint has it, is often away when the commit comes.
+func TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{2000 * ms, 2500 * ms, 6 * time.Second} {
+		c := idle(t, 1, 3)
+		c.Run(time.Second)
+		for _, s := range c.Servers {
+			s.SlowSyncs(exactly(sync))
+		}
+		var id uint64
+		c.every(100*ms, func() {
+			id++
+			c.Servers[0].Relay(pb.CallOf(&pb.RegisterRequest{Node: "other", RequestId: id}), func(*pb.Answer) {})
+		})
+		c.Run(20 * sync)
+		for i, pause := range []time.Duration{0, 250 * ms, time.Second} {
+			door := c.Servers[i]
+			insist := func(call *pb.Call) (answer *pb.Answer) {
+				for began := c.Now(); c.Now() < began+4*sync+pause; c.Run(pause) {
+					answer = nil
+					door.Relay(call, func(a *pb.Answer) { answer = a })
+					if !c.RunUntil(world.Promptly, func() bool { return answer != nil }) {
+						t.Fatalf("with syncs of %v, %v is kept open", sync, call)
+					}
+					if answer.GetRefusal().GetReason() != pb.Reason_OUTCOME_UNKNOWN && (answer.GetRefusal() == nil || call.GetAcquire() == nil) {
+						break
+					}
+				}
+				if answer.GetRefusal() != nil {
+					t.Fatalf("with syncs of %v and pauses of %v, %v ends with %v", sync, pause, call, answer)
+				}
+				return answer
+			}
+			node := door.Name
+			incarnation := insist(pb.CallOf(&pb.RegisterRequest{Node: node, RequestId: 1})).GetRegister().GetIncarnation()
+			acquire := &pb.AcquireRequest{Shard: node, Node: node, Incarnation: incarnation, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
+			token := insist(pb.CallOf(acquire)).GetAcquire().GetToken()
+			// A second effect would be a conflict.
+			insist(pb.CallOf(&pb.PutRequest{Shard: node, Token: token, Node: node, Incarnation: incarnation, Key: "k", IfRevision: new(uint64(0)), RequestId: 1}))
+		}
 	}
 }
 

@@ -81,7 +81,9 @@ type tenure struct {
 type copies struct {
 	sent, refused, effects int
 	firstArrived           time.Duration
-	won                    []string // The shards that an accept has been granted.
+	// The last step before the first copy that was told that its outcome was unknown, or nil if none was.
+	unknownFrom *int
+	won         []string // The shards that an accept has been granted.
 }
 
 // New returns a spec that reports each broken promise to violate.
@@ -109,17 +111,27 @@ type Window struct {
 	request string // Empty unless it may be logged.
 	from    int    // The last step before it.
 	arrived time.Duration
+	// A copy that was told that its outcome was unknown may have left that outcome, from after this step, to this one.
+	inheritsFrom int
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 	w := Window{call: call, from: len(s.steps) - 1, arrived: now}
+	w.inheritsFrom = w.from
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
 		c.sent++
 		if c.sent == 1 {
 			c.firstArrived = now
+		}
+		switch {
+		case c.unknownFrom == nil, call.GetAcquire() != nil, call.GetAccept() != nil:
+		case identified(call):
+			w.inheritsFrom = *c.unknownFrom
+		default: // It may be a new request, so the outcome must be one that nobody has heard of.
+			w.inheritsFrom = max(*c.unknownFrom, s.stepAt(s.told))
 		}
 	}
 	if call.GetHeartbeat().GetLate() {
@@ -140,6 +152,10 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 		s.copiesOf(w.request).refused++
 		s.checkEffects(w.call, w.request)
 	}
+	if w.request != "" && reason == pb.Reason_OUTCOME_UNKNOWN {
+		c := s.copiesOf(w.request)
+		c.unknownFrom = new(min(w.from, *cmp.Or(c.unknownFrom, &w.from)))
+	}
 	switch {
 	case reason.Transient():
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
@@ -158,12 +174,22 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 		return true
 	}
 	for i, st := range s.steps[w.from:] {
-		logged := i > 0 && st.allows != nil && (st.request == w.request || st.noRoom && st.request == withoutValue(w.call))
-		if logged && st.allows(a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
+		if i > 0 && st.answers(w, a) || st.gives(w.call, a) || s.recalls(&st.state, w.call, a) {
 			return true
 		}
 	}
-	return false
+	return w.inheritsFrom < w.from && slices.ContainsFunc(s.steps[w.inheritsFrom+1:w.from+1], func(st step) bool { return st.answers(w, a) })
+}
+
+// answers reports whether the step is a copy of the window's call, and allows a.
+func (st *step) answers(w Window, a *pb.Answer) bool {
+	return st.allows != nil && (st.request == w.request || st.noRoom && st.request == withoutValue(w.call)) && st.allows(a)
+}
+
+// identified reports whether equal requests are copies of one, by the contract.
+func identified(call *pb.Call) bool {
+	move, drain := call.GetMove(), call.GetDrain()
+	return call.Kind().Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil
 }
 
 // recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that tells of

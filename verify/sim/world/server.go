@@ -290,7 +290,6 @@ func (s *Server) SlowSyncs(by Range) {
 	s.logf("has its syncs slowed by %v", by)
 	s.slowness = by
 	s.slowest = max(s.slowest, by.Max)
-	s.w.slowest = max(s.w.slowest, by.Max)
 }
 
 func (s *Server) Slowed() bool { return s.slowness.Max > 0 }

@@ -7,6 +7,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/replica/requests"
 )
 
 const (
@@ -61,8 +62,8 @@ func (h *host) checkCalls() {
 	if h.loop != nil {
 		return // Its time is not its own. Package squeeze times each call at its node instead.
 	}
-	// A write that is to be confirmed at all waits for a few syncs, and for the servers that make them to run.
-	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+6*h.w.slowest+3*h.w.frozen {
+	// A call that is to be served at all waits for the servers that it needs to run. No disk is an excuse.
+	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+3*h.w.frozen {
 		h.w.Violate(answered, "%s has left %v unanswered for %v", h, h.calls[0].call, Promptly)
 	}
 }
@@ -79,6 +80,18 @@ func (s *Server) Call(call *pb.Call, then func(*pb.Answer)) { s.call(call, true,
 
 // Relay is Call in a session of its own, so that a server that does not lead passes the call on.
 func (s *Server) Relay(call *pb.Call, then func(*pb.Answer)) { s.call(call, false, then) }
+
+// Follow makes a call by a server's Call or Relay, and repeats it for as long as the server says that it goes on. It gives
+// up on any other refusal, so it asks as much of the server as one call that is kept open would.
+func Follow(submit func(*pb.Call, func(*pb.Answer)), call *pb.Call, then func(*pb.Answer)) {
+	submit(call, func(a *pb.Answer) {
+		if a.GetRefusal().GetMessage() == requests.GoesOn {
+			Follow(submit, call, then)
+		} else {
+			then(a)
+		}
+	})
+}
 
 func (s *Server) call(call *pb.Call, plain bool, then func(*pb.Answer)) {
 	w := s.w

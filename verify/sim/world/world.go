@@ -122,7 +122,6 @@ type World struct {
 	excuses  map[act]bool
 	excused  bool          // One of them explains err.
 	frozen   time.Duration // The longest that any machine is frozen between slices.
-	slowest  time.Duration // The most that any server's syncs have been slowed.
 	machines int
 	sessions uint64
 	held     []*Message

@@ -33,19 +33,25 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 		t.load.servedAt = t.env.Now
 		t.took(c)
 	}
-	if refusal != nil && c.resent {
+	if refusal != nil && c.resent || t.mayBeOldNews(c) {
 		a = t.outcomeUnknown().Answer()
 	}
-	used := c.GetHeartbeat().GetUsedPercent() // Closing the call drops its request.
-	t.close(c)
-	if c.from.via != 0 {
+	switch {
+	case c.unattended != nil:
+		t.keep(c, a)
+	case c.from.via != 0:
 		t.relayBack(c, a)
-		return
+	default:
+		t.reply(c, a)
 	}
+	t.close(c)
+}
+
+func (t *Table) reply(c *Call, a *pb.Answer) {
 	a.Id = c.id
 	t.env.Out.Replies = append(t.env.Out.Replies, effects.Reply{
 		Session: c.from.session, Answer: a,
-		Kind: c.Kind, Waited: t.env.Since(c.Arrived), UsedPercent: used,
+		Kind: c.Kind, Waited: t.env.Since(max(c.Arrived, c.attendedAt)), UsedPercent: c.GetHeartbeat().GetUsedPercent(),
 	})
 }
 

@@ -33,7 +33,10 @@ type load struct {
 func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
 
 // Confirmed takes how long a majority took to confirm that we lead.
-func (t *Table) Confirmed(roundTrip time.Duration) { t.load.governor.Confirmed(t.env.Now, roundTrip) }
+func (t *Table) Confirmed(roundTrip time.Duration) {
+	t.load.governor.Confirmed(t.env.Now, roundTrip)
+	t.overtime.confirmedAsOf = t.env.Now.Add(-roundTrip)
+}
 
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows
 // how long its disks take and is one round trip nearer.

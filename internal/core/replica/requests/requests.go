@@ -5,6 +5,7 @@ package requests
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -51,6 +52,11 @@ type Call struct {
 	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
 	resent bool
 	ticket uint64 // While it is relayed.
+
+	// See overtime.go.
+	unattended *fingerprint // Nil while a caller waits for the answer.
+	attendedAt mono.Instant // When the last retry to take it up arrived.
+	applied    bool         // It is a write, and only the store is left to answer it.
 }
 
 // An Origin is a session on this server or, with via, on one that relays.
@@ -92,7 +98,7 @@ type Table struct {
 	local Leader // Nil unless this server leads.
 
 	open   [pb.Classes]int
-	byAge  []*Call // Every open call, among some that have ended.
+	byAge  []*Call // Every open call that is not in overtime, among some that have ended.
 	parked []*Call // Waiting for a leader to be known, or to take office.
 
 	tickets uint64
@@ -100,6 +106,8 @@ type Table struct {
 	writes  [][]*Call        // Likewise, for each update on its way.
 	relay   relay
 	load    load
+
+	overtime overtime
 }
 
 func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *latency.Gauge, state *applier.Applier, name string, bounds *backpressure.Bounds) *Table {
@@ -108,6 +116,8 @@ func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *lat
 		Policy:  backpressure.Policy{Bounds: bounds, Rand: env.Rand},
 		queries: map[uint64]*Call{},
 		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]uint64{}},
+
+		overtime: overtime{unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
 	}
 }
 
@@ -129,6 +139,9 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 	t.open[c.Kind.Class] += c.Kind.Weight // Until it is answered, even with a refusal.
 	if refusal != nil {
 		t.Refuse(c, refusal)
+		return
+	}
+	if t.resume(c) {
 		return
 	}
 	t.byAge = append(t.byAge, c)
@@ -214,7 +227,7 @@ func (t *Table) Reroute() {
 }
 
 // Timeout is how long a call may stay open. It stretches only when disks or servers are usually too slow for the promise. Refusing each write just
-// before it commits would then let none ever be confirmed.
+// before it commits would then let none ever be confirmed. Its caller does not wait for all of it (overtime.go).
 func (t *Table) Timeout() time.Duration {
 	// A commit is taken to miss up to three slices of a server that is throttled. Those are allowed for once, and not for each commit.
 	commit, paused := t.disks.UsualCommit(), 3*t.disks.LongestPause()
@@ -237,13 +250,8 @@ func (t *Table) overdue(waited time.Duration) bool {
 
 // Tick refuses the calls that have waited for too long.
 func (t *Table) Tick() {
-	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.overdue(t.env.Since(t.byAge[0].Arrived))) {
-		if c := queue.Shift(&t.byAge); !c.Answered() {
-			t.load.Expired++
-			t.took(c)
-			t.giveUp(c)
-		}
-	}
+	t.expireOverdue(&t.byAge)
+	t.tickOvertime()
 	for len(t.parked) > 0 && t.parked[0].Answered() {
 		queue.Shift(&t.parked)
 	}
@@ -251,15 +259,29 @@ func (t *Table) Tick() {
 	t.tickLoad()
 }
 
+func (t *Table) expireOverdue(byAge *[]*Call) {
+	for len(*byAge) > 0 && ((*byAge)[0].Answered() || t.overdue(t.env.Since((*byAge)[0].Arrived))) {
+		if c := queue.Shift(byAge); !c.Answered() {
+			t.expire(c)
+		}
+	}
+}
+
+func (t *Table) expire(c *Call) {
+	t.load.Expired++
+	t.took(c)
+	t.giveUp(c)
+}
+
 // RefuseAll is for a server that will not serve again.
 func (t *Table) RefuseAll() {
-	for _, c := range t.byAge {
+	for _, c := range slices.Concat(t.overtime.byAge, t.byAge) {
 		if !c.Answered() && !c.InDoubt {
 			t.Refuse(c, t.notLeader())
 		}
 		t.giveUp(c)
 	}
-	t.byAge = nil
+	t.byAge, t.overtime.byAge = nil, nil
 	t.parked = nil
 	t.local = nil
 	if !t.Empty() {
@@ -280,7 +302,12 @@ func (t *Table) Queried(ticket uint64, a *pb.Answer) {
 }
 
 // Storing takes the writes of an update, which the store will answer.
-func (t *Table) Storing(writes []*Call) { t.writes = append(t.writes, writes) }
+func (t *Table) Storing(writes []*Call) {
+	for _, c := range writes {
+		c.applied = true
+	}
+	t.writes = append(t.writes, writes)
+}
 
 // Stored takes the answers to the writes of the oldest update.
 func (t *Table) Stored(answers []*pb.Answer) {

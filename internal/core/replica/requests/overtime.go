@@ -1,0 +1,149 @@
+package requests
+
+import (
+	"crypto/sha256"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/queue"
+	"tenure/internal/core/timing"
+	"tenure/internal/core/wire"
+)
+
+// On slow disks a commit takes longer than a caller may be kept waiting. If the call then ended, each retry would need a commit of
+// its own, and no write could ever be confirmed. So the caller is told that the outcome is unknown, and the call goes on
+// unattended until its Timeout. A retry of the same request takes its place, and is not proposed.
+//
+//	attended ──patience──▶ unattended ──answer──▶ unclaimed ──retry──▶ answered
+//	    ▲────────retry─────────┘
+type overtime struct {
+	byAge   []*Call // The open calls that have outlasted their first caller's patience, among some that have ended.
+	retries []*Call // Those that a retry attends, in the order of attendedAt.
+
+	unattended map[fingerprint]*Call
+	unclaimed  map[fingerprint]*pb.Answer
+	expiries   []expiry // Of those.
+
+	confirmedAsOf mono.Instant // When the last ReadIndex to be confirmed began.
+}
+
+// GoesOn is the message for a caller whose call is left unattended.
+const GoesOn = "the call is waiting for slow disks; send it here again, with its request id, to learn its outcome"
+
+// An answer waits this long for a retry. That is several times the longest hint, which HTTP rounds up to a second.
+const unclaimedFor = 10 * time.Second
+
+type expiry struct {
+	of fingerprint
+	at mono.Instant
+}
+
+// A fingerprint is what the copies of a request have in common. It names the node, so no caller can take another's place.
+type fingerprint struct {
+	request [sha256.Size]byte
+	unary   bool // Such a call is routed differently.
+}
+
+func fingerprintOf(c *Call) fingerprint {
+	return fingerprint{sha256.Sum256(wire.Encode(&pb.Call{Request: c.Request})), c.Unary}
+}
+
+// mayGoOn reports whether a retry could use the call's answer. A grant's time counts from when it was asked for, and its
+// retry is answered from the state, with no commit.
+func (c *Call) mayGoOn() bool {
+	return c.Kind.Is(pb.Logged) && c.GetAcquire() == nil && c.GetAccept() == nil
+}
+
+// identified reports whether an equal request is a copy of this one. If not it may be a new wish, which must not be
+// given an outcome that anybody could have seen before it arrived.
+func (c *Call) identified() bool {
+	move, drain := c.GetMove(), c.GetDrain()
+	return c.Kind.Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil
+}
+
+// PausedTimeout is how long a call may stay open for reasons other than disks.
+func (t *Table) PausedTimeout() time.Duration {
+	return min(t.Timeout(), timing.CallTimeout+3*t.disks.LongestPause())
+}
+
+// outOfPatience reports whether a caller has waited for as long as it may. That stretches only for servers that run in slices: they
+// delay renewals and reads too, which no retry can take up.
+func (t *Table) outOfPatience(since mono.Instant) bool {
+	waited := t.env.Since(since)
+	return waited >= timing.SlowCallTimeout && waited >= t.PausedTimeout()
+}
+
+// dismiss answers a caller that has waited for long enough, though its call has time left.
+func (t *Table) dismiss(c *Call) {
+	switch {
+	case c.Answered(), c.from.via != 0: // The relay has the caller.
+	case c.mayGoOn() && (c.identified() || c.InDoubt && t.local != nil && !c.applied):
+		t.reply(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
+		c.unattended = new(fingerprintOf(c))
+		t.overtime.unattended[*c.unattended] = c
+	default:
+		t.expire(c)
+	}
+}
+
+// resume gives a retry the place of the call that it repeats, and reports whether there was one.
+func (t *Table) resume(retry *Call) bool {
+	o := &t.overtime
+	if len(o.unattended)+len(o.unclaimed) == 0 || retry.from.via != 0 || !retry.mayGoOn() {
+		return false
+	}
+	key := fingerprintOf(retry)
+	if a := o.unclaimed[key]; a != nil {
+		delete(o.unclaimed, key)
+		t.reply(retry, a)
+		t.close(retry)
+		return true
+	}
+	c := o.unattended[key]
+	if c == nil || c.applied && !c.identified() {
+		return false
+	}
+	delete(o.unattended, key)
+	t.close(retry)
+	c.from, c.id = retry.from, retry.id
+	c.unattended = nil
+	c.attendedAt = retry.Arrived
+	o.retries = append(o.retries, c)
+	return true
+}
+
+// mayBeOldNews reports whether a call's outcome could have been seen before the equal request that attends it arrived. We had
+// not applied it then, but a later leader might have, unless a majority has since confirmed that there was none.
+func (t *Table) mayBeOldNews(c *Call) bool {
+	return c.attendedAt != 0 && !c.identified() && t.overtime.confirmedAsOf <= c.attendedAt
+}
+
+// keep has the answer to an unattended call wait for its retry.
+func (t *Table) keep(c *Call, a *pb.Answer) {
+	o, key := &t.overtime, *c.unattended
+	if o.unattended[key] == c {
+		delete(o.unattended, key)
+	}
+	if c.identified() && !a.GetRefusal().GetReason().Transient() {
+		o.unclaimed[key] = a
+		o.expiries = append(o.expiries, expiry{key, t.env.Now.Add(unclaimedFor)})
+	}
+}
+
+func (t *Table) tickOvertime() {
+	o := &t.overtime
+	t.expireOverdue(&o.byAge)
+	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.outOfPatience(t.byAge[0].Arrived)) {
+		c := queue.Shift(&t.byAge)
+		if t.dismiss(c); !c.Answered() {
+			o.byAge = append(o.byAge, c)
+		}
+	}
+	for len(o.retries) > 0 && (o.retries[0].Answered() || t.outOfPatience(o.retries[0].attendedAt)) {
+		t.dismiss(queue.Shift(&o.retries))
+	}
+	for len(o.expiries) > 0 && t.env.Now >= o.expiries[0].at {
+		delete(o.unclaimed, queue.Shift(&o.expiries).of)
+	}
+}

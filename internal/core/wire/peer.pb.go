@@ -274,8 +274,12 @@ type Gossip struct {
 	// It has started and has had no leader since, so it would take the rest of the receiver's log, recovering or not.
 	TakesTail bool `protobuf:"varint,47,opt,name=takes_tail,json=takesTail,proto3" json:"takes_tail,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
-	OutOfReach bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
-	Claim      Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
+	OutOfReach bool `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
+	// It is recovering, and will vote for no log that lacks an entry of this term, which its own does.
+	AwaitsTerm uint64 `protobuf:"varint,50,opt,name=awaits_term,json=awaitsTerm,proto3" json:"awaits_term,omitempty"`
+	// For a receiver that is recovering: the terms that the sender has ceased to lead.
+	Abandoned []*Abandoned `protobuf:"bytes,51,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Claim     Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
 	// The term in which it would vote for the receiver, if that is the server that it backs.
 	PreVote uint64 `protobuf:"varint,42,opt,name=pre_vote,json=preVote,proto3" json:"pre_vote,omitempty"`
 	// The order in which servers are backed, the lowest first. One that has never been accused is left out.
@@ -514,6 +518,20 @@ func (x *Gossip) GetOutOfReach() bool {
 	return false
 }
 
+func (x *Gossip) GetAwaitsTerm() uint64 {
+	if x != nil {
+		return x.AwaitsTerm
+	}
+	return 0
+}
+
+func (x *Gossip) GetAbandoned() []*Abandoned {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 func (x *Gossip) GetClaim() Gossip_Claim {
 	if x != nil {
 		return x.Claim
@@ -577,6 +595,59 @@ func (x *Gossip) GetTrimmed() uint64 {
 	return 0
 }
 
+// The word of a term's leader that it committed nothing after an entry, and never will. That entry may be of an earlier term.
+type Abandoned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	After         *EntryID               `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandoned) Reset() {
+	*x = Abandoned{}
+	mi := &file_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandoned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandoned) ProtoMessage() {}
+
+func (x *Abandoned) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
+func (*Abandoned) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Abandoned) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Abandoned) GetAfter() *EntryID {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Tickets rise with each call that a replica relays.
 type RelayedCall struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +664,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +676,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +689,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -670,7 +741,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +753,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +766,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -749,7 +820,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +832,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +845,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -831,7 +902,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +914,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +927,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -893,7 +964,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xf9\v\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xd0\f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -930,7 +1001,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"takes_tail\x18/ \x01(\bR\ttakesTail\x12 \n" +
 	"\fout_of_reach\x18\x1a \x01(\bR\n" +
-	"outOfReach\x12/\n" +
+	"outOfReach\x12\x1f\n" +
+	"\vawaits_term\x182 \x01(\x04R\n" +
+	"awaitsTerm\x124\n" +
+	"\tabandoned\x183 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
 	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
 	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12\x1d\n" +
@@ -954,7 +1028,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06LEADER\x10\x04B\a\n" +
 	"\x05_roomJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"\x92\x01\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"K\n" +
+	"\tAbandoned\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
+	"\x05after\x18\x02 \x01(\v2\x14.tenure.wire.EntryIDR\x05after\"\x92\x01\n" +
 	"\vRelayedCall\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12#\n" +
@@ -992,52 +1069,55 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
 	(*Gossip)(nil),            // 2: tenure.wire.Gossip
-	(*RelayedCall)(nil),       // 3: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 4: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 5: tenure.wire.Greeting
-	(*Welcome)(nil),           // 6: tenure.wire.Welcome
-	nil,                       // 7: tenure.wire.Gossip.TurnsEntry
-	(*v1.Configuration)(nil),  // 8: tenure.v1.Configuration
-	(*EntryID)(nil),           // 9: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 10: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 11: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 12: tenure.v1.Download
-	(*v1.Server)(nil),         // 13: tenure.v1.Server
-	(*v1.Call)(nil),           // 14: tenure.v1.Call
-	(*v1.Answer)(nil),         // 15: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 16: tenure.v1.Notice
-	(*v1.Description)(nil),    // 17: tenure.v1.Description
+	(*Abandoned)(nil),         // 3: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 4: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 5: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 6: tenure.wire.Greeting
+	(*Welcome)(nil),           // 7: tenure.wire.Welcome
+	nil,                       // 8: tenure.wire.Gossip.TurnsEntry
+	(*v1.Configuration)(nil),  // 9: tenure.v1.Configuration
+	(*EntryID)(nil),           // 10: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 11: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 12: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 13: tenure.v1.Download
+	(*v1.Server)(nil),         // 14: tenure.v1.Server
+	(*v1.Call)(nil),           // 15: tenure.v1.Call
+	(*v1.Answer)(nil),         // 16: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 17: tenure.v1.Notice
+	(*v1.Description)(nil),    // 18: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	3,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	4,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	8,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	9,  // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	10, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	11, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	9,  // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	12, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	11, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	9,  // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	13, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
-	0,  // 12: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	7,  // 13: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	9,  // 14: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	14, // 15: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	15, // 16: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	16, // 17: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	17, // 18: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	5,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	9,  // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	10, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	11, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	12, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	10, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	13, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	12, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	10, // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	14, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
+	3,  // 12: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	8,  // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	10, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	10, // 16: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	15, // 17: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	16, // 18: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	17, // 19: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	18, // 20: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1053,7 +1133,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

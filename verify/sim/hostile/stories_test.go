@@ -151,9 +151,8 @@ func TestSoundServersServeAfterARestartBesideASickLeader(t *testing.T) {
 
 func TestSoundServersServeAfterARebootBesideASickLeader(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "restart-beside-a-sick-leader")
 	if outage := restartedBesideASickLeader(t, (*world.Server).PowerOff); outage > world.Promptly {
-		bug.Errorf("no write for %v", outage)
+		t.Errorf("no write for %v", outage)
 	}
 }
 

@@ -58,7 +58,8 @@ type Node struct {
 	raft     *raft.RawNode
 	log      *memoryLog
 	logCache int
-	role     Role // As last observed.
+	role     Role     // As last observed.
+	led      []uint64 // The last few terms in which that was to lead.
 
 	appends   []pendingAppend
 	requested *raftpb.HardState // The newest handed to the host.
@@ -130,6 +131,9 @@ func (n *Node) Observe() (was Role) {
 		n.ballots = nil
 		n.readIndexes = 0
 		n.polls = polls{}
+	}
+	if n.role != was && n.Leads() {
+		n.noteLed(n.role.Term)
 	}
 	return was
 }

@@ -57,6 +57,8 @@ type Health struct {
 	Term  uint64
 	// The term in which it would vote for us, or zero.
 	PreVote uint64
+	// If we lead: it has restarted, and waits for entries of our term. Its log has all that would outlast that term.
+	AwaitsUs, CouldSucceed bool
 	// If it leads: it has finished all the work that it had then.
 	DoneAsOf mono.Instant
 }
@@ -157,7 +159,7 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 	d := Decision{Claim: self.Claim, Backed: backed.ID, PreVote: preVote(v, backed), Accused: accused}
 	switch {
 	case role == wire.Gossip_LEADER:
-		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings()
+		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings() || j.inTheWay(v)
 	case backed.ID == self.ID:
 		self.PreVote = d.PreVote
 		d.Campaign = j.campaign(v)
@@ -165,6 +167,14 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 		d.Claim = wire.Gossip_FOLLOWER
 	}
 	return d
+}
+
+// inTheWay reports whether we get nothing done as leader, and keep a restarted server from voting for anybody else. It must
+// suppose that we may yet commit all that we have, until we have stepped down.
+func (j *Judge) inTheWay(v View) bool {
+	awaited := slices.ContainsFunc(v.Servers, func(h Health) bool { return h.InTouch && h.AwaitsUs })
+	replaceable := slices.ContainsFunc(v.Servers, func(h Health) bool { return h.InTouch && h.CouldSucceed })
+	return j.accused(*v.self()) && awaited && replaceable
 }
 
 // claim is what we say of ourselves. Those that are content with a leader do not count, so a server that has lost

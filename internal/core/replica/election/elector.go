@@ -123,6 +123,11 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()
 	}
+	if e.raft.Leads() {
+		term := e.raft.Role().Term
+		h.AwaitsUs = g.GetAwaitsTerm() == term
+		h.CouldSucceed = !g.GetLogEnd().Before(e.raft.Kept(term))
+	}
 	return h
 }
 

@@ -97,19 +97,22 @@ func (l *Life) closeCensus() {
 	if l.raft.Reconfiguring() || len(l.unheard()) > 0 {
 		return
 	}
-	l.recovery.lower(l.longest())
+	l.recovery.lower(l.longest(l.recovery.needed))
 }
 
 func (l *Life) voters() []*pb.Server { return slices.Concat(membership.Deciders(l.peers.Known())...) }
 
-func (l *Life) longest() (longest bar) {
+// longest compares some part of each log.
+func (l *Life) longest(part func(end *wire.EntryID) *wire.EntryID) (longest bar) {
 	for _, s := range l.voters() {
-		if end := l.census.answers[s.Id].GetLogEnd(); longest.end.Before(end) {
+		if end := part(l.census.answers[s.Id].GetLogEnd()); longest.end.Before(end) {
 			longest = bar{end, s.Id}
 		}
 	}
 	return longest
 }
+
+func whole(end *wire.EntryID) *wire.EntryID { return end }
 
 func (l *Life) unheard() []*pb.Server {
 	heard := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.answers[s.Id] != nil || l.lost(s) }
@@ -138,7 +141,7 @@ func (l *Life) outsiders() (outsiders []*pb.Server) {
 	if entering {
 		outsiders = slices.Clone(l.peers.Known().Servers)
 	}
-	if term > max(l.longest().end.GetTerm(), l.raft.End().Term) {
+	if term > max(l.longest(whole).end.GetTerm(), l.raft.End().Term) {
 		outsiders = append(outsiders, furthest.Leavers...)
 	}
 	return slices.DeleteFunc(outsiders, func(s *pb.Server) bool { return l.peers.Known().Server(s.Id).GetRole() == pb.Voter })

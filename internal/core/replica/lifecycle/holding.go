@@ -17,6 +17,10 @@ func (l *Life) tellLog(p *peers.Peer, g *wire.Gossip) {
 	g.Term = l.raft.Hard().GetTerm()
 	g.LogEnd = l.raft.End()
 	g.TakesTail = !l.led
+	g.AwaitsTerm = l.awaitedTerm(p.ID)
+	if p.Gossip.GetRecovering() {
+		g.Abandoned = l.raft.Abandoned()
+	}
 	// A stuck log would promise a vote that it cannot store.
 	theirs := p.Gossip.GetLogEnd()
 	g.Refuses = l.disks.Stuck() || theirs != nil && !l.MayVoteFor(theirs)

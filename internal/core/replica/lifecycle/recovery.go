@@ -23,12 +23,37 @@ import (
 // heard from enough others to be sure of that: a leader that a majority has confirmed since, or all the voters (census.go). One
 // that is not strict goes by whoever is there, and so loses data if its disk is old and the other holders are away.
 // A vote that has decided nothing yet is the concern of consensus.Binding.
+//
+// The longest log may be a sick leader's, which can pass it to nobody. That leader then steps down, and says what it had
+// committed. The rest of its term was acknowledged to no caller, and is not waited for.
 type recovery struct {
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
 	bar       *bar          // Nil until a leader or a census has set one.
 	committed *wire.EntryID // The newest entry that another server has applied. No honest election lacks it.
 	spentTerm uint64        // The last in which we may have voted before the restart.
+	// By term, the entry after which its leader says that it committed nothing.
+	abandoned map[uint64]*wire.EntryID
+}
+
+// needed returns as much of a log as can have been committed, given its end. A later leader may have committed more of
+// it. But it did so with an entry of its own term, on a majority of disks, and that sets a higher bar than this log could.
+func (r *recovery) needed(end *wire.EntryID) *wire.EntryID {
+	if after := r.abandoned[end.GetTerm()]; after != nil && after.Before(end) {
+		return r.needed(after)
+	}
+	return end
+}
+
+func (r *recovery) abandon(a *wire.Abandoned) (news bool) {
+	if r.abandoned[a.Term] != nil || a.After == nil {
+		return false
+	}
+	if r.abandoned == nil {
+		r.abandoned = map[uint64]*wire.EntryID{}
+	}
+	r.abandoned[a.Term] = a.After
+	return true
 }
 
 // A bar is the end of a log that has all that we may have acknowledged, and that could ever be committed.
@@ -62,11 +87,19 @@ func (l *Life) recoverFrom(p *peers.Peer) {
 	if r.committed.Before(g.Applied) {
 		r.committed = g.Applied
 	}
+	for _, a := range g.Abandoned {
+		if r.abandon(a) {
+			l.peers.GossipNow()
+			l.closeCensus()
+		}
+	}
 	// If our own term is later than that leader's, no vote of ours in it can count: a majority has not been there.
 	if g.Vouches && r.goal == nil {
 		r.goal = g.LogEnd
-		r.lower(bar{g.LogEnd, p.ID})
 		l.spend(g.LeaderTerm)
+	}
+	if r.goal != nil {
+		r.lower(bar{r.needed(r.goal), p.ID})
 	}
 }
 
@@ -120,7 +153,19 @@ func (l *Life) awaits(id uint64, end *wire.EntryID) bool {
 
 func (l *Life) holdsMore(id uint64, end *wire.EntryID) bool {
 	g := l.peers.Get(id).Gossip
-	return end.Before(l.confirmers[id].end) && (g == nil || end.Before(g.LogEnd))
+	return end.Before(l.recovery.needed(l.confirmers[id].end)) && (g == nil || end.Before(l.recovery.needed(g.LogEnd)))
+}
+
+// awaitedTerm is the term of the entry for want of which we cannot stand, as far as a server may be the cause, or zero.
+func (l *Life) awaitedTerm(id uint64) uint64 {
+	switch r, end := &l.recovery, l.raft.End(); {
+	case r.caughtUp:
+	case l.strict && r.bar != nil && end.Before(r.bar.end):
+		return r.bar.end.GetTerm()
+	case !l.strict && l.confirmed(id) && l.awaits(id, end):
+		return l.confirmers[id].end.GetTerm()
+	}
+	return 0
 }
 
 // A confirmation is another server's word that it has nothing against our disk.

@@ -21,11 +21,11 @@ import (
 // use as a bar, since it may never be elected again. So the voters are asked once it has ceased to lead, and can commit no more.
 //
 // The answers must be true of one moment. A leader could otherwise commit with a voter that had already answered, and
-// then itself answer from an old disk. So the question is put again whenever another restart or loss comes to light,
-// and all that are bad among the answers were bad together, before it was put.
+// then itself answer from an old disk, or from a sound one to which it had not yet synced that entry. So the question is put
+// again whenever any restart or loss comes to light, and whatever those who answer have forgotten, they forgot before it was put.
 type census struct {
 	question uint64
-	doubted  map[uint64]uint64       // The boot of each voter that has been found recovering, or lostBoot.
+	doubted  map[uint64]uint64       // The boot of each voter as of the question, or lostBoot.
 	answers  map[uint64]*wire.Gossip // To the present question.
 	resigned map[uint64]bool         // Those that are no voters, and have said since we started that they do not lead.
 	told     []string                // Whom the log last named as awaited.
@@ -63,9 +63,7 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 		}
 		return
 	}
-	if g.Recovering {
-		l.doubt(p.ID, p.Boot)
-	}
+	l.doubt(p.ID, p.Boot)
 	if g.HeardBoot != l.env.Boot || g.Answers != c.question {
 		return
 	}

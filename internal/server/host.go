@@ -261,6 +261,7 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	h.replica.Downloading(h.download.progress())
 	h.links.TakePulses(h.replica.Pulsed)
 	h.replica.Tick(now)
+	h.links.ExpectPauses(h.replica.OwnPause())
 	if !h.sure && h.replica.Sure() {
 		h.sure = true
 		h.workers.Go(h.beginTestimony)

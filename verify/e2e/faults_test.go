@@ -207,3 +207,27 @@ func TestLeasesAndWritesOutliveKilledServers(t *testing.T) {
 	}
 	verify()
 }
+
+// Each runs while the other is frozen, for longer than their links would otherwise bear a silence.
+func TestServersThatAreFrozenInTurnElect(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the servers take a quarter of a minute to learn their pauses")
+	}
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	leader, others := c.roles()
+	running, frozen := others[0], others[1]
+	frozen.freeze()
+	leader.kill()
+	for range 40 {
+		time.Sleep(1500 * time.Millisecond)
+		if name := running.describe().Leader; name != "" && name != leader.name {
+			return
+		}
+		running.freeze()
+		frozen.thaw()
+		running, frozen = frozen, running
+	}
+	frozen.thaw()
+	t.Error("neither has come to lead in a minute")
+}

@@ -8,32 +8,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"tenure/verify/known"
 )
-
-// Each runs while the other is frozen, for longer than their links bear a silence.
-func TestServersThatAreFrozenInTurnElect(t *testing.T) {
-	bug := known.ByHand(t, "frozen-in-turn")
-	c := newCluster(t).founded()
-	c.settles(c.servers...)
-	leader, others := c.roles()
-	running, frozen := others[0], others[1]
-	frozen.freeze()
-	leader.kill()
-	for range 40 {
-		time.Sleep(1500 * time.Millisecond)
-		if name := running.describe().Leader; name != "" && name != leader.name {
-			return
-		}
-		running.freeze()
-		frozen.thaw()
-		running, frozen = frozen, running
-	}
-	frozen.thaw()
-	bug.Errorf("neither has come to lead in a minute")
-}
 
 func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 	bug := known.ByHand(t, "full-size-waits")

@@ -20,8 +20,9 @@ type hostileCommand struct {
 func (c *hostileCommand) Run() error {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(simHeapBytes)
-	failed, byKind := 0, map[string][]hostile.Result{}
+	clusters, failed, byKind := 0, 0, map[string][]hostile.Result{}
 	tell := func(r hostile.Result) {
+		clusters++
 		kind := string(r.Kind)
 		if r.Slow {
 			kind += ", slow"
@@ -33,14 +34,16 @@ func (c *hostileCommand) Run() error {
 		}
 	}
 	if c.Runs == 1 {
-		tell(hostile.Run(c.Seed, os.Stdout, c.Verbose))
+		for _, r := range hostile.Run(c.Seed, os.Stdout, c.Verbose) {
+			tell(r)
+		}
 	} else {
 		hostile.Search(c.Seed, int(c.Runs), tell)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
 		printOutages(kind, byKind[kind])
 	}
-	fmt.Printf("%d of %d clusters broke a rule\n", failed, c.Runs)
+	fmt.Printf("%d of %d clusters broke a rule\n", failed, clusters)
 	if failed > 0 {
 		return exitCode(1)
 	}

@@ -43,7 +43,9 @@ func (r *run) acceptRisk() {
 		if !s.Up() || !s.Intact(s.ID()) || s.Witnessed() {
 			continue
 		}
-		if awaited := s.Status().Description.Awaits; len(awaited) > 0 && (!mustServe || slices.ContainsFunc(awaited, r.justLeft)) {
+		awaited := s.Status().Description.Awaits
+		onlyLeavers := !slices.ContainsFunc(awaited, func(name string) bool { return !r.justLeft(name) })
+		if len(awaited) > 0 && (!mustServe || onlyLeavers) {
 			s.AcceptRisk()
 		}
 	}
@@ -55,10 +57,14 @@ func (r *run) vanished(listed *pb.Server) bool {
 	return s.ID() != listed.Id && !s.HasSetAside(listed.Id)
 }
 
-// justLeft reports whether a change has removed a voter. Until its last barrier is known to be committed, that one may be asked too.
+// justLeft reports whether the last change has removed a voter, which has since gone. Until that change's last barrier is known to be
+// committed, it may be asked too: that is the known issue power-cut-beside-a-vanished-voter.
 func (r *run) justLeft(name string) bool {
-	s := r.Server(name)
-	return (!s.Up() || r.Config().Server(s.ID()) == nil) && slices.ContainsFunc(r.Changes(), func(c *pb.Change) bool {
-		return c.Phase == pb.Change_DONE && slices.Contains(world.Names(c.From), name) && !slices.Contains(world.Names(c.To), name)
-	})
+	changes := r.Changes()
+	if len(changes) == 0 {
+		return false
+	}
+	last, s := changes[len(changes)-1], r.Server(name)
+	gone := func(left *pb.Server) bool { return left.Name == name && (!s.Up() || s.ID() != left.Id) }
+	return last.Phase == pb.Change_DONE && slices.ContainsFunc(last.From, gone) && !slices.Contains(world.Names(last.To), name)
 }

@@ -151,6 +151,19 @@ func TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished(t *testing.T) {
 	}
 }
 
+// The power goes before the change's last barrier is committed, and in an election. A server that has left may have won that.
+func TestAllReturnFromAPowerCutAndServeThoughOneThatLeftHasGone(t *testing.T) {
+	bug := known.Bug(t, "power-cut-beside-a-vanished-voter")
+	s := played(t, "ask s1 reshape s1 s3 s4", "drop from=s1 after=LEAVE", "until phase left", "run 50ms",
+		"drop kind=MsgVoteResp", "off s1 s2", "until sent kind=MsgVote", "run 50ms", "off s3 s4", "heal", "start s1 s3 s4")
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		bug.Errorf("s1 awaits %v", s.Server("s1").Status().Description.Awaits)
+	}
+	if s.Server("s2").Start(); !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		t.Errorf("nobody leads once it is back (%v)", s.Err())
+	}
+}
+
 func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 	bug := known.Bug(t, "reboot-beside-a-dead-server")
 	s := played(t, "off s1 s2", "start s2")

@@ -112,6 +112,9 @@ func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 // Pulsed notes that a server's links have given a sign of life. The host tells of it before each Tick.
 func (r *Replica) Pulsed(id uint64) { r.peers.Pulsed(id) }
 
+// OwnPause is for how long this server is frozen between its slices. Its links must bear silences of that order.
+func (r *Replica) OwnPause() time.Duration { return r.disks.OwnPause() }
+
 // Unreachable notes that entries for a server were dropped.
 func (r *Replica) Unreachable(id uint64) {
 	if r.lead != nil {
@@ -143,7 +146,7 @@ func (r *Replica) Stored(now mono.Instant, answers []*pb.Answer) {
 // Queried takes the store's answer to a Query.
 func (r *Replica) Queried(now mono.Instant, ticket uint64, a *pb.Answer) {
 	r.env.Now = now
-	r.state.Queried()
+	r.state.Queried(ticket)
 	r.requests.Queried(ticket, a)
 }
 

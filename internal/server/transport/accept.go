@@ -45,7 +45,7 @@ func (l *Links) serve(socket *callers.Conn) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { socket.Close() })
 
-	socket.SetDeadline(time.Now().Add(greetingTimeout))
+	socket.SetDeadline(time.Now().Add(l.allow(greetingTimeout)))
 	conn, g, err := l.welcome(socket)
 	socket.SetDeadline(time.Time{})
 	if err == nil {
@@ -135,7 +135,7 @@ func (l *Links) pulse(ctx context.Context, conn net.Conn, g *wire.Greeting) (cha
 // receive delivers a lane's envelopes until the connection ends, and reports an end that suggests
 // the sender's death.
 func (l *Links) receive(conn net.Conn, g *wire.Greeting) {
-	frames := &decoder{from: bufio.NewReaderSize(idleReader{conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
+	frames := &decoder{from: bufio.NewReaderSize(idleReader{l, conn, abandonAfter}, bufferBytes), limit: frame.MaxPayload}
 	first, _, err := frames.next()
 	if err != nil || first != pulseFrame {
 		return // Another dial overtook this one.
@@ -187,11 +187,12 @@ func (l *Links) deliver(frames *decoder) error {
 
 // An idleReader fails after a silence, but waits for a large frame for as long as it keeps coming.
 type idleReader struct {
+	links   *Links
 	conn    net.Conn
 	silence time.Duration
 }
 
 func (r idleReader) Read(p []byte) (int, error) {
-	r.conn.SetReadDeadline(time.Now().Add(r.silence))
+	r.conn.SetReadDeadline(time.Now().Add(r.links.allow(r.silence)))
 	return r.conn.Read(p)
 }

@@ -79,7 +79,7 @@ func Dialer(opts Options, address string) SnapshotDialer {
 
 // dial completes the greeting with who this server is, and returns once it has been welcomed.
 func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*connection, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, l.allow(greetingTimeout))
 	defer cancel()
 	socket, err := l.opts.Dial(ctx, address)
 	if err != nil {

@@ -138,7 +138,7 @@ func (k *link) carry(c *connection) error {
 
 // awaitSilence returns when the receiver's pulses stop.
 func (k *link) awaitSilence(c *connection) error {
-	pulses := decoder{from: idleReader{c, maxSilence}, limit: 1}
+	pulses := decoder{from: idleReader{k.links, c, maxSilence}, limit: 1}
 	for {
 		if _, _, err := pulses.next(); err != nil {
 			return err

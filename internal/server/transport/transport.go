@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -63,6 +64,7 @@ type Links struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	pause   atomic.Int64 // As told to ExpectPauses.
 
 	mu       sync.Mutex
 	outgoing map[route]*link
@@ -136,6 +138,15 @@ func (l *Links) TakePulses(pulsed func(id uint64)) {
 			pulsed(k.to)
 		}
 	}
+}
+
+// ExpectPauses takes for how long this process is frozen between its slices, or zero.
+func (l *Links) ExpectPauses(pause time.Duration) { l.pause.Store(int64(pause)) }
+
+// allow stretches a limit that was set for round trips within maxSilence. Between two servers that never run together one
+// takes a pause of each, so they would hang up on each other at every turn, and never get through a greeting.
+func (l *Links) allow(limit time.Duration) time.Duration {
+	return max(limit, limit/maxSilence*3*time.Duration(l.pause.Load()))
 }
 
 func (l *Links) isIdle(k *link) bool {

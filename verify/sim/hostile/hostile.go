@@ -1,4 +1,4 @@
-// Package hostile searches for a cluster that does not serve though it could. Each seed makes one, and always the same.
+// Package hostile searches for a cluster that does not serve though it could. Each seed makes one or two, and always the same.
 //
 // A majority of its servers are sound: they stay up, and reach each other. Each may be slow in its own way. The rest
 // are ill, and nothing heals them (ills.go). The leader is usually among those. Some clusters are reshaped meanwhile,
@@ -35,6 +35,10 @@ const (
 	Walled   Kind = "walled"   // All are swapped, and the newcomers reach too few of the others.
 	Mended   Kind = "mended"   // A follower's link flaps and is mended, and then the leader dies.
 	Busy     Kind = "busy"     // Nobody is ill, but loops take long turns, or all run in slices.
+
+	Restarted Kind = "restarted" // The processes of some sound servers restart as a minority falls ill.
+	Zoned     Kind = "zoned"     // The ill reach each other, and share one bad link to the rest.
+	Rebooted  Kind = "rebooted"  // That link loses large packets, and then some sound servers reboot.
 )
 
 // A Result is what one cluster did.
@@ -60,13 +64,22 @@ type cluster struct {
 	writer
 }
 
-// Run plays one seed. The trace may be nil.
-func Run(seed uint64, trace io.Writer, verbose bool) Result {
-	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, 1))}
+// Run plays one seed. The trace may be nil. Every fourth seed has a second cluster, so that the first stays what it has always been.
+func Run(seed uint64, trace io.Writer, verbose bool) []Result {
+	results := []Result{runCluster(seed, 1, trace, verbose,
+		Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Reshaped, Reshaped, Reshaped, Reshaped, Walled, Mended, Busy, Busy)}
+	if seed%4 == 0 {
+		results = append(results, runCluster(seed, 2, trace, verbose, Restarted, Zoned, Rebooted))
+	}
+	return results
+}
+
+func runCluster(seed, plan uint64, trace io.Writer, verbose bool, kinds ...Kind) Result {
+	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, plan))}
 	c.Trace = trace
 	c.Latency = world.Range{Min: ms / 10, Max: pick(c, ms/2, 2*ms, 10*ms)}
 	c.Sync = world.Range{Min: ms / 5, Max: pick(c, ms, 5*ms)}
-	c.Kind = pick(c, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Reshaped, Reshaped, Reshaped, Reshaped, Walled, Mended, Busy, Busy)
+	c.Kind = pick(c, kinds...)
 	c.Logf("", "seed %d is %s", seed, c.Kind)
 
 	c.Found(names(c.spares(pick(c, 3, 3, 3, 3, 3, 4, 5, 5, 5, 7)))...)
@@ -102,6 +115,19 @@ func (c *cluster) play() {
 	case Busy:
 		c.sound = founders
 		c.requireNoElection(c.keepBusy)
+	case Restarted:
+		c.chooseSound(founders)
+		c.slowDown()
+		c.sicken()
+		c.restartSound((*world.Server).Kill)
+	case Zoned:
+		c.chooseSound(founders)
+		c.slowDown()
+		c.zone(pick(c, choked, choked, world.Link{BytesPerSecond: writtenPerSecond / 10}, world.Link{Loss: 0.6}))
+	case Rebooted:
+		c.chooseSound(founders)
+		c.zone(choked)
+		c.restartSound((*world.Server).PowerOff)
 	}
 	c.requireService()
 }
@@ -149,10 +175,12 @@ func Search(first uint64, runs int, tell func(Result)) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for n := range uint64(runs) {
 		workers.Go(func() error {
-			result := Run(first+n, nil, false)
+			results := Run(first+n, nil, false)
 			mu.Lock()
 			defer mu.Unlock()
-			tell(result)
+			for _, r := range results {
+				tell(r)
+			}
 			return nil
 		})
 	}

@@ -66,7 +66,7 @@ var ills = []func(*cluster, *world.Server){
 	(*cluster).crashLoop,
 	func(c *cluster, s *world.Server) { c.spoil(s, world.Link{Cut: true}) },
 	func(c *cluster, s *world.Server) { c.spoil(s, world.Link{Loss: pick(c, 0.05, 0.3, 0.6, 0.9)}) },
-	func(c *cluster, s *world.Server) { c.spoil(s, world.Link{MaxBytes: valueBytes * 3 / 4}) },
+	func(c *cluster, s *world.Server) { c.spoil(s, choked) },
 	// TCP makes a lossy link into a narrow one, on which small messages still get through in time.
 	func(c *cluster, s *world.Server) {
 		c.spoil(s, world.Link{BytesPerSecond: writtenPerSecond / pick(c, 2, 10)})
@@ -75,6 +75,39 @@ var ills = []func(*cluster, *world.Server){
 		c.spoil(s, world.Link{Delay: world.Range{Max: c.widely(50*ms, 3*time.Second)}})
 	},
 	func(c *cluster, s *world.Server) { c.flap(c.someLinks(s), c.widely(50*ms, 3*time.Second), time.Hour) },
+}
+
+// choked loses every write, and passes gossip.
+var choked = world.Link{MaxBytes: valueBytes * 3 / 4}
+
+func join(some, others []*world.Server, by world.Link) {
+	for _, a := range some {
+		for _, b := range others {
+			if a != b {
+				*a.To(&b.Machine), *b.To(&a.Machine) = by, by
+			}
+		}
+	}
+}
+
+func (c *cluster) zone(by world.Link) {
+	c.Logf("", "the links between the sound and the rest are like %+v", by)
+	c.troubleBegins()
+	join(slices.DeleteFunc(slices.Clone(c.Servers), func(s *world.Server) bool { return !c.isIll(s) }), c.sound, by)
+}
+
+// restartSound returns when they are up again. A server that reboots must hear from all the others, so no ill may silence one.
+func (c *cluster) restartSound(stop func(*world.Server)) {
+	c.Run(c.draw(world.Range{Max: 600 * ms}))
+	some := shuffled(c, c.sound)[:1+c.plan.IntN(len(c.sound))]
+	for _, s := range some {
+		stop(s)
+	}
+	c.Run(pick(c, 0, 300*ms, 2*time.Second))
+	for _, s := range some {
+		s.Start()
+	}
+	c.troubleBegins()
 }
 
 func (c *cluster) crashLoop(s *world.Server) {

@@ -41,19 +41,6 @@ func serving(t *testing.T, seed uint64, servers int) *cluster {
 
 func exactly(d time.Duration) world.Range { return world.Range{Min: d, Max: d} }
 
-// choked loses every write, and passes gossip.
-var choked = world.Link{MaxBytes: valueBytes * 3 / 4}
-
-func join(some, others []*world.Server, by world.Link) {
-	for _, a := range some {
-		for _, b := range others {
-			if a != b {
-				*a.To(&b.Machine), *b.To(&a.Machine) = by, by
-			}
-		}
-	}
-}
-
 // fallsIll takes servers from among the sound, and returns them.
 func (c *cluster) fallsIll(servers ...*world.Server) []*world.Server {
 	c.sound = slices.DeleteFunc(c.sound, func(s *world.Server) bool { return slices.Contains(servers, s) })
@@ -97,7 +84,6 @@ func TestALeaderWithSevenTimesTheOthersSyncsIsReplaced(t *testing.T) {
 
 func TestALeaderWithFourTimesTheOthersSyncsIsReplaced(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "allowance-keeps-a-sick-leader")
 	c := serving(t, 1, 3)
 	leader := c.Leader()
 	for _, s := range c.Servers {
@@ -106,7 +92,7 @@ func TestALeaderWithFourTimesTheOthersSyncsIsReplaced(t *testing.T) {
 	c.Run(5 * time.Second)
 	leader.SlowSyncs(exactly(1200 * ms))
 	if c.Run(20 * time.Second); c.Leader() == leader && c.Now()-c.letDownAt < 5*time.Second {
-		bug.Errorf("it still leads after 20 s, and writes still take over 2 s")
+		t.Errorf("it still leads after 20 s, and writes still take over 2 s")
 	}
 }
 
@@ -219,7 +205,6 @@ func TestALeaderThatIsAsLateAsTheOthersStays(t *testing.T) {
 // Its store is never at a standstill, but falls further and further behind.
 func TestALeaderThatReadsTooSlowlyIsReplaced(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "leader-reads-slowly")
 	c := serving(t, 1, 3)
 	leader := c.Leader()
 	var readAt world.Time
@@ -235,7 +220,7 @@ func TestALeaderThatReadsTooSlowlyIsReplaced(t *testing.T) {
 		t.Fatal("no read ever succeeded")
 	}
 	if c.Now()-readAt > world.Promptly {
-		bug.Errorf("no read has succeeded for %v", c.Now()-readAt)
+		t.Errorf("no read has succeeded for %v", c.Now()-readAt)
 	}
 }
 
@@ -313,8 +298,10 @@ func TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce(t *testing.T) {
 func TestSickLeadersInARowCostLittleTime(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{10637, 104528, 105620, 128278, 161474, 161938} {
-		if r := Run(seed, nil, false); r.Err != nil {
-			t.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)
+		for _, r := range Run(seed, nil, false) {
+			if r.Err != nil {
+				t.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)
+			}
 		}
 	}
 }

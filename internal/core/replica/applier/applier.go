@@ -4,6 +4,7 @@ package applier
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,7 @@ import (
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
 )
 
 const (
@@ -24,6 +26,11 @@ const (
 	shardBytes = 128
 	// Applying stops while this much waits for the store.
 	maxUnstoredBytes = 32 << 20
+
+	// A burst may keep work queued for this long. With the patience of the followers, that leaves a quarter of the promise for an election.
+	burst = 2 * timing.Stall
+	// A sound store reads the largest value in half of this. Callers choose how many reads are queued, so those earn the store more time.
+	perQuery = 2 * time.Millisecond
 )
 
 // An Applier owns the state in memory. Other packages read it, and the leader's Office renews in it.
@@ -39,8 +46,13 @@ type Applier struct {
 	stored        uint64
 	storedAt      mono.Instant
 
-	queries   int
-	queriedAt mono.Instant // When a read last ended, or began with none under way.
+	queries   []pendingQuery // The oldest first.
+	queriedAt mono.Instant   // When a read last ended, or began with none under way.
+}
+
+type pendingQuery struct {
+	ticket uint64
+	due    mono.Instant
 }
 
 type pendingUpdate struct {
@@ -106,15 +118,18 @@ func (a *Applier) Stored() {
 func (a *Applier) StoredIndex() uint64 { return a.stored }
 
 func (a *Applier) Query(ticket uint64, call *pb.Call) {
-	if a.queries == 0 {
+	if len(a.queries) == 0 {
 		a.queriedAt = a.env.Now
 	}
-	a.queries++
+	a.queries = append(a.queries, pendingQuery{ticket, a.env.Now.Add(perQuery * time.Duration(len(a.queries)))})
 	a.env.Out.Queries = append(a.env.Out.Queries, effects.Query{Ticket: ticket, Call: call})
 }
 
-func (a *Applier) Queried() {
-	a.queries--
+// Queried takes the end of a read, which is nearly always one of the oldest.
+func (a *Applier) Queried(ticket uint64) {
+	i := slices.IndexFunc(a.queries, func(q pendingQuery) bool { return q.ticket == ticket })
+	copy(a.queries[1:], a.queries[:i])
+	a.queries = a.queries[1:]
 	a.queriedAt = a.env.Now
 }
 
@@ -126,13 +141,15 @@ func (a *Applier) Wait() time.Duration {
 	return max(a.Stalled(), a.env.Since(a.updates[0].since))
 }
 
-// Stalled is for how long the store has had work and finished none. One that is working off a burst is only busy.
+// Stalled is for how long the store has had work and finished none, or has kept its oldest for longer than a burst explains. One that
+// finishes something all the time may still be falling behind for good, or hang in one read while others are served from memory.
 func (a *Applier) Stalled() (wait time.Duration) {
 	if len(a.updates) > 0 {
-		wait = a.env.Since(max(a.updates[0].since, a.storedAt))
+		since := a.updates[0].since
+		wait = max(a.env.Since(max(since, a.storedAt)), a.env.Since(since)-burst)
 	}
-	if a.queries > 0 {
-		wait = max(wait, a.env.Since(a.queriedAt))
+	if len(a.queries) > 0 {
+		wait = max(wait, a.env.Since(a.queriedAt), a.env.Since(a.queries[0].due)-burst)
 	}
 	return wait
 }

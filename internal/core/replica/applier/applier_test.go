@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tenure/internal/core/replica/effects"
+	"tenure/internal/core/timing"
 )
 
 // A leader is replaced for being stalled, and must not be for a burst that it is working off.
@@ -21,5 +22,45 @@ func TestAStoreThatKeepsFinishingIsBehindAndNotStalled(t *testing.T) {
 	a.env.Now = a.env.Now.Add(each)
 	if a.Stalled() != each || a.Wait() != 11*each {
 		t.Errorf("it has been stalled for %v, and waited for %v", a.Stalled(), a.Wait())
+	}
+}
+
+func TestAStoreThatFallsEverFurtherBehindIsStalled(t *testing.T) {
+	a := &Applier{env: &effects.Env{}}
+	for index := range uint64(80) {
+		a.updates = append(a.updates, pendingUpdate{since: a.env.Now, index: index + 1})
+		if a.env.Now = a.env.Now.Add(50 * time.Millisecond); index%2 == 1 {
+			a.Stored()
+		}
+	}
+	if a.Stalled() <= timing.Stall {
+		t.Errorf("it has been stalled for %v, and waited for %v", a.Stalled(), a.Wait())
+	}
+}
+
+func TestAReadThatHangsIsNotHiddenByOthersThatEnd(t *testing.T) {
+	a := &Applier{env: &effects.Env{}}
+	a.Query(0, nil)
+	for ticket := range uint64(1600) {
+		a.Query(ticket+1, nil)
+		a.env.Now = a.env.Now.Add(time.Millisecond)
+		a.Queried(ticket + 1)
+	}
+	if a.Stalled() <= timing.Stall {
+		t.Errorf("it has been stalled for %v", a.Stalled())
+	}
+}
+
+// A caller must not be able to depose a leader by asking for much.
+func TestAQueueOfLargeReadsIsNoStall(t *testing.T) {
+	a := &Applier{env: &effects.Env{}}
+	for ticket := range uint64(4000) {
+		a.Query(ticket, nil)
+	}
+	for ticket := range uint64(4000) {
+		if a.env.Now = a.env.Now.Add(time.Millisecond); a.Stalled() > time.Millisecond {
+			t.Fatalf("after %d reads it has been stalled for %v", ticket, a.Stalled())
+		}
+		a.Queried(ticket)
 	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"tenure/internal/core/wire"
@@ -38,8 +39,13 @@ func (n *Node) Kept(term uint64) *wire.EntryID {
 	switch {
 	case term == committed.Term:
 		return committed
-	case term > committed.Term && first >= 0: // What we found in our log, an earlier leader may have committed.
-		return n.log.idAt(n.log.terms[first].Index - 1)
+	case term < committed.Term || first < 0:
+		return nil
 	}
-	return nil
+	// What we found in our log an earlier leader may have committed, unless we were that leader too.
+	found := n.log.idAt(n.log.terms[first].Index - 1)
+	if slices.Contains(n.led, found.Term) {
+		return cmp.Or(n.Kept(found.Term), found)
+	}
+	return found
 }

@@ -69,7 +69,7 @@ func (g *Gauge) Wait() time.Duration {
 	return max(g.logWait(), g.state.Wait())
 }
 
-// Stalled is Wait, without the queue for a store that keeps finishing its work.
+// Stalled is Wait, with an allowance for a store that is working off a burst.
 func (g *Gauge) Stalled() time.Duration { return max(g.logWait(), g.state.Stalled()) }
 
 // Stuck tells a log that has stopped from one that is slow.
@@ -107,16 +107,33 @@ func (g *Gauge) LongestPause() time.Duration {
 	return longest
 }
 
+// OwnPause is for how long this server is frozen between its slices, if it runs in such.
+func (g *Gauge) OwnPause() time.Duration { return g.pauses.likely(g.env.Now) }
+
 // Outclassed reports whether a server would keep writes waiting for much longer than a majority need. When all are
 // slow alike, nobody is outclassed.
 func (g *Gauge) Outclassed(id uint64) bool {
-	quickest := membership.QuorumWait(g.peers.Applied(), func(other uint64) time.Duration {
-		if !g.peers.InTouch(other) {
+	quickest := g.quickest(g.Delay)
+	return quickest != membership.Forever && g.Delay(id) > tolerable(quickest) || g.UsuallySlower(id)
+}
+
+// UsuallySlower is the same for the usual sync. That has none of the chance of a single wait, so it need allow only for equal disks.
+func (g *Gauge) UsuallySlower(id uint64) bool {
+	if g.UsualSync(id) <= timing.Stall {
+		return false
+	}
+	quickest := g.quickest(g.UsualSync)
+	return quickest != membership.Forever && g.UsualSync(id) > timing.Stall+2*quickest
+}
+
+// quickest is how long the quickest majority in touch takes, by some measure.
+func (g *Gauge) quickest(takes func(id uint64) time.Duration) time.Duration {
+	return membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
+		if !g.peers.InTouch(id) {
 			return membership.Forever
 		}
-		return g.Delay(other)
+		return takes(id)
 	})
-	return quickest != membership.Forever && g.Delay(id) > tolerable(quickest)
 }
 
 // UsualCommit is how long a write usually waits for disks: the leader's, and those of a majority that it

@@ -44,8 +44,11 @@ func (t *transferrer) handOver(led time.Duration) {
 }
 
 func (t *transferrer) tick() {
-	if t.Disks.Stopping() {
+	switch {
+	case t.Disks.Stopping():
 		t.start(t.successor(raft.None), "it is stopping")
+	case t.Disks.UsuallySlower(t.Env.ID): // Every write waits for our disk, though too briefly to be held against us.
+		t.start(t.successor(raft.None), "its disk is much slower than the others'")
 	}
 	t.advance()
 }

@@ -139,6 +139,9 @@ func (e *Elector) leaving(id uint64) bool {
 // Turn is higher for a server that has been accused more recently.
 func (e *Elector) Turn(id uint64) uint64 { return e.judge.turns[id] }
 
+// Failed reports whether we have accused a server since the last calm stretch.
+func (e *Elector) Failed(id uint64) bool { return e.judge.accounts[id].accusedIn != 0 }
+
 // Hear takes the turns from another server's gossip.
 func (e *Elector) Hear(g *wire.Gossip) {
 	for id, turn := range g.Turns {

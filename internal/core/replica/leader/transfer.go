@@ -48,9 +48,18 @@ func (t *transferrer) tick() {
 	case t.Disks.Stopping():
 		t.start(t.successor(raft.None), "it is stopping")
 	case t.Disks.UsuallySlower(t.Env.ID): // Every write waits for our disk, though too briefly to be held against us.
-		t.start(t.successor(raft.None), "its disk is much slower than the others'")
+		if to := t.successor(raft.None); t.proven(to) {
+			t.start(to, "its disk is much slower than the others'")
+		}
 	}
 	t.advance()
+}
+
+// proven reports whether a server has kept up for longer than it could have without our entries, and has not lately failed as leader.
+// A quick disk may be behind a bad link, and a slow leader is better than one that commits nothing.
+func (t *transferrer) proven(id uint64) bool {
+	since, keepsUp := t.followers.keepingUp[id]
+	return keepsUp && t.Env.Since(since) > t.followers.maxLag(id)+t.Disks.UsualCommit() && !t.Election.Failed(id)
 }
 
 // successor chooses who should lead instead, or returns raft.None. An operator may allow only one.

@@ -1,9 +1,12 @@
-# frozen-in-turn: real servers that are frozen for over a second, and never run together, do not elect
+# frozen-in-turn: real servers that were frozen for over a second, and never ran together, did not elect
 
-**Open.** The leader is lost, and each of the other two runs for 1.5 s while its fellow is frozen. Neither leads after a minute. In the simulator such servers come to elect.
+**Fixed.** The leader was lost, and each of the other two ran for 1.5 s while its fellow was frozen. Neither led after a minute. In the simulator such servers came to elect.
 
-**Cause.** A link between real servers hangs up after a second of silence (`maxSilence` in `server/transport`), and a new one needs both ends to run.
+**Cause.** A link between real servers hung up after a second of silence, and a new one needed both ends to run.
 
-**What has been tried.** Nothing. The second is what lets a link recover from a cut sooner than TCP would, so it would have to follow the election's timeout.
+**Fix.** Two servers that never run together are each frozen, and a server already measures its own pauses. Its links now stretch their limits to three of those (`Links.ExpectPauses`). It goes by its own and not by what others report,
+so one throttled server does not slow everybody's recovery from a cut.
 
-**Test.** `TestServersThatAreFrozenInTurnElect` in `verify/e2e`. It takes a minute, so only `make known` runs it.
+**Test.** `TestServersThatAreFrozenInTurnElect` in `verify/e2e`. They elect in about 20 s, of which twelve go on learning the pauses.
+
+**Cost.** A server that is regularly frozen for over a third of a second replaces a cut link later.

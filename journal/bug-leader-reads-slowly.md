@@ -1,11 +1,15 @@
-# leader-reads-slowly: a leader whose store is steadily too slow serves no read, and stays
+# leader-reads-slowly: a leader whose store was steadily too slow served no read, and stayed
 
-**Open.** With 30 ms added to each read of the leader's disk, under conditional writes and reads, every call failed for as long as that lasted. Renewals went on.
+**Fixed.** With 30 ms added to each read of the leader's disk, under conditional writes and reads, every call failed for as long as that lasted. Renewals went on.
 
-**Cause.** `Applier.Stalled` counts the time since the store last finished anything, and not how long work has queued. So a store that keeps finishing, ever later, is never held against its leader.
-The same line hides a disk that hangs in one read while others are served from memory.
+**Cause.** `Applier.Stalled` counted the time since the store last finished anything, and not how long work had queued. So a store that kept finishing, ever later, was never held against its leader.
+The same line hid a disk that hangs in one read while others are served from memory.
 
-**What has been tried.** A rough trial also counted the age of the store's oldest work, less a second, and no call was then late. It was not run against the storms of grants, which are the reason for the present rule,
-and it would let one caller's slow list depose a leader. So it is not in the tree.
+**Fix.** It also counts the age of the store's oldest write and read, less a second for a burst. Followers apply the same writes, so a storm that delays them all raises the limit too. Reads are the leader's alone, and callers choose how many
+there are, so each that was queued ahead earns 2 ms more. No [single read](bug-slow-list-deposes.md) is slow on a sound disk.
 
-**Test.** `TestALeaderThatReadsTooSlowlyIsReplaced` in `verify/sim/hostile`.
+**Tests.** `TestALeaderThatReadsTooSlowlyIsReplaced` in `verify/sim/hostile`, and those of `replica/applier`.
+
+**Cost.** A leader whose store is 1.5 s behind, while its followers' are not, is replaced even if only its load is to blame.
+
+**Wrong guess.** That the age of the oldest read would do by itself. A few certificates can queue two seconds of large reads.

@@ -13,3 +13,6 @@ The tests are `TestADeadLeaderIsReplacedInTimeJustAfterAnOutage` and `TestASickL
 
 **What is left.** A leader that falls sick before a calm stretch has passed has the whole of the doubled limit. One that is starved of CPU just after a run of silences is never calm, and so keeps the timeout that spares it.
 `TestASickLeaderIsReplacedInTimeJustAfterAnOutage` shows the first.
+
+No cure was found for that. To the followers, a leader that cannot pass on a large entry looks just like one whose entry is still on its way over a narrow link, and a limit that never outgrew that would elect nobody there.
+A calm stretch of one second was tried, and began runs of terms in 6 hostile clusters of 6,000.

@@ -12,4 +12,4 @@ committed. But the sixth might be a leader with forgotten acknowledgements in ha
 
 **What to do.** If no disk has been rolled back, run `tenure cluster accept-risk`.
 
-**The test.** `TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished` in `internal/core/replica`.
+**The test.** `TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished` and `TestAllReturnFromAPowerCutAndServeThoughOneThatLeftHasGone` in `internal/core/replica`.

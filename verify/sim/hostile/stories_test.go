@@ -142,6 +142,21 @@ func TestSoundServersServeAfterARebootBesideASickLeader(t *testing.T) {
 	}
 }
 
+func TestSoundServersServeAfterAPowerCutBesideASickLeader(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "restart-beside-a-sick-leader")
+	c := serving(t, 1, 3)
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	c.Run(200 * ms)
+	for _, s := range c.Servers {
+		s.PowerOff()
+		s.Start()
+	}
+	if outage := c.outageWithin(5 * time.Second); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}
+
 // mended returns a cluster in which nothing could commit for 20 s, so that every leader failed, and which has just begun to serve again.
 func mended(t *testing.T) *cluster {
 	c := serving(t, 1, 3)

@@ -21,5 +21,24 @@ turned away once for its age.
 
 **Wrong guesses.** A queue of 256 MiB only moves the limit. The window alone was not enough for a first burst, whose size nobody knows: the slow start counted the answers from before the refusal, and overflowed again.
 
-**Tests.** `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
+## Unary reads
+
+A unary call has no credit and a session of its own, so none of that held for gRPC's methods or for JSON. Hundreds of answers were encoded at once, at some milliseconds each as JSON, and the leader's pulses waited behind them until it was
+deposed. Under TLS they then shared their caller's pace, so all were late together, or their memory cost the caller its connection: 800 readers on one got nothing at all.
+
+Now a caller that has 8 MB of answers unsent is refused further reads, with a hint, before they are made (`Policy.AtUnaryRead`). Large JSON answers are encoded one to a core, and refused if they have had no turn for a second.
+
+| 400 readers of 1 MiB by JSON, one certificate, three servers on two cores | before | after, obeying the hints |
+|---|--:|--:|
+| the slowest answer or refusal | 7.0 s | 1.2 and 2.3 s |
+| connections closed for room | 84 | 0 |
+| the leader's memory | 734 MB | 330 MB |
+
+**A caller that asks for more than its pace is still answered late,** as [its account](callers.md) intends: 800 readers on one gRPC connection waited up to 4.8 s there, where the pace is an eighth of a core. No other caller waited 1 s.
+
+To refuse *after* the read, as a session does, was far worse. The reads in vain used up the pace, and 8 were answered in 10 s. To let only 48 begin at once gained too little for one more queue.
+
+## Tests
+
+`TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
 The first has a twin in `client`, on real servers. That needs half a minute and a quiet machine, so only `make known` runs it.

@@ -25,6 +25,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/timing"
 	"tenure/internal/server/callers"
 )
 
@@ -157,9 +158,27 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http
 			s.writeRefusal(w, r, refusal)
 		case err != nil:
 			s.writeRefusal(w, r, pb.Refuse(pb.Reason_INVALID, "the body is not this call's request: %.1000s", strings.ToValidUTF8(err.Error(), "?")))
+		case right == pb.ByAnyone && proto.Size(response.(proto.Message)) > largeAnswer:
+			s.writeLargeRead(w, r, response.(proto.Message))
 		default:
 			writeJSON(w, http.StatusOK, response.(proto.Message))
 		}
+	}
+}
+
+// writeLargeRead sends a refusal instead if the server is too far behind with others. A read can be asked again.
+func (s *server) writeLargeRead(w http.ResponseWriter, r *http.Request, response proto.Message) {
+	conn := callers.At(localAddress(r))
+	sent := sending(conn, response)
+	defer sent()
+	ctx, cancel := context.WithTimeout(r.Context(), timing.HeldBack)
+	defer cancel()
+	var body []byte
+	var err error
+	if conn.Encode(ctx, func() { body, err = encodeJSON(response) }) {
+		writeEncoded(w, http.StatusOK, body, err)
+	} else {
+		s.writeRefusal(w, r, s.refused(policy.Overdue()))
 	}
 }
 
@@ -195,12 +214,21 @@ func (s *server) writeRefusal(w http.ResponseWriter, r *http.Request, refusal *p
 }
 
 func writeJSON(w http.ResponseWriter, status int, m proto.Message) {
+	body, err := encodeJSON(m)
+	writeEncoded(w, status, body, err)
+}
+
+func encodeJSON(m proto.Message) ([]byte, error) {
 	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
+	return append(body, '\n'), err
+}
+
+func writeEncoded(w http.ResponseWriter, status int, body []byte, err error) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_, _ = w.Write(append(body, '\n'))
+	_, _ = w.Write(body)
 }

@@ -67,6 +67,7 @@ type parcel struct {
 	conn    *callers.Conn
 	message any
 	refusal *pb.Refusal // gRPC would report it as a fault of its own.
+	sent    func()      // If there is one, it is told when gRPC has done with a large message.
 }
 
 // A receiver decodes for itself.
@@ -107,16 +108,26 @@ func (codec) Marshal(from any) (mem.BufferSlice, error) {
 	if !mem.IsBelowBufferPoolingThreshold(cap(b)) { // gRPC does not say when it is done with a small one.
 		p.conn.Hold(cap(b))
 	}
-	return mem.BufferSlice{mem.NewBuffer(&b, unholder{conn: p.conn})}, err
+	return mem.BufferSlice{mem.NewBuffer(&b, unholder{conn: p.conn, sent: p.sent})}, err
 }
 
 // An unholder is a pool only so as to be given the buffer back.
 type unholder struct {
 	mem.NopBufferPool
 	conn *callers.Conn
+	sent func()
 }
 
-func (u unholder) Put(b *[]byte) { u.conn.Hold(-cap(*b)) }
+func (u unholder) Put(b *[]byte) {
+	u.conn.Hold(-cap(*b))
+	if u.sent != nil {
+		u.sent()
+	}
+}
+
+func responseParcel(conn *callers.Conn, response proto.Message) *parcel {
+	return &parcel{conn: conn, message: response, sent: sending(conn, response)}
+}
 
 func receiveParcel(ctx context.Context, receive func(any) error, into any) error {
 	p := &parcel{conn: connOf(ctx), message: into}
@@ -136,7 +147,10 @@ func (g meteredServer) RegisterService(service *grpc.ServiceDesc, impl any) {
 	for i, method := range service.Methods {
 		metered.Methods[i].Handler = func(impl any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			response, err := method.Handler(impl, ctx, func(into any) error { return receiveParcel(ctx, receive, into) }, nil)
-			return &parcel{conn: connOf(ctx), message: response}, err
+			if err != nil {
+				return nil, err
+			}
+			return responseParcel(connOf(ctx), response.(proto.Message)), nil
 		}
 	}
 	for i, method := range service.Streams {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
@@ -18,6 +20,8 @@ import (
 const (
 	// A delivery ends after this much. With one more answer of the largest size it is within a message.
 	maxDeliveryBytes = 1 << 20
+	// An answer to a read that is larger than this may have to give way to a refusal.
+	largeAnswer = 16 << 10
 	// In memory a small reply is half a dozen objects full of pointers, and the collector allows as much garbage again for those.
 	replyOverhead = 768
 	// The ledger counts replies only until they are taken, so an empty outbox may keep room for only these, which is 10 KB.
@@ -78,6 +82,11 @@ func (s *server) submit(from *session, r replica.Request) *pb.Refusal {
 			from.narrowUntil.Store(int64(r.Arrived.Add(backpressure.NarrowFor)))
 		}
 		return refusal
+	}
+	if r.Unary {
+		if refusal := policy.AtUnaryRead(kind, conn.Unsent()); refusal != nil {
+			return refusal
+		}
 	}
 	if r.Call.GetStand() != nil {
 		if refusal := policy.AtStand(conn.PayForStand(backpressure.CostOfStand(kind))); refusal != nil {
@@ -158,12 +167,19 @@ func (s *session) push(reply replica.Reply) {
 // spareLink applies a session's rule for large answers to a link that has so much unsent. A full link drops whole
 // envelopes, and one caller's large reads would take everybody's small answers with them.
 func spareLink(e *wire.Envelope, unsentBytes int) {
-	const large = 16 << 10 // Only a read's answer is, on this lane.
 	for _, reply := range e.Replies {
-		if (replica.Reply{Answer: reply.Answer}).Size() > large {
+		if (replica.Reply{Answer: reply.Answer}).Size() > largeAnswer { // Only a read's is, on this lane.
 			reply.Answer = policy.AtOutbox(pb.Kind{Traits: pb.LargeAnswer}, reply.Answer, unsentBytes)
 		}
 	}
+}
+
+// sending counts the response to a unary call among its caller's unsent ones, if it is large. Call sent when it has gone.
+func sending(conn *callers.Conn, response proto.Message) (sent func()) {
+	if size := proto.Size(response); size > largeAnswer {
+		return conn.Sending(size)
+	}
+	return func() {}
 }
 
 // take fills a delivery. It refuses if replies have been dropped because the caller does not read.

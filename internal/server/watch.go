@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/server/callers"
 )
 
 const (
@@ -50,12 +51,12 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 			return err
 		}
 	}
-	pulse := time.NewTicker(watchPulse)
+	conn, pulse := connOf(stream.Context()), time.NewTicker(watchPulse)
 	defer pulse.Stop()
 	for due := true; ; {
-		next, more, refusal := h.feed.After(revision, r.Prefix)
-		if refusal != nil {
-			return refusal
+		next, more, err := h.changesFor(conn, revision, r.Prefix)
+		if err != nil {
+			return err
 		}
 		revision = next.Revision
 		if due || len(next.Changes) > 0 {
@@ -67,6 +68,7 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 		case <-more:
 			due = false
 		case <-pulse.C:
+			conn.Spend(backpressure.RequestCost)
 			// A pulse says that the watcher has missed nothing, which only a confirmed leader can know.
 			if now, _, err := s.current(stream.Context()); err != nil {
 				return err
@@ -78,6 +80,19 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 			return stream.Context().Err()
 		}
 	}
+}
+
+// changesFor pays first. Each change wakes every watcher that is waiting for one, and thousands at once would keep the leader's
+// pulses from their cores. Those of a caller that is in debt wait here instead, and go on one at a time.
+func (h *host) changesFor(conn *callers.Conn, revision uint64, prefix string) (*pb.WatchResponse, <-chan struct{}, error) {
+	if err := conn.Pay(backpressure.WakeCost); err != nil {
+		return nil, nil, err
+	}
+	next, more, refusal := h.feed.After(revision, prefix)
+	if refusal != nil {
+		return nil, nil, refusal
+	}
+	return next, more, nil
 }
 
 // sendHolders sends the opening list, and returns the revision that it stands for.

@@ -33,6 +33,7 @@ const (
 const (
 	PageCost     = time.Millisecond      // The metrics, a file of the status page, or a view of the store for a watcher.
 	RequestCost  = 30 * time.Microsecond // A unary call, or the opening of a stream.
+	WakeCost     = 10 * time.Microsecond // A watcher's look at a batch of changes, whether or not any is for it.
 	TransferCost = 5 * time.Microsecond  // A read or a write of a socket.
 	ByteCost     = time.Nanosecond
 	FieldCost    = 100 * time.Nanosecond // Decoding one.
@@ -71,6 +72,15 @@ func (p *Policy) Share(class pb.Class) int { return p.Open[class] / shares }
 func (p *Policy) AtShare(class pb.Class, open int) *pb.Refusal {
 	if open >= p.Share(class) {
 		return p.refuse("this caller has its share of the calls of this kind open")
+	}
+	return nil
+}
+
+// AtUnaryRead judges a unary call whose caller has so much of its earlier answers unsent. They leave together, at the caller's pace, so
+// with hundreds every one would be late. Unlike AtOutbox it comes before the read, which would use up that pace in vain.
+func (p *Policy) AtUnaryRead(kind pb.Kind, unsentBytes int) *pb.Refusal {
+	if kind.Is(pb.LargeAnswer) && 2*unsentBytes >= p.UnsentBytes {
+		return p.refuse("this caller is behind with the answers to earlier reads")
 	}
 	return nil
 }

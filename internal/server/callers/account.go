@@ -41,6 +41,7 @@ type account struct {
 	turn   turns // See Conn.InTurn.
 	stands bucket
 	paging sync.Mutex
+	unsent atomic.Int64 // See Conn.Sending.
 
 	shares [pb.Classes]share
 }

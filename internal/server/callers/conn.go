@@ -10,6 +10,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
+	"tenure/internal/core/timing"
 )
 
 // A Conn is a connection that is charged to its caller. Read and Write pay for themselves, and wait to do so.
@@ -185,6 +186,33 @@ func (c *Conn) Page(read func()) {
 	defer a.paging.Unlock()
 	read()
 }
+
+// Encode does milliseconds of work on an answer, unless ctx ends first. Only one for each core is at it, whoever they are for: the
+// scheduler would queue the leader's pulses behind hundreds.
+func (c *Conn) Encode(ctx context.Context, work func()) (done bool) {
+	if !c.ledger.encoders.take(ctx.Done()) {
+		return false
+	}
+	defer c.ledger.encoders.end()
+	work()
+	return true
+}
+
+// Sending counts a large answer to a unary call among the caller's Unsent, until it is sent.
+// It counts for timing.Promise at most: gRPC does not always say when it has dropped one, and a program that has stopped reading
+// may share its certificate with others.
+func (c *Conn) Sending(bytes int) (sent func()) {
+	unsent := &c.account.Load().unsent
+	forget := sync.OnceFunc(func() { unsent.Add(-int64(bytes)) })
+	unsent.Add(int64(bytes))
+	timer := time.AfterFunc(timing.Promise, forget)
+	return func() {
+		timer.Stop()
+		forget()
+	}
+}
+
+func (c *Conn) Unsent() int { return int(c.account.Load().unsent.Load()) }
 
 // Hold says that the server holds so many more bytes for the connection, or fewer. It never waits. If there is no room
 // for them, some connection is soon closed.

@@ -47,7 +47,8 @@ type Limits struct {
 
 // A Ledger has every account. It is safe for concurrent use.
 type Ledger struct {
-	limits Limits
+	limits   Limits
+	encoders turns // See Conn.Encode.
 
 	held     atomic.Int64 // Bytes, by all connections.
 	callers  atomic.Int64 // Those that have a name and a connection.
@@ -63,7 +64,10 @@ type Ledger struct {
 }
 
 func NewLedger(limits Limits) *Ledger {
-	return &Ledger{limits: limits, warnings: rate.Sometimes{Interval: 10 * time.Second}, accounts: map[key]*account{}, conns: map[*Conn]struct{}{}}
+	return &Ledger{
+		limits: limits, encoders: make(turns, limits.Cores), warnings: rate.Sometimes{Interval: 10 * time.Second},
+		accounts: map[key]*account{}, conns: map[*Conn]struct{}{},
+	}
 }
 
 // Enter gives a new connection an account of its own. It always has room, since the caller that has most makes way.

@@ -132,6 +132,7 @@ func (r *realm) takeOut(node string) bool {
 func (r *realm) goDown(node string) {
 	r.touch(node + ".down")
 	for _, shard := range realmShards {
+		r.touch(shard + "." + node + ".crashed")
 		os.Remove(r.path(shard + "." + node + ".leads"))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"log/slog"
@@ -30,6 +31,12 @@ var quiet = slog.New(slog.DiscardHandler)
 
 // patience is how long a test waits for what should take a moment.
 const patience = 30 * time.Second
+
+func TestMain(m *testing.M) {
+	// Whatever the cores. All the servers are in this process, and share its collector and its page tables.
+	flag.Set("test.parallel", "4")
+	os.Exit(m.Run())
+}
 
 func patient(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -77,6 +84,12 @@ func startCluster(dir string) (*cluster, error) {
 
 func newCluster(t *testing.T) *cluster {
 	t.Parallel()
+	return loneCluster(t)
+}
+
+// loneCluster is for tests with large values, and no other test runs beside it. The race detector takes about a thousand
+// page faults to copy a mebibyte, and half of them interrupt every core on which the process is running.
+func loneCluster(t *testing.T) *cluster {
 	c, err := startCluster(t.TempDir())
 	t.Cleanup(c.stopAll)
 	check(t, err)

@@ -21,7 +21,7 @@ func wantError(t *testing.T, err, want error) {
 }
 
 func TestALeaseFencesItsShard(t *testing.T) {
-	c := newCluster(t)
+	c := loneCluster(t)
 	ctx := patient(t)
 	a := c.join(t, client.Config{Name: "a", Address: "a:1"})
 	b := c.join(t, client.Config{Name: "b"})

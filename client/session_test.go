@@ -20,7 +20,7 @@ import (
 
 // Together the answers are several times what a server keeps for one session.
 func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
-	c := newCluster(t)
+	c := loneCluster(t)
 	var broken atomic.Int64
 	way := c.way()
 	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
@@ -41,7 +41,7 @@ func TestManyLargeReadsAtOnceBreakNoSession(t *testing.T) {
 
 // The answers are too large to leave the store in one piece.
 func TestEachOfManyLargeReadsGetsItsOwnValue(t *testing.T) {
-	c := newCluster(t)
+	c := loneCluster(t)
 	node := c.join(t, client.Config{Name: "n"})
 	lease := acquire(t, node, "s")
 	values := map[string][]byte{}

@@ -22,6 +22,11 @@ fault came late. Now none can, and a fault that finds no process to kill is a fa
 **A sixth, in the system.** On crowded cores and under the race detector, `TestHoldEndsAReignThatAnAbandonedDemotionHasStruck` once gave up. While a stray lived, `hold` parsed the whole `stat` of every process on the
 machine twice a second, for each shard, and kept its turn meanwhile, so it gave leases back as "late". It now asks each process only for its session. The test is unchanged, and has passed since.
 
+**The first test failed once more,** at its one put of 1 MiB, before any read. On 32 cores the client's tests ran 96 servers at once in one process. The race detector maps fresh shadow memory for each large buffer,
+and the faults that follow interrupt every core on which the process is running: a sixth of the profile was that alone. One commit then took longer than a call may stay open, and
+[each retry sent the value again](bug-large-write-on-thin-links.md). The package now runs four tests at a time, and the three with large values alone. No test's limits or workload changed.
+With 32 threads on three cores it failed 4 times of 5 before, when the put took 6 s or more, and 0 of 5 after, when it took 0.3 s.
+
 **Left as they are.** Others have limits on the wall clock, or assume that no needless election happens: those of a cluster with no majority, a dead node's shard, a removed server, rolling restarts, slow links and late ticks.
 Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.
 

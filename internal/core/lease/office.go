@@ -36,6 +36,7 @@ type Office struct {
 	lifting   bool
 	backlog   backlog
 	lateness  lateness
+	unheard   []unheard
 	evictions evictions
 
 	agenda agenda
@@ -162,9 +163,10 @@ func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 // own could make it seem, or each stall would have the whole fleet suspected.
 func (n *Node) silentAfter() mono.Instant { return n.heard.Add(n.patience()) }
 
-func (n *Node) patience() time.Duration {
-	interval := cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
-	return interval + max(interval, maxCredit)
+func (n *Node) patience() time.Duration { return n.interval() + max(n.interval(), maxCredit) }
+
+func (n *Node) interval() time.Duration {
+	return cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
 }
 
 // inFlux reports whether a proposal may yet change an incarnation's standing.

@@ -82,9 +82,11 @@ func (s *story) play() {
 	case "run": // DURATION [uncommitted] [slowly]
 		s.run(s.duration(s.words[1]), slices.Contains(s.words, "uncommitted"))
 	case "elect": // The two change places, and what was proposed is lost.
-		s.office.Leave()
-		s.leader, s.follower = s.follower, s.leader
-		s.office = s.leader.TakeOffice(s.clock(s.leader))
+		s.elect()
+	case "hand-over": // As elect, but the leader has told of silent nodes.
+		silences := s.office.Silences(now)
+		s.elect()
+		s.office.Inherit(s.clock(s.leader), silences)
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N] [in_part=yes], or NODE SHARD token=N.
@@ -115,6 +117,12 @@ func (s *story) play() {
 		s.office.Propose(s.command())
 		s.commit()
 	}
+}
+
+func (s *story) elect() {
+	s.office.Leave()
+	s.leader, s.follower = s.follower, s.leader
+	s.office = s.leader.TakeOffice(s.clock(s.leader))
 }
 
 // command reads VERB NODE [SHARD]. A call is made by the newest incarnation unless it says as=N.

@@ -66,6 +66,7 @@ func (r *Replica) hearGossip(p *peers.Peer, e *wire.Envelope) {
 		r.standDown()
 	} else if r.life.Member() {
 		r.election.Hear(e.Gossip)
+		r.post.Hear(e.Gossip)
 		r.reconsider = true
 	}
 }

@@ -92,20 +92,31 @@ func TestGivingUpOneLeaseInAnInterimCostsANodeNoOther(t *testing.T) {
 // As in a quick rolling restart, no leader lasts for long enough to take the node for silent.
 func TestARunOfLeadersKeepsNoDeadNodesLease(t *testing.T) {
 	t.Parallel()
+	if newStory(t).deadNodeOutlastsTermsOf(700 * time.Millisecond) {
+		t.Errorf("it has its lease three ttls after its death")
+	}
+}
+
+// No leader lasts for long enough to miss one heartbeat.
+func TestARunOfVeryShortTermsKeepsNoDeadNodesLease(t *testing.T) {
+	t.Parallel()
 	bug := known.Bug(t, "rolling-restart-keeps-a-lease")
+	if newStory(t).deadNodeOutlastsTermsOf(300 * time.Millisecond) {
+		bug.Errorf("it has its lease three ttls after its death")
+	}
+}
+
+func (s story) deadNodeOutlastsTermsOf(term time.Duration) bool {
 	const ttl = 2 * time.Second
-	s := newStory(t)
 	n, _ := s.holding(holder.Config{TTL: ttl}, "orders")
 	n.Kill()
 	for diedAt := s.Now(); s.Now()-diedAt < 3*ttl; {
-		s.Run(700 * time.Millisecond)
+		s.Run(term)
 		old := s.Leader()
 		s.ask(old, pb.CallOf(&pb.TransferRequest{Name: s.followers()[0].Name}))
 		s.await("another leader", Promptly, func() bool { return s.Leader() != nil && s.Leader() != old })
 	}
-	if s.Leader().Status().Cluster.Leases > 0 {
-		bug.Errorf("it has its lease three ttls after its death")
-	}
+	return s.Leader().Status().Cluster.Leases > 0
 }
 
 // The shortest ttl that is accepted does not outlast the replacement of a leader that is stuck.

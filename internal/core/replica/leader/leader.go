@@ -52,6 +52,18 @@ type Post struct {
 	transfers map[uint64]uint64 // How often we have handed over to each server since it last led.
 	ahead     uint64
 	roundTrip time.Duration // Of the last ReadIndex batch.
+
+	// What the latest leader in office has told of silent nodes, and its term.
+	silences   []*wire.Silence
+	silencesOf uint64
+}
+
+// Hear takes from gossip what the next leader should know.
+func (p *Post) Hear(g *wire.Gossip) {
+	if g.GetLeaderTerm() >= max(p.silencesOf, 1) {
+		p.silences = g.Silences
+		p.silencesOf = g.LeaderTerm
+	}
 }
 
 // Ahead is how many calls have been refused for having seen a revision that the cluster lacks.
@@ -109,6 +121,9 @@ func (t *Term) Wait() time.Duration {
 func (t *Term) takeOffice() {
 	t.State.Served()
 	t.desk = newDesk(t)
+	t.desk.office.Inherit(t.desk.now(), t.silences)
+	t.silences = nil
+	t.silencesOf = t.number
 	t.desk.inheritRoutes(t.interim.routes)
 	t.interim.end()
 	t.interim = nil
@@ -221,6 +236,7 @@ func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number
+		g.Silences = t.desk.office.Silences(t.desk.now())
 		g.Vouches = t.readIndex.confirmedAsOf > p.MetAt
 		g.Matched = t.Raft.IDAt(progress.Match)
 	}

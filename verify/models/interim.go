@@ -39,6 +39,7 @@ const (
 	RevocationHasNoTime
 	ProposedRevocationNotWithheld
 	LoggedRevocationNotWithheld
+	ReminderFollowsAnything
 )
 
 // A Model is the bounds of one search.
@@ -60,17 +61,18 @@ const (
 	lift   // A Clear.
 	revoke // Or the end of the incarnation.
 	expire
-	leave // The joint configuration.
+	remind // Of how long the node's unrenewable leases have left. It may have others than this one.
+	leave  // The joint configuration.
 )
 
 func (k kind) String() string {
-	return [...]string{"", "its first entry", "a warning", "a suspicion", "a clearing", "a revocation", "the expiry", "the new configuration"}[k]
+	return [...]string{"", "its first entry", "a warning", "a suspicion", "a clearing", "a revocation", "the expiry", "a reminder", "the new configuration"}[k]
 }
 
 type entry struct {
 	term int8
 	kind kind
-	left int8 // Of a suspicion.
+	left int8 // Of a suspicion or a reminder.
 }
 
 type log struct {
@@ -326,6 +328,10 @@ func (m Model) apply(w world, i int, out emit) {
 		s.revoked = true
 	case expire:
 		s.expired = true
+	case remind:
+		if s.unrenewable() {
+			s.remaining = min(s.remaining, e.left)
+		}
 	case leave:
 		s.left = true
 		if !newVoters.has(i) {
@@ -412,7 +418,7 @@ func (m Model) propose(w world, i int, k kind, out emit) {
 		return
 	}
 	e := entry{term: s.term, kind: k}
-	if k == suspect {
+	if k == suspect || k == remind && s.unrenewable() {
 		e.left = s.remaining
 	}
 	m.add(&w, s, e)
@@ -430,6 +436,8 @@ func (m Model) mayPropose(s *server, k kind) bool {
 		return !s.unrenewable() && (forewarned || m.Flaw == SuspicionWithoutWarning)
 	case revoke:
 		return !s.revoked
+	case remind:
+		return !s.pending(suspect, revoke) || m.Flaw == ReminderFollowsAnything
 	case expire:
 		return s.remaining == 0 && (s.revoked || forewarned || m.Flaw == ExpiryWithoutWarning)
 	}

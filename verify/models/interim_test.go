@@ -17,9 +17,11 @@ func TestNoInterleavingGivesTwoHolders(t *testing.T) {
 	t.Parallel()
 	last, longest := int8(*terms), int8(*entries)
 	for name, m := range map[string]Model{
-		"every command":         {Terms: last, Entries: longest, Commands: []kind{warn, suspect, lift, revoke, expire}},
-		"a joint configuration": {Terms: last, Entries: longest, Commands: []kind{warn, expire, leave}, Joint: true},
-		"a revocation":          {Terms: last + 1, Entries: longest, Commands: []kind{revoke, expire}},
+		"every command":              {Terms: last, Entries: longest, Commands: []kind{warn, suspect, lift, revoke, expire}},
+		"a joint configuration":      {Terms: last, Entries: longest, Commands: []kind{warn, expire, leave}, Joint: true},
+		"a revocation":               {Terms: last + 1, Entries: longest, Commands: []kind{revoke, expire}},
+		"a reminder of a revocation": {Terms: last, Entries: longest, Commands: []kind{revoke, remind, expire}},
+		"a reminder of a suspicion":  {Terms: last - 1, Entries: longest + 1, Commands: []kind{warn, suspect, lift, remind, expire}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -48,6 +50,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"the interim polls both majorities":          flawed(PollOfTheOldVoters, warn, expire, leave),
 		"counts begin on taking office":              flawed(CountBeginsAtElection, warn, expire),
 		"a revocation leaves a whole ttl":            flawed(RevocationHasNoTime, revoke, expire),
+		"a reminder waits for what is proposed":      flawed(ReminderFollowsAnything, revoke, remind, expire),
 		"a leader withholds what it may revoke":      flawed(ProposedRevocationNotWithheld, revoke, expire),
 		"the interim withholds what its log revokes": flawed(LoggedRevocationNotWithheld, revoke, expire),
 	} {

@@ -76,7 +76,7 @@ func aboutLeasesOf(node string) func(*wire.Command) bool {
 		call := cmd.GetCall()
 		return slices.Contains([]string{
 			cmd.GetWarn().GetNode(), cmd.GetSuspect().GetNode(), cmd.GetClear().GetNode(), cmd.GetExpire().GetNode(),
-			cmd.GetRevoke().GetNode(), call.GetRegister().GetNode(), call.GetDeregister().GetNode(),
+			cmd.GetRevoke().GetNode(), cmd.GetRemind().GetNode(), call.GetRegister().GetNode(), call.GetDeregister().GetNode(),
 		}, node)
 	}
 }

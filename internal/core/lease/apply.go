@@ -30,6 +30,8 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.suspect(now, k.Suspect)
 	case *wire.Command_Revoke:
 		t.revoke(now, k.Revoke)
+	case *wire.Command_Remind:
+		t.remind(now, k.Remind)
 	case *wire.Command_Warn:
 		t.warn(k.Warn)
 	case *wire.Command_Clear:

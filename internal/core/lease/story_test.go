@@ -87,6 +87,8 @@ func (s *story) play() {
 		silences := s.office.Silences(now)
 		s.elect()
 		s.office.Inherit(s.clock(s.leader), silences)
+	case "remind": // As when a server has returned.
+		s.office.Remind()
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N] [in_part=yes], or NODE SHARD token=N.
@@ -264,6 +266,8 @@ func (s *story) report(cmd *wire.Command, answer *pb.Answer) {
 		s.say("%.1f: %s is silent; suspected: %t", at, k.Suspect.Node, s.leader.NodeNamed(k.Suspect.Node).suspected())
 	case *wire.Command_Revoke:
 		s.say("%.1f: tokens %v are revoked", at, k.Revoke.Tokens)
+	case *wire.Command_Remind:
+		s.say("%.1f: %s has %v left", at, k.Remind.Node, time.Duration(k.Remind.RemainingNs))
 	case *wire.Command_Warn:
 		s.say("%.1f: %s is warned", at, k.Warn.Node)
 	case *wire.Command_Clear:

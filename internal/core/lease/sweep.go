@@ -62,6 +62,8 @@ func (n *Node) nextLook() mono.Instant {
 
 func (n *Node) nextVisit() mono.Instant {
 	switch {
+	case n.visit.remind:
+		return 0
 	case !n.expected():
 		return n.nextLook()
 	case n.Warned: // It is about to be suspected or cleared.
@@ -95,6 +97,11 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 			o.proposeExpiry(now, n)
 			swept += len(n.Held)
 		}
+		if n.visit.remind && !slowLog {
+			o.proposeReminder(now, n)
+			swept += len(n.Held)
+		}
+		n.visit.remind = false
 		switch {
 		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
 		case !n.silent(now):
@@ -148,6 +155,7 @@ type visit struct {
 	at, lookedAt mono.Instant
 	index        int
 	booked       bool
+	remind       bool // See Office.Remind.
 }
 
 // An agenda is a heap of all the nodes, the next to be visited first.

@@ -18,7 +18,8 @@
 //     time has not run out when the answer comes, which for that very reason no leader has begun to expire. A lease that is
 //     revoked is extended no more, so the answer to such a heartbeat says that it is withheld, or else keeps none (revoke.go);
 //   - a new leader cannot know what its predecessor renewed, so it starts every count again
-//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable);
+//     (Table.TakeOffice), unless the log shows that renewals had stopped (Table.unrenewable), and then it goes by what it has
+//     counted down since, or by an earlier leader's count (remind.go);
 //   - a leader that has yet to commit an entry renews too, and an earlier one cannot know of that. So it renews only for
 //     nodes of which its log has no warning, and no leader suspects a node or expires its leases before it has committed one (interim.go).
 //

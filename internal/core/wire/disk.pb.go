@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -225,6 +225,7 @@ type Command struct {
 	//	*Command_Revoke
 	//	*Command_Warn
 	//	*Command_Evict
+	//	*Command_Remind
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
@@ -360,6 +361,15 @@ func (x *Command) GetEvict() *Evict {
 	return nil
 }
 
+func (x *Command) GetRemind() *Remind {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Remind); ok {
+			return x.Remind
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
@@ -413,6 +423,10 @@ type Command_Evict struct {
 	Evict *Evict `protobuf:"bytes,31,opt,name=evict,proto3,oneof"`
 }
 
+type Command_Remind struct {
+	Remind *Remind `protobuf:"bytes,13,opt,name=remind,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -432,6 +446,8 @@ func (*Command_Revoke) isCommand_Kind() {}
 func (*Command_Warn) isCommand_Kind() {}
 
 func (*Command_Evict) isCommand_Kind() {}
+
+func (*Command_Remind) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -557,6 +573,59 @@ func (x *Suspect) GetAsOf() uint64 {
 	return 0
 }
 
+// Remind says that none of a node's leases that cannot be renewed has more than remaining_ns left.
+type Remind struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	RemainingNs   int64                  `protobuf:"varint,2,opt,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remind) Reset() {
+	*x = Remind{}
+	mi := &file_wire_disk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remind) ProtoMessage() {}
+
+func (x *Remind) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remind.ProtoReflect.Descriptor instead.
+func (*Remind) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Remind) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Remind) GetRemainingNs() int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return 0
+}
+
 // Warn says that an Expire or a Suspect for the node may follow, which a later leader might not find in its log.
 type Warn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -567,7 +636,7 @@ type Warn struct {
 
 func (x *Warn) Reset() {
 	*x = Warn{}
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +648,7 @@ func (x *Warn) String() string {
 func (*Warn) ProtoMessage() {}
 
 func (x *Warn) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[5]
+	mi := &file_wire_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +661,7 @@ func (x *Warn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warn.ProtoReflect.Descriptor instead.
 func (*Warn) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{5}
+	return file_wire_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Warn) GetNode() string {
@@ -612,7 +681,7 @@ type Clear struct {
 
 func (x *Clear) Reset() {
 	*x = Clear{}
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +693,7 @@ func (x *Clear) String() string {
 func (*Clear) ProtoMessage() {}
 
 func (x *Clear) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[6]
+	mi := &file_wire_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +706,7 @@ func (x *Clear) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clear.ProtoReflect.Descriptor instead.
 func (*Clear) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{6}
+	return file_wire_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Clear) GetNode() string {
@@ -660,7 +729,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +741,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[7]
+	mi := &file_wire_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +754,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{7}
+	return file_wire_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revoke) GetNode() string {
@@ -721,7 +790,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +802,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[8]
+	mi := &file_wire_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +815,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{8}
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Evict) GetNodes() []string {
@@ -773,7 +842,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +854,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +867,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -817,7 +886,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +898,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +911,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -862,7 +931,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +943,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +956,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -949,7 +1018,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1030,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1043,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1010,7 +1079,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1091,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1104,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1093,7 +1162,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1174,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1187,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1170,7 +1239,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1251,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1264,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetName() string {
@@ -1307,7 +1376,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1388,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1401,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1369,7 +1438,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1450,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1463,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Shard) GetName() string {
@@ -1480,7 +1549,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1561,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1574,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1544,7 +1613,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1625,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1638,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1615,7 +1684,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1696,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1709,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1683,7 +1752,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1764,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1777,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1744,7 +1813,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x8f\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1755,7 +1824,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x0eraise_revision\x18\a \x01(\v2\x1a.tenure.wire.RaiseRevisionH\x00R\rraiseRevision\x12-\n" +
 	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
 	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
-	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12\x17\n" +
+	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12-\n" +
+	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x12\x17\n" +
 	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
@@ -1765,7 +1835,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
 	"\fremaining_ns\x18\x03 \x01(\x03R\vremainingNs\x12\x13\n" +
-	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"\x1a\n" +
+	"\x05as_of\x18\x04 \x01(\x04R\x04asOf\"?\n" +
+	"\x06Remind\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
+	"\fremaining_ns\x18\x02 \x01(\x03R\vremainingNs\"\x1a\n" +
 	"\x04Warn\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x1b\n" +
 	"\x05Clear\x12\x12\n" +
@@ -1879,7 +1952,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -1887,58 +1960,60 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Command)(nil),           // 3: tenure.wire.Command
 	(*Expire)(nil),            // 4: tenure.wire.Expire
 	(*Suspect)(nil),           // 5: tenure.wire.Suspect
-	(*Warn)(nil),              // 6: tenure.wire.Warn
-	(*Clear)(nil),             // 7: tenure.wire.Clear
-	(*Revoke)(nil),            // 8: tenure.wire.Revoke
-	(*Evict)(nil),             // 9: tenure.wire.Evict
-	(*RaiseRevision)(nil),     // 10: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 11: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 12: tenure.wire.Step
-	(*EntryID)(nil),           // 13: tenure.wire.EntryID
-	(*Head)(nil),              // 14: tenure.wire.Head
-	(*Membership)(nil),        // 15: tenure.wire.Membership
-	(*Node)(nil),              // 16: tenure.wire.Node
-	(*Forgotten)(nil),         // 17: tenure.wire.Forgotten
-	(*Shard)(nil),             // 18: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 19: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 20: tenure.wire.Identity
-	(*HighWater)(nil),         // 21: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 22: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 23: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 24: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 25: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 26: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 27: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 28: tenure.v1.Candidacy
+	(*Remind)(nil),            // 6: tenure.wire.Remind
+	(*Warn)(nil),              // 7: tenure.wire.Warn
+	(*Clear)(nil),             // 8: tenure.wire.Clear
+	(*Revoke)(nil),            // 9: tenure.wire.Revoke
+	(*Evict)(nil),             // 10: tenure.wire.Evict
+	(*RaiseRevision)(nil),     // 11: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 12: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 13: tenure.wire.Step
+	(*EntryID)(nil),           // 14: tenure.wire.EntryID
+	(*Head)(nil),              // 15: tenure.wire.Head
+	(*Membership)(nil),        // 16: tenure.wire.Membership
+	(*Node)(nil),              // 17: tenure.wire.Node
+	(*Forgotten)(nil),         // 18: tenure.wire.Forgotten
+	(*Shard)(nil),             // 19: tenure.wire.Shard
+	(*CandidacyPage)(nil),     // 20: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 21: tenure.wire.Identity
+	(*HighWater)(nil),         // 22: tenure.wire.HighWater
+	(*Node_Registration)(nil), // 23: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 24: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 25: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 26: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 27: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 28: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 29: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	23, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	24, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
-	7,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	11, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	12, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	10, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
-	8,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
-	6,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	9,  // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
-	0,  // 11: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	24, // 12: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	25, // 13: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	13, // 14: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	26, // 15: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	27, // 16: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	13, // 17: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	22, // 18: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	28, // 19: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	26, // 20: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	21, // 21: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
+	12, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	13, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	11, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
+	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
+	10, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
+	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
+	0,  // 12: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	25, // 13: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	26, // 14: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	14, // 15: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	27, // 16: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	28, // 17: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	14, // 18: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	23, // 19: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	29, // 20: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	27, // 21: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	22, // 22: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -1957,6 +2032,7 @@ func file_wire_disk_proto_init() {
 		(*Command_Revoke)(nil),
 		(*Command_Warn)(nil),
 		(*Command_Evict)(nil),
+		(*Command_Remind)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1964,7 +2040,7 @@ func file_wire_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,6 +89,56 @@ func TestGivingUpOneLeaseInAnInterimCostsANodeNoOther(t *testing.T) {
 	}
 }
 
+// The next leader is frozen for a while, so its clock stands still, or it hears late that the lease is running out.
+func TestAFrozenHeirProlongsNoLease(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	for _, revoked := range []bool{true, false} {
+		for _, frozenAfter := range []time.Duration{0, 2 * time.Second} {
+			s := newStory(t)
+			n, tokens := s.holding(holder.Config{TTL: ttl}, "doomed")
+			old, heir, began := s.Leader(), s.followers()[0], s.Now()
+			if revoked {
+				old.Call(pb.CallOf(&pb.RevokeRequest{Shard: "doomed", Token: tokens[0]}), func(*pb.Answer) {})
+			} else {
+				n.Kill()
+			}
+			s.Run(frozenAfter)
+			heir.Pause()
+			s.Run(5 * time.Second)
+			heir.Resume()
+			s.Run(time.Second)
+			s.ask(old, pb.CallOf(&pb.TransferRequest{Name: heir.Name}))
+			s.await("the heir to lead", Promptly, func() bool { return s.Leader() == heir })
+			s.await("the lease to end", 2*ttl, func() bool { return s.live["doomed"] == 0 })
+			if took := s.Now() - began; took < ttl || took > ttl+500*time.Millisecond {
+				t.Errorf("a lease of %v (revoked: %t) lasted %v, with an heir that froze after %v", ttl, revoked, took, frozenAfter)
+			}
+		}
+	}
+}
+
+// Each leader is stopped and started again, and soon leads once more.
+func TestARollingRestartKeepsNoDeadNodesLease(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	for _, gap := range []time.Duration{550 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		s := newStory(t)
+		n, _ := s.holding(holder.Config{TTL: ttl}, "orders")
+		n.Kill()
+		for diedAt := s.Now(); s.live["orders"] != 0; {
+			if s.Now()-diedAt > ttl+2*time.Second {
+				t.Fatalf("with %v between restarts, it has a lease of %v %v after its death", gap, ttl, s.Now()-diedAt)
+			}
+			s.Run(gap)
+			old := s.Leader()
+			old.Terminate()
+			s.await("another leader", Promptly, func() bool { return !old.Up() && s.Leader() != nil })
+			old.Start()
+		}
+	}
+}
+
 // As in a quick rolling restart, no leader lasts for long enough to take the node for silent.
 func TestARunOfLeadersKeepsNoDeadNodesLease(t *testing.T) {
 	t.Parallel()

@@ -14,6 +14,9 @@ import (
 	"tenure/internal/core/wire"
 )
 
+// A server that comes and goes costs an entry for each dead node no more often than this.
+const remindEvery = 500 * time.Millisecond
+
 // A desk is where a leader in office decides calls.
 type desk struct {
 	*Post
@@ -27,16 +30,17 @@ type desk struct {
 	chooser *placement.Chooser
 	routes  map[lease.NodeID]route
 
-	room      room
-	enrolment enrolment
-	blocked   []*requests.Call // Confirmed, and waiting for a proposal.
-	unblock   bool
+	room       room
+	enrolment  enrolment
+	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
+	unblock    bool
+	remindedAt mono.Instant
 }
 
 func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
-		routes: map[lease.NodeID]route{}, room: newRoom(t.Post),
+		routes: map[lease.NodeID]route{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -50,6 +54,7 @@ func (d *desk) tick(slowLog bool) {
 	if d.Requests.Load().Credit != nil {
 		d.office.ForgiveLateness()
 	}
+	d.remind()
 	d.office.Sweep(d.now(), slowLog)
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())
@@ -58,6 +63,14 @@ func (d *desk) tick(slowLog bool) {
 		d.office.EvictOldest(d.now(), d.Env.Rand.IntN(2) == 0)
 	}
 	d.unblock = true
+}
+
+// remind is for a server that has come back, and has lost count of the leases that are running out.
+func (d *desk) remind() {
+	if d.Env.Since(d.remindedAt) >= remindEvery && d.followers.returnedAt > d.remindedAt {
+		d.remindedAt = d.Env.Now
+		d.office.Remind()
+	}
 }
 
 func (d *desk) serve(c *requests.Call) {

@@ -31,6 +31,7 @@ type followers struct {
 	deafSince map[uint64]mono.Instant
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
+	returnedAt    mono.Instant // When a server last restarted, or began to keep up.
 }
 
 type commitAt struct {
@@ -49,7 +50,9 @@ func (f *followers) track() {
 			delete(f.keepingUp, s.Id)
 		case !f.keepsUp(s.Id):
 			f.keepingUp[s.Id] = f.Env.Now
+			f.returnedAt = f.Env.Now
 		}
+		f.returnedAt = max(f.returnedAt, f.Peers.Get(s.Id).MetAt) // A restart may be too quick to be seen above.
 		switch _, was := f.deafSince[s.Id]; {
 		case !f.Peers.Live(s.Id) || f.Peers.Linked(f.Env.ID, s.Id):
 			delete(f.deafSince, s.Id)

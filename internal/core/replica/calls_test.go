@@ -33,8 +33,8 @@ func (s *script) callOn(c command) {
 		} else {
 			s.send(c, s.show(c))
 		}
-	case "holds": // NODE [ttl=DURATION]: the node registers, and gets the shard.
-		s.must(parse("ask leader register node=" + c.words[0]))
+	case "holds": // NODE [ttl=DURATION] [heartbeat=DURATION]: the node registers, and gets the shard.
+		s.must(parse("ask leader register node=" + c.words[0] + " heartbeat=" + c.options["heartbeat"]))
 		s.must(parse("ask leader acquire node=" + c.words[0] + " ttl=" + c.options["ttl"]))
 	}
 }
@@ -84,8 +84,12 @@ func (s *script) send(c command, then func(*pb.Answer)) (answered *bool) {
 func (s *script) call(node string, c command) *pb.Call {
 	incarnation, args := s.incarnations[node], c.words[2:]
 	switch c.words[1] {
-	case "register":
-		return &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}}
+	case "register": // [heartbeat=DURATION]
+		r := &pb.RegisterRequest{Node: node}
+		if interval := c.options["heartbeat"]; interval != "" {
+			r.HeartbeatInterval = durationpb.New(s.duration(interval))
+		}
+		return pb.CallOf(r)
 	case "acquire": // [ttl=DURATION]
 		ttl := durationpb.New(s.duration(cmp.Or(c.options["ttl"], "60s")))
 		return &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: incarnation, Ttl: ttl}}}

@@ -6,7 +6,7 @@
 |---|---|---|
 | the simulator's limit on an unanswered call | 2 s and six freezes, not three | restored |
 | `make squeeze` | leases had to be kept with the CPU for 20 heartbeats, not 6 | restored |
-| `TestNoMinorityCostsAHealthyHolderItsLease` | it was skipped | it runs, as an expected failure of [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) |
+| `TestNoMinorityCostsAHealthyHolderItsLease` | it was skipped | it runs, and passes since [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) was fixed |
 | `lossy-leader.yaml` | it allowed a wait of 3 s | restored to 2 s, which its last run would have failed |
 | the simulator's newcomers, and its healing of a retired server | they hid two bugs | see `early-vote` and `own-old-disk-retires` in [the index](README.md) |
 | `throttled-leader-lost.yaml`, and the two workloads of slow disks | they allow waits of 2.5 and 8 s | **open** |

@@ -1,10 +1,15 @@
-# relay-through-a-bad-server: nodes go on sending their reads and writes by way of a starved or lossy server
+# relay-through-a-bad-server: nodes went on sending their reads and writes by way of a starved or lossy server
 
-**Open.** One follower that is short of CPU fails up to 14% of the fleet's reads and writes, for as long as it lasts. And a write that is relayed by a leader that has just been deposed for losing packets can take 3 s.
+**Fixed.** One follower that was short of CPU failed up to 14% of the fleet's reads and writes, for as long as that lasted. And a write that was relayed by a leader that had just been deposed for losing packets could take 3 s.
 
-**Cause.** No node goes round a follower while any server asks for a gap, the starved one included (`Router.alternative`). And each new term clears the detour, which must be earned again.
+**Cause.** No node went round a follower while any server asked for a gap, the starved one included (`Router.alternative`). And each new term cleared the detour, which took 0.6 s to earn again, on top of the election.
 
-**What has been tried.** Rough trials left a follower that alone had asked for a gap for 500 ms, and began each term by going round the last leader. Both reproductions passed. But the patch that they were part of broke the squeezes' limit on load, and they
-were not tried alone.
+**Fix.** Both are in `holder/routing/detour.go`. A node leaves a follower that has asked for a gap for 500 ms, if another session is healthy and no other server sets any limit. And a node whose calls were waiting when the leader
+was replaced begins the new term by going round the old one. A leader that hands over keeps nobody waiting, and so relays at once.
 
-**Test.** `TestNodesGoRoundAStarvedFollower` in `verify/sim/squeeze` shows the first.
+**Tests.** `TestNodesGoRoundAStarvedFollower` in `verify/sim/squeeze`, and `TestWritesAreNotRelayedByTheLeaderThatHeldThemUp` in `holder`, where a write waited for 620 ms after the election.
+The same 4 of 120 squeezes fail with and without the change, and none by load. The run of 1,000 real nodes that showed the second half has not been repeated.
+
+**Cost.** For 10 to 20 s those nodes' reads and writes may go straight to the leader, as they do when a follower is down. Each then tries the starved follower again, for half a second.
+
+**Wrong guess.** That these rules had broken the squeezes' limit on load, as part of a larger trial. Alone they do not.

@@ -100,6 +100,20 @@ func TestADetourEndsWithTheTerm(t *testing.T) {
 	}
 }
 
+// Writes that have waited for a leader to be replaced cannot afford to find out that it is no better as a relay.
+func TestWritesAreNotRelayedByTheLeaderThatHeldThemUp(t *testing.T) {
+	for seed := range uint64(10) {
+		w := warmedUp(t, seed, Config{})
+		leader, follower := w.carriers()
+		w.states[leader] = choked
+		w.writeThrough(500*time.Millisecond, func(string) bool { return false })
+		w.elect(follower)
+		if longest := w.writeThrough(5*time.Second, func(server string) bool { return server != leader }); longest > 100*time.Millisecond {
+			t.Errorf("seed %d: after the election a write waited %v", seed, longest)
+		}
+	}
+}
+
 // A node may have no other way round the old leader.
 func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 	const step, lag = 10 * time.Millisecond, 1500 * time.Millisecond

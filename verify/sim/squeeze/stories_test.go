@@ -21,7 +21,6 @@ var smallFleet = Terms{Nodes: 50, Heartbeats: Aim.Heartbeats}
 // The leader and the other follower could carry the whole fleet.
 func TestNodesGoRoundAStarvedFollower(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "relay-through-a-bad-server")
 	r := play(t, Plan{Terms: Aim, Seed: 1, Voters: 3, Cores: 2, TTL: 10 * time.Second, Victims: oneFollower, OneIn: 15, Lasts: 8 * time.Second})
 	var served, not int
 	for _, s := range r.Seconds[r.calmSeconds()+4 : r.squeezeEnd()] {
@@ -29,7 +28,7 @@ func TestNodesGoRoundAStarvedFollower(t *testing.T) {
 		not += s.Refused + s.Failed
 	}
 	if not > served/100 {
-		bug.Errorf("from 4 s into it, %d reads and writes are served, and %d are not", served, not)
+		t.Errorf("from 4 s into it, %d reads and writes are served, and %d are not", served, not)
 	}
 }
 

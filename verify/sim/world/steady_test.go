@@ -11,19 +11,14 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
-	"tenure/verify/known"
 )
 
-var steadySeeds = flag.Uint64("steady", 0, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays, with no failure expected")
+var steadySeeds = flag.Uint64("steady", 12, "how many clusters TestNoMinorityCostsAHealthyHolderItsLease plays")
 
 // The other searches let a holder lose its lease, so long as nobody else gets it too soon. Here nothing is ever wrong with the
 // nodes, or with a majority of the servers. One fault follows another, so each finds whatever the last has taught the nodes.
 func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
-	seeds, report := *steadySeeds, t.Errorf
-	if seeds == 0 {
-		seeds, report = 12, known.Sometimes(t, "node-stays-with-a-bad-server").Errorf
-	}
-	for seed := range seeds {
+	for seed := range *steadySeeds {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()
 			w, trace := New(seed+1), &strings.Builder{}
@@ -34,32 +29,34 @@ func TestNoMinorityCostsAHealthyHolderItsLease(t *testing.T) {
 				troubleAMinority(w)
 			}
 			if lostALease(t, w) {
-				report("seed %d: %v\n%s", seed+1, w.Err(), trace)
+				t.Errorf("seed %d: %v\n%s", seed+1, w.Err(), trace)
 			}
 		})
 	}
 }
 
-// The lossy servers answer some calls, so no node gives them up, and a renewal by way of one has less than an even chance.
+// The lossy servers answer some calls, and a renewal by way of one has less than an even chance. A lease is too short to try them in turn.
 func TestALossyMinorityCostsNoHealthyHolderItsLease(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "node-stays-with-a-bad-server")
-	for seed := uint64(1); seed <= 100 && !bug.Shown(); seed++ {
-		w := New(seed)
-		startSteadyHolders(w, 7)
-		for _, s := range w.Servers[:3] {
-			for _, n := range w.Nodes {
-				s.To(&n.Machine).Loss = 0.5
-				n.To(&s.Machine).Loss = 0.5
+	for seed := uint64(1); seed <= 100; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := New(seed)
+			startSteadyHolders(w, 7)
+			for _, s := range w.Servers[:3] {
+				for _, n := range w.Nodes {
+					s.To(&n.Machine).Loss = 0.5
+					n.To(&s.Machine).Loss = 0.5
+				}
+				for _, other := range w.Servers {
+					s.To(&other.Machine).Loss = 0.3
+					other.To(&s.Machine).Loss = 0.3
+				}
 			}
-			for _, other := range w.Servers {
-				s.To(&other.Machine).Loss = 0.3
-				other.To(&s.Machine).Loss = 0.3
+			if w.Run(10 * time.Second); lostALease(t, w) {
+				t.Errorf("seed %d: %v", seed, w.Err())
 			}
-		}
-		if w.Run(10 * time.Second); lostALease(t, w) {
-			bug.Errorf("seed %d: %v", seed, w.Err())
-		}
+		})
 	}
 }
 

@@ -282,6 +282,9 @@ func (t *Table) hold(now mono.Instant, c Class, refusal *pb.Refusal) {
 	t.heldUntil[c] = max(t.heldUntil[c], now.Add(Hint(refusal)))
 }
 
+// Held reports whether a retry hint holds a class back.
+func (t *Table) Held(now mono.Instant, c Class) bool { return !t.alarm.Due(now, t.heldUntil[c]) }
+
 func (t *Table) retry(now mono.Instant, op *Op, refusal *pb.Refusal) {
 	// The first is usually a change of leader that is over already.
 	if refusal.Reason == pb.Reason_OUTCOME_UNKNOWN && op.refusal != nil {

@@ -171,7 +171,7 @@ func (t *Table) Send(now mono.Instant, streamFor func(Class) *Stream) {
 	t.refuseHeld(now)
 	var p parcel
 	for c := range classes {
-		if !t.Waiting(c) || !t.alarm.Due(now, t.heldUntil[c]) {
+		if !t.Waiting(c) || t.Held(now, c) {
 			continue
 		}
 		if c != Renewing {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"time"
 
 	"tenure/internal/core/holder/calls"
@@ -12,13 +13,15 @@ import (
 // has kept a call for some time is sent a probe. If it keeps that too, another session is sent one, since both would wait for
 // a leader whose store is behind. The follower is avoided if only that is answered.
 //
-// That is done only while another session is healthy and no server is short of CPU. It opens no
-// session, and the copies that it moves are paid for from the retry budget.
+// That is done only while another session is healthy and no server is short of CPU. A follower that alone is short of it
+// is avoided too, with no probe. A detour opens no session, and the copies that it moves are paid for from the retry budget.
 const (
 	// The wait before each of those three steps.
 	soundAfter = 200 * time.Millisecond
 	// Slow disks make every write late, and must not bring a probe for each.
 	soundEvery = time.Second
+	// A follower that alone asks for a gap is left after this long. A burst is over sooner.
+	starvedFor = 500 * time.Millisecond
 	// The lane empties once the nodes have left, so no probe could tell that the link has mended. They try it again
 	// after a time drawn from this range.
 	minDetour, maxDetour = 10 * time.Second, 20 * time.Second
@@ -29,6 +32,7 @@ type detour struct {
 	termBegan mono.Instant // What a probe waited before this is put down to the election.
 	around    uint64       // The server that is avoided, or zero.
 	until     mono.Instant
+	starvedAt mono.Instant // Since when the follower that relays has been starved alone, or zero.
 }
 
 // A sounding is the last probe that was sent after a late call.
@@ -39,6 +43,16 @@ type sounding struct {
 
 func (r *Router) avoids(server uint64) bool { return server == r.detour.around }
 
+// beginTerm ends any detour. But if the last leader was replaced while calls waited, its links may be why, and those calls have
+// no time left to find that out by way of it.
+func (r *Router) beginTerm(now mono.Instant, leader uint64) {
+	r.detour = detour{termBegan: now}
+	waited := func(s *session) bool { return s.suspected || !s.idle() && now.Sub(s.stream.OwedSince()) >= soundAfter }
+	if leader != r.leader && r.count(waited) > 0 {
+		r.goRound(now, r.leader)
+	}
+}
+
 // tendDetour ends a detour that has had its time, and begins one if the follower that relays is stuck.
 func (r *Router) tendDetour(now mono.Instant) {
 	d := &r.detour
@@ -46,6 +60,11 @@ func (r *Router) tendDetour(now mono.Instant) {
 		d.around = 0
 	}
 	s := r.carrier[relayed]
+	if s == nil || r.leads(s) || !r.starvedAlone(s) {
+		d.starvedAt = 0
+	} else if d.starvedAt = cmp.Or(d.starvedAt, now); r.alarm.Due(now, d.starvedAt.Add(starvedFor)) {
+		r.goRound(now, s.view.Server)
+	}
 	if s == nil || s.idle() || r.leads(s) {
 		return
 	}
@@ -70,8 +89,19 @@ func (r *Router) compareSoundings(now mono.Instant, s, other *session) {
 			other.sounding = sounding{r.probe(now, other), now}
 		}
 	case r.alarm.Due(now, other.sounding.at.Add(soundAfter+other.roundTrip())):
-		d.around, d.until = s.view.Server, now.Add(r.between(minDetour, maxDetour))
+		r.goRound(now, s.view.Server)
 	}
+}
+
+func (r *Router) goRound(now mono.Instant, server uint64) {
+	r.detour = detour{termBegan: r.detour.termBegan, around: server, until: now.Add(r.between(minDetour, maxDetour))}
+}
+
+// starvedAlone reports whether the session's server asks for a gap, while another could take its calls and none sets any limit.
+func (r *Router) starvedAlone(s *session) bool {
+	limits := func(o *session) bool { return o != s && o.stream.Credit() != nil }
+	serves := func(o *session) bool { return o != s && o.healthy() && !r.avoids(o.view.Server) }
+	return s.stream.Credit().Gap() > 0 && r.count(limits) == 0 && r.count(serves) > 0
 }
 
 // alternative returns a session that is above suspicion and could take the calls of s, or nil. There is none while servers

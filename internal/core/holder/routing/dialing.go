@@ -71,7 +71,7 @@ type need int
 
 const (
 	needNothing need = iota
-	needAny          // No session is answering.
+	needAny          // No session is answering, or not in time for a lease.
 	needRefuge       // Every session is to a server that is leaving.
 	needBetter       // There is only one that is answering, or none to a server that should carry calls.
 )
@@ -164,7 +164,7 @@ func (r *Router) viewed(now mono.Instant, s *session, view *pb.View) bool {
 	s.member = r.config.Server(view.Server)
 	if view.Leader != 0 && view.Term >= r.term {
 		if view.Term > r.term {
-			r.detour = detour{termBegan: now}
+			r.beginTerm(now, view.Leader)
 		}
 		r.leader = view.Leader
 		r.term = view.Term
@@ -224,7 +224,7 @@ func (r *Router) lacks(server *pb.Server) bool {
 
 func (r *Router) needs() need {
 	switch answering := r.count((*session).answering); {
-	case answering == 0:
+	case answering == 0, r.rescuing:
 		return needAny
 	case r.count((*session).stays) == 0:
 		return needRefuge
@@ -388,7 +388,8 @@ func (r *Router) dial(now mono.Instant, p *place) {
 // the fleet does not gather on the servers that have been up longest.
 func (r *Router) prune() {
 	var worst *session
-	healthy := r.count((*session).healthy)
+	// One that is on trial does not count, or the only one that has answered would go for being the only idle one.
+	healthy := r.count(func(s *session) bool { return s.healthy() && !s.trial.open })
 	for _, s := range r.open {
 		switch {
 		case s == r.carrier[direct] || s == r.carrier[relayed] || s.view == nil || !s.idle():

@@ -208,6 +208,9 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	if refusal != nil { // A follower can refuse without asking the leader.
 		return
 	}
+	if c.Op.Call.GetHeartbeat() != nil {
+		r.heartbeats.add(took)
+	}
 	for _, other := range r.open {
 		if other.trial.open && c.Sent >= other.trial.asked {
 			other.trial.lostAt = min(other.trial.lostAt, now.Add(r.patience(s)/2))

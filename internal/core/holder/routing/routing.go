@@ -2,7 +2,7 @@
 // straight to the leader, so that a follower's failure does not delay them.
 // Reads and writes go to a follower, which relays them in batches, so that their packets cannot fill the leader's link.
 // Either session carries everything when the other is suspected (health.go) or stuck (detour.go). Sessions are opened as
-// they are needed (dialing.go).
+// they are needed (dialing.go), and all at once for a lease that is about to lapse (rescue.go).
 //
 // It never looks at what a call asks or wins, so nothing here can make two holders.
 package routing
@@ -19,10 +19,10 @@ import (
 
 // Config says where a Router starts from.
 type Config struct {
-	Servers   []string
-	ClusterID string
-	Known     *pb.Configuration // The last one saved, if any.
-	TTL       time.Duration
+	Servers     []string
+	ClusterID   string
+	Known       *pb.Configuration // The last one saved, if any.
+	TTL, Margin time.Duration
 	// Lot is drawn at random, to tell this node's choice of follower from others'.
 	Lot uint64
 }
@@ -63,12 +63,13 @@ func routeOf(c calls.Class) route {
 
 // A Router has a node's sessions. Its carriers are among the open ones, and both are nil if none of those serves.
 type Router struct {
-	cfg   Config
-	rng   *rand.Rand
-	alarm *mono.Alarm
-	calls *calls.Table
-	heart Heart
-	out   *Orders
+	cfg    Config
+	rng    *rand.Rand
+	alarm  *mono.Alarm
+	calls  *calls.Table
+	heart  Heart
+	leases Leases
+	out    *Orders
 
 	open    []*session
 	carrier [routes]*session
@@ -78,6 +79,8 @@ type Router struct {
 	basePatience time.Duration
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
 	detour       detour
+	rescuing     bool       // See rescue.go.
+	heartbeats   roundTrips // Of those that were served, by any session. A relay's own refusal says nothing of the way.
 
 	clusterID  string
 	config     *pb.Configuration // The newest heard of.
@@ -93,8 +96,8 @@ type Router struct {
 }
 
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
-func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, out *Orders) *Router {
-	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, out: out, clusterID: cfg.ClusterID}
+func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, leases Leases, out *Orders) *Router {
+	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, leases: leases, out: out, clusterID: cfg.ClusterID}
 	r.basePatience = min(r.between(minPatience, maxPatience), cfg.TTL/patiencesPerTTL)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
@@ -109,6 +112,7 @@ func (r *Router) Route(now mono.Instant) {
 	r.judgeWaits(now)
 	r.tendDetour(now)
 	r.chooseCarriers(now)
+	r.tendRescue(now)
 	r.prune()
 	r.probeIdle(now)
 	r.tendDials(now)

@@ -260,6 +260,7 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	now := h.now()
 	h.replica.Downloading(h.download.progress())
 	h.links.TakePulses(h.replica.Pulsed)
+	h.replica.Late(h.links.Lateness())
 	h.replica.Tick(now)
 	h.links.ExpectPauses(h.replica.OwnPause())
 	if !h.sure && h.replica.Sure() {

@@ -113,6 +113,9 @@ func (r *Replica) Disconnected(now mono.Instant, id uint64) {
 // Pulsed notes that a server's links have given a sign of life. The host tells of it before each Tick.
 func (r *Replica) Pulsed(id uint64) { r.peers.Pulsed(id) }
 
+// Late takes how late the host's pulses have lately been, though its process was running.
+func (r *Replica) Late(by time.Duration) { r.peers.SetLateness(by) }
+
 // OwnPause is for how long this server is frozen between its slices. Its links must bear silences of that order.
 func (r *Replica) OwnPause() time.Duration { return r.disks.OwnPause() }
 

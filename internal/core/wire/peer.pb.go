@@ -256,6 +256,8 @@ type Gossip struct {
 	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
 	// If it runs in slices, how long it is frozen between them.
 	PauseNanos int64 `protobuf:"varint,41,opt,name=pause_nanos,json=pauseNanos,proto3" json:"pause_nanos,omitempty"`
+	// How late its pulses have lately been, while its process was running.
+	LatenessNanos int64 `protobuf:"varint,52,opt,name=lateness_nanos,json=latenessNanos,proto3" json:"lateness_nanos,omitempty"`
 	// How many more bytes its disk has for puts, if it can tell. It may be negative.
 	Room *int64 `protobuf:"zigzag64,60,opt,name=room,proto3,oneof" json:"room,omitempty"`
 	// Where it stands in Raft, synced or not.
@@ -439,6 +441,13 @@ func (x *Gossip) GetSyncNanos() int64 {
 func (x *Gossip) GetPauseNanos() int64 {
 	if x != nil {
 		return x.PauseNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetLatenessNanos() int64 {
+	if x != nil {
+		return x.LatenessNanos
 	}
 	return 0
 }
@@ -1026,7 +1035,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	" \x01(\fR\x04tail\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\x82\r\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xa9\r\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1048,7 +1057,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x1f\n" +
 	"\vpause_nanos\x18) \x01(\x03R\n" +
-	"pauseNanos\x12\x17\n" +
+	"pauseNanos\x12%\n" +
+	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
 	"\x04room\x18< \x01(\x12H\x00R\x04room\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +

@@ -206,6 +206,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LatenessNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatenessNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Abandoned) > 0 {
 		for iNdEx := len(m.Abandoned) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Abandoned[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1191,6 +1198,9 @@ func (m *Gossip) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LatenessNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatenessNanos))
 	}
 	if m.Room != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.Room))
@@ -2757,6 +2767,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatenessNanos", wireType)
+			}
+			m.LatenessNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatenessNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)

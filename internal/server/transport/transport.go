@@ -22,7 +22,9 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/punctual"
 	"tenure/internal/server/callers"
 )
 
@@ -65,6 +67,7 @@ type Links struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	pause   atomic.Int64 // As told to ExpectPauses.
+	meter   punctual.Meter
 
 	mu       sync.Mutex
 	outgoing map[route]*link
@@ -87,6 +90,7 @@ func Start(opts Options) *Links {
 		l.opts.Dial = dialFrom(opts.Listener.Addr())
 	}
 	l.running.Go(l.accept)
+	l.running.Go(func() { l.meter.Run(l.ctx, timing.Pulse) })
 	return l
 }
 
@@ -139,6 +143,9 @@ func (l *Links) TakePulses(pulsed func(id uint64)) {
 		}
 	}
 }
+
+// Lateness is how long pulses have lately waited, at this end, behind the other work of a saturated process.
+func (l *Links) Lateness() time.Duration { return l.meter.Lateness() }
 
 // ExpectPauses takes for how long this process is frozen between its slices, or zero.
 func (l *Links) ExpectPauses(pause time.Duration) { l.pause.Store(int64(pause)) }

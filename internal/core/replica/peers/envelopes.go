@@ -98,6 +98,8 @@ func (t *Table) gossipFor(p *Peer) *wire.Gossip {
 		Removed:     t.Removed(p),
 		HeardBoot:   p.Boot,
 		CommitHint:  t.hint,
+
+		LatenessNanos: int64(t.lateness),
 	}
 	// One that has fallen silent may have lost power before it saved its invitation, and be a spare again.
 	if p.Knows < t.known.Number || !t.Live(p.ID) {

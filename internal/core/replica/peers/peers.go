@@ -35,6 +35,7 @@ type Table struct {
 
 	timeout   time.Duration
 	doublings int
+	lateness  time.Duration
 	ran       time.Duration
 	tickedAt  mono.Instant
 

@@ -1,6 +1,7 @@
 package punctual
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"sync"
@@ -64,4 +65,28 @@ func timeSleeps(b *testing.B, sleep func(time.Duration)) {
 	}
 	slices.Sort(took)
 	b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
+}
+
+func TestAMeterTellsOfTimersThatWaitBehindOtherGoroutines(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	var m Meter
+	running.Go(func() { m.Run(ctx, 20*time.Millisecond) })
+	for range 20 {
+		running.Go(func() {
+			for ctx.Err() == nil {
+			}
+		})
+	}
+	for m.Lateness() < 50*time.Millisecond {
+		if ctx.Err() != nil && cpuTime() < 40*time.Second {
+			t.Skip("this process has not had a core to itself")
+		} else if ctx.Err() != nil {
+			t.Fatalf("it tells of %v", m.Lateness())
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }

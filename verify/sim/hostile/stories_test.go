@@ -201,19 +201,30 @@ func TestASickLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
 // Under more load than they can carry, servers send their pulses 80 to 230 ms late now and then, though they run. All are alike in that.
 func TestALeaderThatIsAsLateAsTheOthersStays(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "overload-elects")
 	c := serving(t, 1, 3)
 	c.every(500*ms, func() {
 		for _, s := range c.Servers {
 			c.After(c.draw(world.Range{Max: 250 * ms}), func() {
-				s.Pause()
-				c.After(pick(c, 40*ms, 40*ms, 80*ms, 230*ms), s.Resume)
+				s.Saturate(pick(c, 40*ms, 40*ms, 80*ms, 230*ms))
 			})
 		}
 	})
 	c.Run(5 * time.Second)
 	if c.outageWithin(10 * time.Second); c.term() > c.termBefore {
-		bug.Errorf("%d terms have begun in 10 s", c.term()-c.termBefore)
+		t.Errorf("%d terms have begun in 10 s", c.term()-c.termBefore)
+	}
+}
+
+func TestASaturatedLeaderThatDiesIsReplacedInTime(t *testing.T) {
+	t.Parallel()
+	c := serving(t, 1, 3)
+	for _, s := range c.Servers {
+		s.Saturate(400 * ms)
+	}
+	c.Run(3 * time.Second)
+	c.fallsIll(c.Leader())[0].PowerOff()
+	if outage := c.outageWithin(3 * time.Second); outage > time.Second {
+		t.Errorf("no write for %v", outage)
 	}
 }
 

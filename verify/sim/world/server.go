@@ -21,6 +21,7 @@ type Server struct {
 	Room *int64
 	// SlowQueries is added to each read of its store that a caller has asked for.
 	SlowQueries Range
+	lateness    time.Duration // The longest of Saturate.
 
 	cpu       cpu
 	disk      *Disk
@@ -283,6 +284,16 @@ func (s *Server) Busy(lasts time.Duration) {
 		s.w.After(timing.Pulse, pulse)
 	}
 	pulse()
+}
+
+// Saturate keeps the loop and the pulses waiting behind other work of the process. The host then reports that, and never forgets it.
+func (s *Server) Saturate(lasts time.Duration) {
+	s.Pause()
+	s.w.After(lasts, func() {
+		s.Resume()
+		s.lateness = max(s.lateness, lasts)
+		s.Do(func(r *replica.Replica, _ mono.Instant) { r.Late(s.lateness) })
+	})
 }
 
 // SlowSyncs makes each of the server's syncs take that much longer, from now on.

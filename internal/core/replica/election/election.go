@@ -50,6 +50,8 @@ type Health struct {
 	InTouch, Willing bool
 	// How long its disk, and its own pauses, would keep a write waiting.
 	Delay time.Duration
+	// How much longer its work may wait, because its process is saturated.
+	Saturation time.Duration
 	// A change of servers is removing it.
 	Leaving bool
 
@@ -302,7 +304,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
 
 func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
-	if a := j.accounts[h.ID]; a.owed <= limit || a.watched <= v.Stall {
+	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= v.Stall {
 		return false
 	}
 	// To accuse the only one that could lead would double the limit for nothing. But rivals to a leader come

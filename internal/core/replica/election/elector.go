@@ -96,7 +96,7 @@ func (e *Elector) own(wait time.Duration) Health {
 	able := e.life.MayStand() && !e.disks.Stuck() && !e.disks.Stopping()
 	return Health{
 		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
-		Delay: e.disks.Delay(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
+		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
 		DoneAsOf: e.env.Now.Add(-wait),
 	}
 }
@@ -118,7 +118,7 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 	h := Health{
 		ID: p.ID, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
 		Willing: !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
-		Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
+		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()

@@ -68,12 +68,15 @@ func (t *Table) SetDoublings(n int) {
 // SetLateness takes how late this process has lately been to send or read a pulse, for being busy.
 func (t *Table) SetLateness(late time.Duration) { t.lateness = late }
 
-// Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them. One that is saturated
-// says how late its pulses are, and the next may well be later: a successor would have the same load, so that is no reason to replace it.
+// Saturation is the time to allow a server for having more work than CPU. A successor would have the same work, so that is no reason
+// to replace it. The next pulse may well be later than the last, and we may be as late in reading it.
+func (t *Table) Saturation(id uint64) time.Duration {
+	return min(3*max(t.lateness, time.Duration(t.Get(id).Gossip.GetLatenessNanos())), timing.Stall)
+}
+
+// Timeout is how long a server may be silent. One that runs in slices says how long it is frozen between them.
 func (t *Table) Timeout(id uint64) time.Duration {
-	g := t.Get(id).Gossip
-	busy := min(3*max(t.lateness, time.Duration(g.GetLatenessNanos())), timing.Stall)
-	return max(t.timeout<<t.doublings, time.Duration(g.GetPauseNanos())*3/2, busy)
+	return max(t.timeout<<t.doublings, time.Duration(t.Get(id).Gossip.GetPauseNanos())*3/2, t.Saturation(id))
 }
 
 // hears returns the servers to name in gossip as heard. It allows for a round of that to be lost.

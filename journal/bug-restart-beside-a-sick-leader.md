@@ -16,6 +16,9 @@ One that has rebooted has none, and gives up only on entries that cannot have be
 
 A later leader may still have committed those entries. But it did so with one of its own, on a majority of disks, and that sets a higher bar.
 
+That was enough in the simulator, and not for real servers. The leader's new connection to the rebooted voter began with half a second of queued gossip, which made large packets, so the voter never heard it at all. A new control connection
+now begins with no backlog (`TestANewControlConnectionBeginsWithNoBacklog`).
+
 **Tests.** The story `sick_leader_abandons_its_tail`, with three planted bugs, and `TestSoundServersServeAfterARestartBesideASickLeader` and `TestSoundServersServeAfterARebootBesideASickLeader` in `verify/sim/hostile`.
 That search now has [three more kinds of cluster](../docs/evidence/testing.md#hostile-clusters), in which sound servers restart or reboot and the ill share a bad link.
 

@@ -43,6 +43,9 @@ type link struct {
 func (k *link) run() {
 	for c := k.connect(); c != nil; c = k.connect() {
 		k.queue.dropStale()
+		if k.lane == wire.Control {
+			k.queue.dropBacklog()
+		}
 		if err := k.carry(c); err != nil {
 			k.reportDropped()
 			if errors.Is(err, errBadFrame) {

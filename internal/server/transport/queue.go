@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 )
@@ -13,6 +14,8 @@ const (
 	maxQueuedBytes = 32 << 20
 	// staleAfter is how long an envelope waits for a connection. By then its sender has timed out.
 	staleAfter = 500 * time.Millisecond
+	// smallPacketBytes fit in the least packet that every path must carry.
+	smallPacketBytes = 512
 	// idleAfter is how long a link outlives its last envelope.
 	idleAfter = time.Minute
 )
@@ -40,6 +43,19 @@ func (q *queue) add(p parcel) {
 // dropStale drops the parcels that have waited too long for a connection.
 func (q *queue) dropStale() {
 	q.DropWhile(func(p parcel) bool { return time.Since(p.queuedAt) >= staleAfter })
+}
+
+// dropBacklog empties a queue that has waited for a round of gossip, which says everything again. Written together it would make large
+// packets. On a path that loses those, all that followed would wait behind them for good, and nobody would hear what ails its sender.
+func (q *queue) dropBacklog() {
+	if q.Weight() <= smallPacketBytes {
+		return
+	}
+	overtaken := false
+	q.DropWhile(func(p parcel) bool {
+		overtaken = overtaken || time.Since(p.queuedAt) >= timing.Gossip
+		return overtaken
+	})
 }
 
 func (q *queue) idle() bool { return time.Since(q.usedAt) >= idleAfter }

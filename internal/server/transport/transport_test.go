@@ -275,6 +275,20 @@ func TestASilentLinkIsReplacedAndItsBacklogDropped(t *testing.T) {
 	}
 }
 
+// A burst would go in large packets, and where those are lost it would hold up all the gossip behind it.
+func TestANewControlConnectionBeginsWithNoBacklog(t *testing.T) {
+	t.Parallel()
+	a, b := startEnd(t, 1, "c", nil), startEnd(t, 2, "c", nil)
+	cable := layCable(t, b.address, timing.Gossip) // The greeting takes two of these.
+	for range 100 {
+		a.Send(2, cable.address, wire.Control, &wire.Envelope{Raft: [][]byte{make([]byte, 100)}})
+	}
+	a.keepSending(t, 2, cable.address)
+	if first := await(t, b.delivered, "an envelope"); first.Raft != nil {
+		t.Fatal("what was queued during the dial has been written all at once")
+	}
+}
+
 func TestASlowLinkConnectsAndStaysUp(t *testing.T) {
 	t.Parallel()
 	store := issuer(t)(certs.Server)

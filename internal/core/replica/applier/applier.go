@@ -29,8 +29,8 @@ const (
 
 	// A burst may keep work queued for this long. With the patience of the followers, that leaves a quarter of the promise for an election.
 	burst = 2 * timing.Stall
-	// A sound store reads the largest value in half of this. Callers choose how many reads are queued, so those earn the store more time.
-	perQuery = 2 * time.Millisecond
+	// A modest volume reads the largest value in half of this. Callers choose how many reads are queued, so those earn the store more time.
+	perQuery = 16 * time.Millisecond
 )
 
 // An Applier owns the state in memory. Other packages read it, and the leader's Office renews in it.

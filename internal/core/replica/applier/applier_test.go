@@ -53,12 +53,13 @@ func TestAReadThatHangsIsNotHiddenByOthersThatEnd(t *testing.T) {
 
 // A caller must not be able to depose a leader by asking for much.
 func TestAQueueOfLargeReadsIsNoStall(t *testing.T) {
+	const each = 8 * time.Millisecond // A mebibyte, from a volume of 125 MB/s.
 	a := &Applier{env: &effects.Env{}}
 	for ticket := range uint64(4000) {
 		a.Query(ticket, nil)
 	}
 	for ticket := range uint64(4000) {
-		if a.env.Now = a.env.Now.Add(time.Millisecond); a.Stalled() > time.Millisecond {
+		if a.env.Now = a.env.Now.Add(each); a.Stalled() > each {
 			t.Fatalf("after %d reads it has been stalled for %v", ticket, a.Stalled())
 		}
 		a.Queried(ticket)

@@ -61,6 +61,7 @@ func (t *Table) close(c *Call) {
 		panic(fmt.Sprintf("a call of class %v was answered twice", c.Kind.Class))
 	}
 	delete(t.relay.calls, c.ticket)
+	t.overtime.leave(c)
 	c.Call = nil
 	c.Reshape = nil
 }

@@ -22,6 +22,7 @@ type overtime struct {
 	retries []*Call // Those that a retry attends, in the order of attendedAt.
 
 	unattended map[fingerprint]*Call
+	latest     map[subject]*Call // Of the open calls in overtime.
 	unclaimed  map[fingerprint]*pb.Answer
 	expiries   []expiry // Of those.
 
@@ -48,6 +49,39 @@ type fingerprint struct {
 func fingerprintOf(c *Call) fingerprint {
 	return fingerprint{sha256.Sum256(wire.Encode(&pb.Call{Request: c.Request})), c.Unary}
 }
+
+// A subject is what a call changes: a key, or else a node. Operators' calls all have the same one.
+type subject struct{ shard, key, node string }
+
+func subjectOf(c *Call) subject {
+	if put := c.GetPut(); put != nil {
+		return subject{shard: put.Shard, key: put.Key}
+	}
+	if del := c.GetDelete(); del != nil {
+		return subject{shard: del.Shard, key: del.Key}
+	}
+	node, _ := c.Actor()
+	return subject{node: node}
+}
+
+// enter takes a call that has outlasted its first caller's patience.
+func (o *overtime) enter(c *Call) {
+	o.byAge = append(o.byAge, c)
+	if c.mayGoOn() {
+		o.latest[subjectOf(c)] = c
+	}
+}
+
+// leave takes any call that is about to be closed.
+func (o *overtime) leave(c *Call) {
+	if len(o.latest) > 0 && o.latest[subjectOf(c)] == c {
+		delete(o.latest, subjectOf(c))
+	}
+}
+
+// standsFor reports whether a call does all that an equal one would, if that is a new wish. It must not have been applied, nor be
+// ahead of another that its caller has given up and would expect to be undone.
+func (o *overtime) standsFor(c *Call) bool { return !c.applied && o.latest[subjectOf(c)] == c }
 
 // mayGoOn reports whether a retry could use the call's answer. A grant's time counts from when it was asked for, and its
 // retry is answered from the state, with no commit.
@@ -101,7 +135,7 @@ func (t *Table) resume(retry *Call) bool {
 		return true
 	}
 	c := o.unattended[key]
-	if c == nil || c.applied && !c.identified() {
+	if c == nil || !c.identified() && !o.standsFor(c) {
 		return false
 	}
 	delete(o.unattended, key)
@@ -137,7 +171,7 @@ func (t *Table) tickOvertime() {
 	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.outOfPatience(t.byAge[0].Arrived)) {
 		c := queue.Shift(&t.byAge)
 		if t.dismiss(c); !c.Answered() {
-			o.byAge = append(o.byAge, c)
+			o.enter(c)
 		}
 	}
 	for len(o.retries) > 0 && (o.retries[0].Answered() || t.outOfPatience(o.retries[0].attendedAt)) {

@@ -117,7 +117,7 @@ func New(env *effects.Env, others *peers.Table, life *lifecycle.Life, disks *lat
 		queries: map[uint64]*Call{},
 		relay:   relay{calls: map[uint64]*Call{}, served: map[ticketSource]uint64{}},
 
-		overtime: overtime{unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
+		overtime: overtime{latest: map[subject]*Call{}, unattended: map[fingerprint]*Call{}, unclaimed: map[fingerprint]*pb.Answer{}},
 	}
 }
 

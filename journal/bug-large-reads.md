@@ -38,7 +38,13 @@ Now a caller that has 8 MB of answers unsent is refused further reads, with a hi
 
 To refuse *after* the read, as a session does, was far worse. The reads in vain used up the pace, and 8 were answered in 10 s. To let only 48 begin at once gained too little for one more queue.
 
+## Reads in vain
+
+A caller that heeds no hint could keep 256 large reads open through each follower. The leader read them all, turned nine in ten away at its links, and nobody was charged for those. With seven servers on two cores its store fell so far behind
+that it was [taken to be sick](bug-leader-reads-slowly.md): five elections in 10 s, and another caller's read waited 4 s. Now, when a relay has 8 MB on their way, the store looks at a value's size and does not fetch a large one
+(`host.read`). There was then no election in two runs, twice as many reads were served, and the other caller waited under 1 s. Those who share a follower with such a caller still have their own values of over 16 KiB turned away at times.
+
 ## Tests
 
-`TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
+`TestLargeValuesThatARelayHasNoRoomForAreNotRead`, `TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
 The first has a twin in `client`, on real servers. That needs half a minute and a quiet machine, so only `make known` runs it.

@@ -24,6 +24,7 @@ import (
 	"tenure/internal/core/wire"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/callers"
+	"tenure/internal/server/transport"
 	"tenure/internal/server/watch"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -97,7 +98,7 @@ func TestAListOverDeletedKeysEndsEachPageEarly(t *testing.T) {
 	pages := 0
 	for after := ""; pages == 0 || after != ""; pages++ {
 		began := time.Now()
-		answer, err := h.read(pb.CallOf(&pb.ListMetaRequest{Shard: "a", After: after}))
+		answer, err := h.read(replica.Query{Call: pb.CallOf(&pb.ListMetaRequest{Shard: "a", After: after})})
 		disktest.Must(t, err)
 		slowest = max(slowest, time.Since(began))
 		for _, item := range answer.GetListMeta().Items {
@@ -188,4 +189,40 @@ func TestWatchersPayForChangesThatAreNotForThem(t *testing.T) {
 			t.Errorf("they were let through in %v", took)
 		}
 	})
+}
+
+func TestLargeValuesThatARelayHasNoRoomForAreNotRead(t *testing.T) {
+	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
+	disktest.Must(t, err)
+	defer s.Close()
+	disktest.Must(t, s.Update(func(w state.Writer) error {
+		_, err := state.NewStorer().Store(w, &state.Update{Head: &wire.Head{}, Writes: []state.Write{
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Key: "large", Value: make([]byte, pb.MaxValueBytes)}), Revision: 1},
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Key: "small", Value: make([]byte, 1<<10)}), Revision: 2},
+		}})
+		return err
+	}))
+	for _, where := range []string{"in the buffer", "on disk"} {
+		h := &host{server: &server{links: new(transport.Links)}, store: s}
+		read := func(key string, via uint64) *pb.Answer {
+			answer, err := h.read(replica.Query{Call: pb.CallOf(&pb.GetMetaRequest{Shard: "a", Key: key}), Via: via})
+			disktest.Must(t, err)
+			return answer
+		}
+		fetched := 0
+		for range 20 {
+			if answer := read("large", 2); answer.GetGetMeta() != nil {
+				fetched++
+			} else if answer.GetRefusal().GetRetryAfter() == nil {
+				t.Errorf("%s: a read ends with %v", where, answer)
+			}
+		}
+		if fetched != 8 || read("large", 3).GetGetMeta() == nil || read("large", 0).GetGetMeta() == nil {
+			t.Errorf("%s: it was read %d times for one relay, or not for another", where, fetched)
+		}
+		if read("small", 2).GetGetMeta().GetRevision() != 2 || read("l", 2).GetRefusal().GetReason() != pb.Reason_NOT_FOUND {
+			t.Errorf("%s: the relay's other reads have not been answered", where)
+		}
+		disktest.Must(t, s.Flush())
+	}
 }

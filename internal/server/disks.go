@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -154,7 +155,7 @@ func (h *host) query(queries []replica.Query) error {
 	for len(queries) > 0 {
 		var answers []*pb.Answer
 		for size, began := 0, time.Now(); len(answers) < len(queries) && size < reportBytes && time.Since(began) < reportEvery; {
-			answer, err := h.read(queries[len(answers)].Call)
+			answer, err := h.read(queries[len(answers)])
 			if err != nil {
 				return err
 			}
@@ -165,6 +166,7 @@ func (h *host) query(queries []replica.Query) error {
 		queries = queries[len(answers):]
 		h.post(func(r *replica.Replica, now mono.Instant) {
 			for i, q := range asked {
+				h.unreported.add(q.Via, -replica.Reply{Answer: answers[i]}.Size())
 				r.Queried(now, q.Ticket, answers[i])
 			}
 		})
@@ -172,7 +174,50 @@ func (h *host) query(queries []replica.Query) error {
 	return nil
 }
 
-func (h *host) read(c *pb.Call) (*pb.Answer, error) { return state.Query(h.store.Paged(pageTime), c) }
+// read does not fetch a large value that spareLink would only turn away. A relay cannot charge its caller for that, so one caller could
+// keep hundreds queued through each follower, and the store would be taken to have stalled.
+func (h *host) read(q replica.Query) (*pb.Answer, error) {
+	from, noRoom := h.store.Paged(pageTime), h.noRoomFor(q)
+	if noRoom != nil {
+		from = h.store.Small(largeAnswer)
+	}
+	answer, err := state.Query(from, q.Call)
+	if errors.Is(err, store.ErrTooLarge) {
+		answer, err = noRoom.Answer(), nil
+	}
+	h.unreported.add(q.Via, replica.Reply{Answer: answer}.Size())
+	return answer, err
+}
+
+// noRoomFor returns the refusal that a relayed read of one value would get, if that were large.
+func (h *host) noRoomFor(q replica.Query) *pb.Refusal {
+	if q.Via == 0 || q.Call.GetGetMeta() == nil {
+		return nil
+	}
+	ahead := h.unreported.of(q.Via) + h.links.UnsentTo(q.Via, wire.Bulk)
+	return policy.AtOutbox(q.Call.Kind(), nil, ahead).GetRefusal()
+}
+
+// A tally has the bytes of the answers that have been read for each relay, and that the loop has yet to hear of.
+type tally struct {
+	mu    sync.Mutex
+	bytes map[uint64]int
+}
+
+func (t *tally) add(via uint64, bytes int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.bytes == nil {
+		t.bytes = map[uint64]int{}
+	}
+	t.bytes[via] += bytes
+}
+
+func (t *tally) of(via uint64) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.bytes[via]
+}
 
 func (h *host) fetch(from uint64) {
 	entries, err := h.log.Read(from, fetchBytes)

@@ -60,6 +60,7 @@ type host struct {
 	lists      *mailbox.Box[replica.Query]
 	identities *mailbox.Box[*wire.Identity]
 	download   *download
+	unreported tally
 
 	short    atomic.Bool // The disk has no room for puts.
 	littered atomic.Bool // Metadata may have been deleted or overwritten since the state was last compacted.

@@ -133,7 +133,7 @@ func (p *Policy) AtOutbox(kind pb.Kind, a *pb.Answer, unsentBytes int) *pb.Answe
 		return a
 	}
 	refused := p.refuse(outboxFull).Answer()
-	refused.Id = a.Id
+	refused.Id = a.GetId()
 	return refused
 }
 

@@ -113,6 +113,18 @@ func (l *Links) Unsent(to uint64, address string, lane wire.Lane) int {
 	return 0
 }
 
+// UnsentTo is Unsent, at whatever addresses the server has.
+func (l *Links) UnsentTo(to uint64, lane wire.Lane) (bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for r, k := range l.outgoing {
+		if r.to == to && r.lane == lane {
+			bytes += k.queue.Weight()
+		}
+	}
+	return bytes
+}
+
 // Send queues an envelope for the server with that id and Raft address, or drops it. It never blocks.
 // The envelope is encoded later, so neither it nor anything that it points to may change.
 func (l *Links) Send(to uint64, address string, lane wire.Lane, envelope *wire.Envelope) {

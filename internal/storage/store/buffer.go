@@ -70,13 +70,19 @@ func (b *buffer) add(update []change) error {
 
 // get reports whether the key has a change that Pebble may lack. The value is then the caller's, or nil.
 func (b *buffer) get(key []byte) (value []byte, changed bool) {
+	value, changed = b.peek(key)
+	return bytes.Clone(value), changed
+}
+
+// peek is get, but the value is still the buffer's, which never changes one.
+func (b *buffer) peek(key []byte) (value []byte, changed bool) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	value, changed = b.open[string(key)]
 	if !changed {
 		value, changed = b.sealed[string(key)]
 	}
-	return bytes.Clone(value), changed
+	return value, changed
 }
 
 // drain returns once Pebble has every update so far.

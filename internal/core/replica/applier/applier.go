@@ -117,12 +117,12 @@ func (a *Applier) Stored() {
 // StoredIndex is how far queries can see.
 func (a *Applier) StoredIndex() uint64 { return a.stored }
 
-func (a *Applier) Query(ticket uint64, call *pb.Call) {
+func (a *Applier) Query(q effects.Query) {
 	if len(a.queries) == 0 {
 		a.queriedAt = a.env.Now
 	}
-	a.queries = append(a.queries, pendingQuery{ticket, a.env.Now.Add(perQuery * time.Duration(len(a.queries)))})
-	a.env.Out.Queries = append(a.env.Out.Queries, effects.Query{Ticket: ticket, Call: call})
+	a.queries = append(a.queries, pendingQuery{q.Ticket, a.env.Now.Add(perQuery * time.Duration(len(a.queries)))})
+	a.env.Out.Queries = append(a.env.Out.Queries, q)
 }
 
 // Queried takes the end of a read, which is nearly always one of the oldest.

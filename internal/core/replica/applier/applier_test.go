@@ -40,9 +40,9 @@ func TestAStoreThatFallsEverFurtherBehindIsStalled(t *testing.T) {
 
 func TestAReadThatHangsIsNotHiddenByOthersThatEnd(t *testing.T) {
 	a := &Applier{env: &effects.Env{}}
-	a.Query(0, nil)
+	a.Query(effects.Query{Ticket: 0})
 	for ticket := range uint64(1600) {
-		a.Query(ticket+1, nil)
+		a.Query(effects.Query{Ticket: ticket + 1})
 		a.env.Now = a.env.Now.Add(time.Millisecond)
 		a.Queried(ticket + 1)
 	}
@@ -56,7 +56,7 @@ func TestAQueueOfLargeReadsIsNoStall(t *testing.T) {
 	const each = 8 * time.Millisecond // A mebibyte, from a volume of 125 MB/s.
 	a := &Applier{env: &effects.Env{}}
 	for ticket := range uint64(4000) {
-		a.Query(ticket, nil)
+		a.Query(effects.Query{Ticket: ticket})
 	}
 	for ticket := range uint64(4000) {
 		if a.env.Now = a.env.Now.Add(each); a.Stalled() > each {

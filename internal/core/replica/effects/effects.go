@@ -105,6 +105,7 @@ type Append struct {
 type Query struct {
 	Ticket uint64
 	Call   *pb.Call
+	Via    uint64 // The server that relayed it, or zero.
 }
 
 type SnapshotOrder struct {

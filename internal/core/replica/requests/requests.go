@@ -293,7 +293,7 @@ func (t *Table) RefuseAll() {
 func (t *Table) Query(c *Call) {
 	t.tickets++
 	t.queries[t.tickets] = c
-	t.state.Query(t.tickets, c.Call)
+	t.state.Query(effects.Query{Ticket: t.tickets, Call: c.Call, Via: c.from.via})
 }
 
 func (t *Table) Queried(ticket uint64, a *pb.Answer) {

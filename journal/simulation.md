@@ -28,7 +28,8 @@ The first search found 20 of 22 within 1,848 seeds, where a real bug stopped it.
   drawn apart, and had not coincided. One fault now does both.
 - *No commit hints* needs two leaders in a row, each heard by only some servers. Three changes together found it: a
   power cut in mid-broadcast, aiming at elections as well as phases, and switching off the servers that healing does
-  not need. Leaving those as they were had been a wrong guess: most were healthy, and rescued the rest.
+  not need. Leaving those as they were had been a wrong guess: most were healthy, and rescued the rest. After the rule for restarts had changed, some
+  20,000 seeds did not find it. Every tenth seed now plays those two leaders on purpose (`unheard.go`), and 35 of 1,500 such runs do.
 
 A later bug, *an accept counted from its last copy*, went unfound in 4,000 seeds. It needs a lost answer, a repeat that
 the same leader answers, and then no renewal at all. One fault now waits for a grant and does just that: 9 of 4,000 seeds

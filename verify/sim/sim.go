@@ -30,6 +30,7 @@ type run struct {
 	slowness
 	laggards
 	waiting
+	unheard
 }
 
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
@@ -43,6 +44,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	}
 	if err == nil && seed%10 == 4 {
 		_, err = play(seed, stranded, trace, verbose)
+	}
+	if err == nil && seed%10 == 0 {
+		_, err = play(seed, divided, trace, verbose)
 	}
 	if err == nil && seed%20 == 5 {
 		var again Tally
@@ -74,6 +78,7 @@ const (
 	stranded          // See stranded.go.
 	cramped           // See cramped.go.
 	lagging           // See laggards.go.
+	divided           // See unheard.go.
 	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
 )
 
@@ -96,6 +101,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	}
 	if v == forgetful {
 		r.drawForgetfulness()
+	}
+	if v == divided {
+		r.drawUnheard()
 	}
 	if v == lagging {
 		r.drawLaggards()
@@ -142,6 +150,7 @@ func (r *run) entered(phase world.Phase, at *world.Server) {
 	if phase == world.Beginning {
 		r.beginning(at)
 	}
+	r.divide(phase, at)
 	r.After(0, func() {
 		if phase == world.Settled {
 			r.switchOffOld()

@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/core/timing"
 )
 
 func wantError(t *testing.T, err, want error) {
@@ -84,31 +85,54 @@ func TestASecondProcessEndsTheFirst(t *testing.T) {
 }
 
 // count adds one to a key n times by compare-and-set, so a write that was lost or doubled shows.
-func count(t *testing.T, lease *client.Lease, revision *uint64, n int) {
+//
+// A silent connection is kept for longer than a caller is, so a write may be refused for want of a leader. It is then
+// made again, and only then may it find that it has taken effect. Each must be confirmed within 10 s.
+func count(t *testing.T, node *client.Node, lease *client.Lease, revision *uint64, n int) {
 	t.Helper()
 	for range n {
-		next, err := lease.Put(patient(t), "counter", nil, client.IfRevision(*revision))
-		check(t, err)
-		*revision = next
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for inDoubt := false; ; {
+			began := client.Now()
+			next, err := lease.Put(ctx, "counter", nil, client.IfRevision(*revision))
+			if errors.Is(err, client.ErrNoAnswer) && client.Now().Sub(began) >= timing.LastMoment {
+				inDoubt = inDoubt || errors.Is(err, client.ErrOutcomeUnknown)
+				continue
+			}
+			if inDoubt && errors.Is(err, client.ErrConflict) {
+				item, err := node.Get(ctx, lease.Shard(), "counter")
+				check(t, err)
+				next = item.Revision
+			} else {
+				check(t, err)
+			}
+			if next <= *revision {
+				t.Fatalf("revision %d followed %d", next, *revision)
+			}
+			*revision = next
+			break
+		}
 	}
 }
 
 func TestANodeOutlivesWhatHappensToTheLeader(t *testing.T) {
 	c := newCluster(t)
-	lease := acquire(t, c.join(t, client.Config{Name: "a"}), "s")
+	node := c.join(t, client.Config{Name: "a"})
+	lease := acquire(t, node, "s")
 	var revision uint64
-	count(t, lease, &revision, 10)
+	count(t, node, lease, &revision, 10)
 
 	// Whichever one server the node can reach will do.
 	for i := range c.founders {
 		c.silence(c.founders[i], c.founders[(i+1)%3])
-		count(t, lease, &revision, 10)
+		count(t, node, lease, &revision, 10)
 	}
 	c.silence()
 
 	stopped := make(chan struct{})
 	go func(leader string) { c.stop(leader); close(stopped) }(c.leader(t))
-	for done := false; !done; count(t, lease, &revision, 10) {
+	for done := false; !done; count(t, node, lease, &revision, 10) {
 		select {
 		case <-stopped:
 			done = true
@@ -279,7 +303,7 @@ func TestEveryServerIsReplaced(t *testing.T) {
 
 	// The node and the router that were running have followed, with no outside source.
 	var revision uint64
-	count(t, lease, &revision, 10)
+	count(t, node, lease, &revision, 10)
 	check(t, lease.Err())
 	later := acquire(t, node, "later")
 	if route, err := router.Await(ctx, "later", 0); route.Token != later.Token() {

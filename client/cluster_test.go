@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,14 @@ func exampleCluster() (servers []string, stop func()) {
 	}
 }
 
+// loopback is an address of this run's own, where there is more than one. Two runs that came to the same ports would stay in step.
+var loopback = func() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.251.%d.%d", rand.N(256), 1+rand.N(254))
+}()
+
 var (
 	firstPort  = rand.N[uint32](10_000)
 	portsTried atomic.Uint32
@@ -120,7 +129,7 @@ var (
 // those that the kernel hands out, so no other socket is given one meanwhile.
 func freeAddress() string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 20_000+(firstPort+portsTried.Add(1))%10_000)
+		address := fmt.Sprint(loopback, ":", 20_000+(firstPort+portsTried.Add(1))%10_000)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
 			return address

@@ -27,6 +27,10 @@ and the faults that follow interrupt every core on which the process is running:
 [each retry sent the value again](bug-large-write-on-thin-links.md). The package now runs four tests at a time, and the three with large values alone. No test's limits or workload changed.
 With 32 threads on three cores it failed 4 times of 5 before, when the put took 6 s or more, and 0 of 5 after, when it took 0.3 s.
 
+**Two tests relied on a write riding out an outage,** which it has not done since [a node refuses after 2 s](bug-no-hint.md). In `TestANodeOutlivesWhatHappensToTheLeader` the one server in reach can be behind a dead connection,
+which is kept for 2.5 s: writes took up to 1,895 ms of the 1,900 on a calm run, and failed on a crowded one. `TestLeasesAndWritesOutliveKilledServers` restarts every server, in up to 1.6 s. Both now repeat a write
+that was refused in that way, and no sooner, within the 10 s that it always had. The client's tests also listen on a loopback address of their own, since two runs at once could keep meeting at the same ports.
+
 **Left as they are.** Others have limits on the wall clock, or assume that no needless election happens: those of a cluster with no majority, a dead node's shard, a removed server, rolling restarts, slow links and late ticks.
 Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.
 

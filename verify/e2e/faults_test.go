@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"tenure/client"
+	"tenure/internal/core/timing"
 )
 
 // The leader is frozen, and behind its back a lease changes hands. Requests are waiting in its sockets
@@ -139,6 +141,18 @@ func TestADeadNodesShardIsFreedOnTime(t *testing.T) {
 	}
 }
 
+// insist gives a write 10 s. While there is no majority a node refuses it after two, and it is then made again.
+func insist(t *testing.T, lease *client.Lease, key string, value []byte) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for {
+		began := client.Now()
+		if _, err := lease.Put(ctx, key, value); !errors.Is(err, client.ErrNoAnswer) || client.Now().Sub(began) < timing.LastMoment {
+			return err
+		}
+	}
+}
+
 // keepWriting counts up under a lease. The function that it returns stops it, and checks that no write
 // failed, that the last is there and that the lease never lapsed.
 func (c *cluster) keepWriting(lease *client.Lease) (verify func()) {
@@ -146,7 +160,7 @@ func (c *cluster) keepWriting(lease *client.Lease) (verify func()) {
 	go func() {
 		defer close(failure)
 		for ; ; last++ {
-			if _, err := lease.Put(c.t.Context(), "count", fmt.Append(nil, last)); err != nil {
+			if err := insist(c.t, lease, "count", fmt.Append(nil, last)); err != nil {
 				failure <- fmt.Errorf("write %d: %w", last, err)
 				return
 			}

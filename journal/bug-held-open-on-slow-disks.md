@@ -14,7 +14,7 @@ and is told the outcome only if a majority has confirmed the leader since it arr
 Every simulated call is now held to 2 s with no allowance for disks, where it had six syncs. Tests that waited for one slow write now follow it through its retries (`world.Follow`), and the spec lets a retry inherit the outcome of a copy that was told `OUTCOME_UNKNOWN`.
 
 **Cost.** Only while commits take over 1.8 s. A write costs a round trip more for each 1.8 s. If a Go node's write is then refused, as by a conflict, the error also matches `ErrOutcomeUnknown`. A registration or a write with no request id
-is confirmed only if a retry is waiting at the leader when it commits, so a caller that pauses for long may never see it succeed, and each such retry takes effect.
+is confirmed only if a retry is waiting at the leader when it commits, so a caller that pauses for long [may never see it succeed](bug-unconfirmed-without-an-id.md), and each such retry takes effect.
 
 **Wrong guess.** That it was enough for the first `put k v` not to have been applied. The third then took its place, ahead of `put k w` in the log, and succeeded, and `w` stayed. That is linearizable, since an unknown
 write may land at any time, but nobody would expect it. The story is `slow_write_is_overtaken`.

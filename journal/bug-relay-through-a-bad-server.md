@@ -8,7 +8,10 @@
 was replaced begins the new term by going round the old one. A leader that hands over keeps nobody waiting, and so relays at once.
 
 **Tests.** `TestNodesGoRoundAStarvedFollower` in `verify/sim/squeeze`, and `TestWritesAreNotRelayedByTheLeaderThatHeldThemUp` in `holder`, where a write waited for 620 ms after the election.
-The same 4 of 120 squeezes fail with and without the change, and none by load. The run of 1,000 real nodes that showed the second half has not been repeated.
+The same 4 of 120 squeezes fail with and without the change, and none by load.
+
+**What remains is the election.** With 1,000 real nodes and a leader that loses 5% of its packets, all on three cores, the longest write took 2.06, 2.31 and 1.96 s, where it had taken 2.5 to 3.1. In the two runs that were looked at,
+the new leader came 2.6 and 2.1 s after the fault, and the slowest write of the first ended 0.3 s later. That wait is one of the [full-size-waits](bug-full-size-waits.md).
 
 **Cost.** For 10 to 20 s those nodes' reads and writes may go straight to the leader, as they do when a follower is down. Each then tries the starved follower again, for half a second.
 

@@ -320,6 +320,26 @@ func TestAWriteOnSlowDisksSucceedsByRetryingAndTakesEffectOnce(t *testing.T) {
 	}
 }
 
+// Each commit ends while the caller is away, and its next request cannot be told from a new one.
+func TestACallWithNoRequestIDIsConfirmedOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "unconfirmed-without-an-id")
+	c := idle(t, 1, 3)
+	c.Run(time.Second)
+	for _, s := range c.Servers {
+		s.SlowSyncs(exactly(2500 * ms))
+	}
+	confirmed := false
+	for attempt := range 20 {
+		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n"}), func(a *pb.Answer) { confirmed = confirmed || a.GetRegister() != nil })
+		if c.Run(10 * time.Second); confirmed {
+			t.Logf("attempt %d has succeeded", attempt)
+			return
+		}
+	}
+	bug.Errorf("20 registrations, 10 s apart, have all had an unknown outcome")
+}
+
 // Each of these clusters once had a run of sick leaders.
 func TestSickLeadersInARowCostLittleTime(t *testing.T) {
 	t.Parallel()

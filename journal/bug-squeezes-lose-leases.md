@@ -10,6 +10,19 @@ suspected session, only gossip revives a server that has hung up, and a node tha
 
 **Cost.** A new leader that lags for a moment asks for a gap too. With these rules the longest write in `fast-failover.yaml` took 0.47 to 0.68 s, where it took about 0.3. That was measured on the unreleased branch, and not again here.
 
-**What is left.** Of the first 120 seeds, 61 and 98 still lose leases. In 78 the servers hold 33 calls for each node, where 32 are allowed, and 83 is calm too late; neither has been traced, and both passed before these fixes.
+**A seventh cause.** In seed 98 a leader that went on leading renewed nothing for three seconds. Each node kept two heartbeats in its queue, which therefore stood at more than the 1.5 s after which a call is refused; a refusal costs as much as a renewal, and
+brings another copy. A node now has one renewal at a time with a server that asks for a gap: `TestAServerThatIsBehindHasOneRenewalFromANodeAtATime`. The cost is that a lease must outlast two round trips for as long as its server is behind.
+
+| of the first 200 seeds | break a rule | lose leases | lapses in seeds 61, 98, 123, 127, 173 and 190 |
+|---|--:|--:|--:|
+| before | 10 | 6 | 2,225 |
+| **one renewal at a time, at any gap** | 6 | 4 | 89 |
+| the same, only at the largest gap | 9 | 6 | 198 |
+| heartbeats a sixth of the ttl apart, at a gap of 400 ms or more | not run | not run | 346 |
+| a quarter | not run | not run | 296 |
+
+**What is left.** Seeds 61, 127, 173 and 190 still lose 8, 7, 14 and 60 leases. The first three do so in the first three seconds of the squeeze, which we take to be the calls that nodes send before they hear of any credit.
+In 78 the servers hold 34 calls for each node, where 32 are allowed, most of them relayed during two elections among starved followers. Seed 155 is calm too late. So was 83, in which a leader that had been starved
+served no write for 2 s after its CPU returned, and was then deposed.
 If the leader is lost while a majority is starved, each step of the election waits for a starved loop, and a short lease that is renewed by name has less than that in hand.
 `TestStarvedServersThatLoseTheirLeaderLoseNoLease` in `verify/sim/squeeze` shows it.

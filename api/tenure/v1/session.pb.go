@@ -972,7 +972,8 @@ type Credit struct {
 	// of one, and a list 1,024. Zero means no limit.
 	Window uint32 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
 	// Gather reads and writes for this long, or until there are 32, and send them in one message. Gather renewals that
-	// name their leases for as long, or until the next heartbeat, and send them as one.
+	// name their leases for as long, or until the next heartbeat, and send them as one. While there is a gap, wait for
+	// a late renewal's answer before sending this session another.
 	GapMs         uint32 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

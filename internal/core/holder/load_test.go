@@ -143,3 +143,14 @@ func TestALostCopyDoesNotStrandTheReadsBehindIt(t *testing.T) {
 		t.Errorf("%d of 3 reads were served", served)
 	}
 }
+
+// Heartbeats fall due twice a second, and each waits for 1.2 s.
+func TestAServerThatIsBehindHasOneRenewalFromANodeAtATime(t *testing.T) {
+	for seed := range uint64(5) {
+		far := underDelay(t, seed, 1200*time.Millisecond, nil)
+		behind := underDelay(t, seed, 1200*time.Millisecond, pb.NewCredit(1, pb.MaxGap))
+		if 3*behind.messages > 2*far.messages || behind.lapsed > 0 || behind.renewed < 550 {
+			t.Errorf("seed %d: with a server that is behind, %+v; with one that is as far away, %+v", seed, behind, far)
+		}
+	}
+}

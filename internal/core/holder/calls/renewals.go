@@ -44,11 +44,12 @@ func (t *Table) sendRenewals(now mono.Instant, s *Stream, p *parcel) {
 	}
 }
 
-// mayRenew lets no heartbeat wait for the server's gap, so that no credit can cost a lease.
+// mayRenew lets no heartbeat wait out the server's gap. But a server that asks for one is late because of its queue, which has every
+// node's renewals. A second from each would double the wait, and beyond timing.CallTimeout all of them are refused, and none served.
 func (t *Table) mayRenew(now mono.Instant, s *Stream) bool {
 	heartbeatWaits := slices.ContainsFunc(t.ready[Renewing].all(), func(op *Op) bool { return len(op.tokens()) == 0 })
 	if since, owes := s.OwesRenewal(); owes && now.Sub(since) > prompt {
-		return heartbeatWaits && len(s.renewals) < maxLateRenewals
+		return heartbeatWaits && len(s.renewals) < maxLateRenewals && s.credit.Gap() == 0
 	}
 	return heartbeatWaits || t.alarm.Due(now, t.renewedAt.Add(s.credit.Gap()))
 }

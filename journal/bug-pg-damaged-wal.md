@@ -1,6 +1,6 @@
 # pg-damaged-wal: a standby took a damaged record for the end of its WAL
 
-**Partly fixed.** A node whose WAL goes on after a bad record is in doubt. Damage that no good record follows within a mebibyte is still taken for the end.
+**Partly fixed.** A node is in doubt if its WAL goes on after a bad record, or ends before what it has acknowledged. One rare damage is byte for byte a torn record.
 
 **How it showed.** Six bytes of a standby's WAL were overwritten while it, the primary and the other standby were down. The two standbys promised, one was promoted, and a committed row that came after the damage was lost.
 
@@ -9,9 +9,14 @@
 **The fix.** A seal looks past the end for a whole record that points back to no earlier than the end (`goesOnAfter` in `wal.go`). WAL is written in order, so the bad record was once good. The node is then in doubt, as an old copy is, and streams that WAL again.
 A power cut can leave such a hole in WAL that was never acknowledged, but after one the node is in doubt anyway.
 
-**What remains.** A last record that is damaged is just like one that a crash has torn, and zeros are just like WAL that was never written. Only a record of each acknowledgement elsewhere could tell, and PostgreSQL keeps none.
-The search stops after a mebibyte with no page of WAL, since every failover waits for it. A file system with checksums turns such damage into an error, which is never taken for the end.
+That left a damaged last record, which is just like one that a crash has torn, and zeros, which are just like WAL that was never written. Only a record of each acknowledgement could tell, and we took it that PostgreSQL keeps none.
+It keeps one [in its shared memory](bug-pg-unstamped-copy.md), and `fallsShort` holds the WAL to that. The figure may rightly be within a torn record, but only at the end of a page, and only if the pages up to it go on with that record.
+At first the witness read such a figure again after the seal, and took the next reign's shorter WAL for a loss: `TestAcceptancePostgresDoesNotTakeATornRecordForLostWAL`. A standby that is relayed the next reign with no seal can still be in doubt for that, until it has caught up.
 
-**The tests.** `TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL` lost a row without the fix. See also `TestDamageIsToldFromTheEndOfTheWAL`. `TestDamageThatNothingFollowsIsToldFromTheEndOfTheWAL` is expected to fail.
+**What remains.** The last record ends exactly with the page on which it began, as about one in a thousand does, and damage makes its length greater. That is the start of a longer record whose rest never came, with the same figure in memory.
+To doubt there would put both standbys in doubt whenever a primary dies between two pages. A file system with checksums turns such damage into an error, which is never taken for the end.
+
+**The tests.** `TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL` and `TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged` each lost a row without its fix. See also `TestDamageIsToldFromTheEndOfTheWAL` and `TestDamageThatNothingFollowsIsToldFromTheEndOfTheWAL`.
+`TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne` is expected to fail.
 
 **The cost.** Each seal reads a mebibyte more.

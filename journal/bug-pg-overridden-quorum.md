@@ -17,6 +17,8 @@
 **The fix** (`quorum.go`). A server is started as a standby and promoted at most once, so a name that is drawn at its start is as much one reign's as the token is. A follower asks for that alias in the query that gives it the token and the history.
 The one restart within a reign, which [lowers a limit](bug-pg-lower-setting.md), keeps the alias. A server that has none was started by hand, and is restarted before it seals or follows. The hooks no longer look at the setting.
 
+`restart_after_crash = off` is on the command line too. With it overridden, a primary recovered in place, and showed the commits that had been waiting for a standby.
+
 **The test.** `TestAcceptancePostgresCommitsNothingAloneWhateverIsSet` in `verify/e2e` fails without the fix. It replaces one that required such a primary to step down.
 
 **The cost.** `pg_stat_replication` no longer shows the token; `show tenure.token` does. A node of `e249da6` follows under the token, which an upgraded primary does not count, so upgrade the standbys first.

@@ -1,13 +1,13 @@
 # pg-unstamped-copy: a copy that had the last stamp passed for the data
 
-**Partly fixed.** Such a copy is told by the traces of putting it back. One that is put back with no trace still passes.
+**Fixed.** Such a copy is told by the traces of putting it back, or by having less WAL than PostgreSQL's memory says was acknowledged.
 
 **How it showed.** `tenure-postgres` alone was killed or frozen on a standby, whose server went on acknowledging. Its data was copied, a row was committed, both it and the primary crashed, and the copy went back into the same directory. The row was lost.
 The same went for any copy from the last 0.2 s before a crash.
 
 **The cause.** The witness of [pg-old-copy](bug-pg-old-copy.md) knew a copy in the same directory only by its stamp, and PostgreSQL does not wait for a stamp before it acknowledges.
 
-**The fix** is evidence that needs no process to have been running (`traces` and `walPutBack` in `witness.go`).
+**The first fix** is evidence that needs no process to have been running (`traces` and `walPutBack` in `witness.go`).
 
 | it is put back by | and told by |
 |---|---|
@@ -15,12 +15,25 @@ The same went for any copy from the last 0.2 s before a crash.
 | `rsync -a`, or `cp -a` of the WAL alone | a segment that has been given an earlier time since the last stamp |
 | a snapshot of the device | the inode of the file system's folder under `/sys/fs`, which is new at each mount |
 
-**What remains.** A file system that rolls back while it is mounted, or has no such folder, as ZFS, Btrfs and NFS; and WAL that is put back alone and without its times. After either, the disk and the memory are just as if the node had crashed when the copy was made.
-To doubt after every unclean end would close that. But a standby whose unit crashes while the primary is down would then need an operator, and `TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits` rightly requires that it does not.
-To end the standby with `tenure-postgres` would do nothing for a freeze. Its System V segment records when a killed server ended, which could narrow the window to seconds; that has not been tried. After a restore, remove `data/tenure.stamp`, and the node is in doubt.
+That left a file system that rolls back while it is mounted, as ZFS does, and WAL that is put back alone and without its times. After either, the disk is just as if the node had crashed when the copy was made.
 
-**The tests.** `TestAcceptancePostgresDoesNotCountACopyThatHasTheLastStamp` lost a row without the fix. See also `TestTheWitnessTellsACopyThatHasTheLastStamp` and `TestAVolumeThatIsMountedAgainLeavesATrace`.
-`TestTheWitnessTellsAFreshCopyThatLeavesNoTrace` is expected to fail.
+**The second fix** (`memory.go`). We had said that the machine's memory is the same too. But a standby notes how far it has flushed in shared memory before it tells the primary, and a primary notes how far it has been
+acknowledged before it tells a client. With `shared_memory_type = sysv`, that outlives SIGKILL. The witness takes the figure at each stamp and before each start, and a seal that finds less WAL puts the node in doubt.
+A server that ends by itself removes its segment, so `tenure-postgres` keeps it attached. If that was dead, the figure is gone, and the node is in doubt, unless it was a primary that ended its WAL with a checkpoint.
+A server starts sealed, and follows only once the witness knows its segment. At first the witness was told to expect one, and each crash during a start put a node in doubt.
+
+| other evidence | why not |
+|---|---|
+| doubt after every unclean end | a standby whose unit crashes while the primary is down would need an operator, and `TestAcceptancePostgresWaitsForTheStandbyThatHasTheCommits` rightly requires that it does not |
+| ask the server at each stamp | it misses the last 0.2 s, and those are the rows that the other standby lacks |
+| the time at which the segment was last detached | it is in seconds, and says nothing of a copy from the last one |
+
+The layout is PostgreSQL 15's own, and no interface. It is recognised by the catalog's version, and any other says nothing, which is why the traces stay.
+
+**The tests.** `TestAcceptancePostgresDoesNotCountACopyThatHasTheLastStamp` lost a row without the first fix, and each case of `TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged` did without the second.
+See also `TestTheWitnessTellsACopyThatHasTheLastStamp`, `TestAVolumeThatIsMountedAgainLeavesATrace` and `TestTheWitnessDoubtsAServerThatHasEndedUnwatched`.
 
 **The cost.** Mounting the volume again now counts as a reboot: if that befalls a node while another is down or empty, nothing is promoted without an operator. `chown -R`, `chmod -R` or `cp -l` on the data restarts the server, in doubt.
 Each node is in doubt once after an upgrade to this version, so upgrade one at a time.
+PostgreSQL has no huge pages with System V's memory. A killed server's stays until the node starts again. And a node is in doubt if its server outlives `tenure-postgres` and then crashes or is stopped by hand,
+as a primary's does when `hold` and the watchdog are killed too.

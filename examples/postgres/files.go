@@ -38,10 +38,9 @@ const (
 	stampName     = "tenure.stamp" // Within the data.
 )
 
-// settings are appended to initdb's. Those that safety rests on are a role's.
+// settings are appended to initdb's. Those that safety rests on are a role's, or on the command line.
 const settings = `
 unix_socket_directories = ''
-restart_after_crash = off  # A failover is quicker than crash recovery.
 wal_keep_size = 1GB        # A standby that is further behind than this is cloned.
 include '../role.conf'     # Keep this last.
 `
@@ -172,9 +171,8 @@ func (n *node) hasWrittenAlone(h history) bool {
 	case exists(labelFile):
 		return false // A new clone has the primary's control file.
 	}
-	const shutDown, shuttingDown, inProduction = 1, 3, 6 // A standby is in none of these states.
 	c, err := readControl()
-	return err == nil && slices.Contains([]int32{shutDown, shuttingDown, inProduction}, c.State)
+	return err == nil && slices.Contains([]int32{shutDown, shuttingDown, inProduction}, c.State) // A standby is in none of these.
 }
 
 // A control is how pg_control has begun in every version of PostgreSQL.
@@ -185,6 +183,9 @@ type control struct {
 	_                int64
 	Checkpoint       lsn // Where the last one's record begins.
 }
+
+// These are some of its states.
+const shutDown, shutDownInRecovery, shuttingDown, inRecovery, inProduction = 1, 2, 3, 5, 6
 
 func readControl() (c control, err error) {
 	f, err := os.Open(controlFile)

@@ -264,7 +264,7 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(remove(piecesFile), n.claim(dataDir)); err != nil {
+	if err := errors.Join(remove(piecesFile), n.claim(dataDir), n.forgetAcknowledged(0)); err != nil {
 		return err
 	}
 	return remove(rewindingFile)
@@ -276,7 +276,10 @@ func (n *node) undoRewind(ctx context.Context) error {
 	switch string(copied) {
 	case identity(spareDir):
 		slog.Warn("undoing a rewind that did not finish")
-		if err := errors.Join(sealed.save(), n.halt(ctx, killed)); err != nil {
+		if err := errors.Join(sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
+			return err
+		}
+		if err := n.forgetMemory(); err != nil {
 			return err
 		}
 		if err := swapInSpare(); err != nil {
@@ -306,7 +309,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := sealed.save(); err != nil {
 		return err
 	}
-	if err := n.halt(ctx, killed); err != nil {
+	if err := errors.Join(n.halt(ctx, killed), n.note()); err != nil {
 		return err
 	}
 	if stray, err := net.DialTimeout("tcp", n.Address, answerTime); err == nil {
@@ -321,7 +324,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
-	if err := n.claim(spareDir); err != nil {
+	if err := errors.Join(n.claim(spareDir), n.forgetAcknowledged(0), n.forgetMemory()); err != nil {
 		return err
 	}
 	if err := swapInSpare(); err != nil {

@@ -36,12 +36,15 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 		}
 		return n.seal(ctx, p)
 	}
-	damaged, err := goesOnAfter(h, end)
+	damaged, err := n.hasLostWAL(h, end)
 	if damaged || err == io.EOF { // No segment is short.
-		slog.Warn("in doubt until this node has caught up", "because", "its WAL is damaged", "at", fmt.Sprintf("%X/%X", end>>32, uint32(end)))
+		slog.Warn("in doubt until this node has caught up", "because", "its WAL is damaged, or ends before what it has acknowledged", "at", fmt.Sprintf("%X/%X", end>>32, uint32(end)))
 		err = n.doubt()
 	}
 	if err != nil {
+		return nil, promise{}, err
+	}
+	if err := n.forgetAcknowledged(end); err != nil {
 		return nil, promise{}, err
 	}
 	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), position: position{Reign: h.last().Token, End: end}}

@@ -89,11 +89,10 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.attest(ctx); err != nil {
 		return err
 	}
-	// A reign is over, for one.
-	if r != "" || !savedRole().outlastsRestart() {
-		if err := cmp.Or(r, sealed).save(); err != nil {
-			return err
-		}
+	// Even a follower starts sealed, so that it acknowledges nothing before the witness knows of its memory.
+	saved := savedRole()
+	if err := cmp.Or(r, sealed).save(); err != nil {
+		return err
 	}
 	if err := replace(standbyFile, nil); err != nil {
 		return err
@@ -102,7 +101,10 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
-	return n.launch(ctx, newAlias(), raised...)
+	if err := n.launch(ctx, newAlias(), raised...); err != nil || r != "" || !saved.outlastsRestart() {
+		return err
+	}
+	return n.assume(saved)
 }
 
 // closeLatch keeps anything else from starting the server, such as pg_ctl or the system's own unit. A primary's data
@@ -120,7 +122,7 @@ func closeLatch() error {
 
 // launch is for a server that has no process left.
 func (n *node) launch(ctx context.Context, standbys alias, options ...string) error {
-	if err := closeLatch(); err != nil {
+	if err := errors.Join(n.note(), closeLatch()); err != nil {
 		return err
 	}
 	key, err := os.OpenFile(optionsFile, os.O_CREATE|os.O_WRONLY, 0o600)
@@ -141,17 +143,26 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port, standbys.option()}, options...)...)
+	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port}, options...)...)
+	cmd.Args = append(cmd.Args, standbys.option(), outlivingMemory,
+		"--restart_after_crash=off") // Or a primary would show the commits that had been waiting, with the gate open.
 	cmd.ExtraFiles = append(make([]*os.File, optionsFD-3), key) // They begin at 3.
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := n.forgetMemory(); err != nil {
+		return err
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	starting, exited := context.WithCancelCause(context.WithoutCancel(ctx)) // Or the next caller might start another.
 	go func() { exited(fmt.Errorf("PostgreSQL did not start (%v); see postgres.log", cmd.Wait())) }()
-	return until(starting, func() (bool, error) { return n.running(), nil })
+	err = until(starting, func() (bool, error) {
+		_, named := namedMemory()
+		return named && n.running(), nil
+	})
+	return errors.Join(err, n.note())
 }
 
 // assume saves a role, and has the server take it up.

@@ -40,7 +40,8 @@ var (
 type walReader struct {
 	history     history
 	segmentSize lsn
-	at          lsn // The next byte.
+	at          lsn    // The next byte.
+	unread      uint32 // What is left of the record that it is in.
 
 	segment  *os.File
 	from     lsn // Where that begins.
@@ -98,6 +99,27 @@ func readSegmentSize() (lsn, error) {
 	return max(lsn(info.Size()), pageSize), nil
 }
 
+// fallsShort reports whether a WAL that has reached all of h, and ends there, lacks a whole record that it once had.
+// WAL is flushed and sent up to the end of a record or of a page, so only at a page's end can that have been within one.
+func fallsShort(h history, end, had lsn) (bool, error) {
+	if end >= had || had%pageSize != 0 {
+		return end < had, nil
+	}
+	size, err := readSegmentSize()
+	if err != nil {
+		return false, err
+	}
+	r := &walReader{history: h, segmentSize: size, at: end, timeline: h.timeline()}
+	defer func() { r.segment.Close() }()
+	if err = r.load(end - end%pageSize); err == nil {
+		_, err = r.record(0)
+	}
+	if err != nil && err != errEndOfWAL && err != errOverwritten {
+		return false, err
+	}
+	return r.at < had || r.at == had && r.unread == 0, nil
+}
+
 // longestHole is how much WAL may be missing, with what follows still found. Every seal reads that much in vain.
 const longestHole = 1 << 20
 
@@ -148,19 +170,19 @@ func (r *walReader) record(previous lsn) (start lsn, err error) {
 	}
 	var header []byte
 	var sum uint32
-	for left := length; left > 0; {
+	for r.unread = length; r.unread > 0; {
 		if r.at%pageSize == 0 {
-			if err := r.turnPage(left); err != nil {
+			if err := r.turnPage(r.unread); err != nil {
 				return 0, err
 			}
 		}
 		part := r.page[r.at%pageSize:]
-		part = part[:min(uint32(len(part)), left)]
+		part = part[:min(uint32(len(part)), r.unread)]
 		ofHeader := min(len(part), recordHeader-len(header))
 		header = append(header, part[:ofHeader]...)
 		sum = crc32.Update(sum, castagnoli, part[ofHeader:])
 		r.at += lsn(len(part))
-		left -= uint32(len(part))
+		r.unread -= uint32(len(part))
 	}
 	if crc32.Update(sum, castagnoli, header[:20]) != native.Uint32(header[20:]) || previous != 0 && lsn(native.Uint64(header[8:])) != previous {
 		return 0, errEndOfWAL

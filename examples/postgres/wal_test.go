@@ -11,10 +11,10 @@ import (
 	"tenure/verify/known"
 )
 
-// seemsDamaged writes a segment with a record on each of its first four pages, and lets harm change it.
-// Recovery is taken to have stopped after the first.
-func seemsDamaged(t *testing.T, harm func(segment []byte)) bool {
-	const size, length = 16 * pageSize, 64
+const size, length = 16 * pageSize, 64 // Of writeWAL's segment, and of each of its records.
+
+// writeWAL writes a segment with a record on each of its first four pages, and lets harm change it.
+func writeWAL(t *testing.T, harm func(segment []byte)) {
 	segment := make([]byte, size)
 	previous := 0
 	for page := 0; page < 4*pageSize; page += pageSize {
@@ -30,6 +30,11 @@ func seemsDamaged(t *testing.T, harm func(segment []byte)) bool {
 	if err := errors.Join(os.MkdirAll(walDir, 0o700), os.WriteFile(walDir+"/00000001"+segmentNumber(size, size), segment, 0o600)); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// seemsDamaged takes recovery to have stopped after the first record.
+func seemsDamaged(t *testing.T, harm func(segment []byte)) bool {
+	writeWAL(t, harm)
 	damaged, err := goesOnAfter(history{{}}, size+firstPageHeader+length)
 	if err != nil {
 		t.Fatal(err)
@@ -57,8 +62,49 @@ func TestDamageIsToldFromTheEndOfTheWAL(t *testing.T) {
 }
 
 func TestDamageThatNothingFollowsIsToldFromTheEndOfTheWAL(t *testing.T) {
+	const end, second, third = firstPageHeader + length, pageSize, 2 * pageSize
+	// last has the first record followed by one of that many bytes, of which the second page has the rest.
+	last := func(bytes uint32) func([]byte) {
+		return func(s []byte) {
+			clear(s[second+pageHeader:])
+			native.PutUint32(s[end:], bytes)
+			native.PutUint16(s[second+2:], continues)
+			native.PutUint32(s[second+16:], bytes-(pageSize-end))
+		}
+	}
+	for name, test := range map[string]struct {
+		harm  func([]byte)
+		had   lsn
+		short bool
+	}{
+		"nothing is missing":                    {func(s []byte) { clear(s[end:]) }, end, false},
+		"three records are zeros":               {func(s []byte) { clear(s[end:]) }, third + pageSize + end, true},
+		"so are whole pages":                    {func(s []byte) { clear(s[end:]) }, third, true},
+		"the last record is damaged":            {last(pageSize), second + end + pageHeader, true},
+		"and ends with a page":                  {last(third - end - pageHeader), third, true},
+		"the last record was never whole":       {last(4 * pageSize), third, false},
+		"but some of it that had come has gone": {last(4 * pageSize), third + pageSize, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			writeWAL(t, test.harm)
+			if short, err := fallsShort(history{{}}, size+end, size+test.had); short != test.short || err != nil {
+				t.Errorf("short: %v, %v", short, err)
+			}
+		})
+	}
+}
+
+// The second record ended with the first page, and now says that it is a page longer.
+func TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne(t *testing.T) {
 	bug := known.Bug(t, "pg-damaged-wal")
-	if !seemsDamaged(t, func(s []byte) { clear(s[pageSize:]) }) {
-		bug.Errorf("three records are lost, and the node is not in doubt")
+	const end = firstPageHeader + length
+	writeWAL(t, func(s []byte) {
+		clear(s[pageSize:])
+		native.PutUint32(s[end:], pageSize-end+pageSize)
+	})
+	if short, err := fallsShort(history{{}}, size+end, size+pageSize); err != nil {
+		t.Fatal(err)
+	} else if !short {
+		bug.Errorf("a record is lost, and the node is not in doubt")
 	}
 }

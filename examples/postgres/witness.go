@@ -25,8 +25,7 @@ import (
 // say that the disk is not an old copy. So a witness in the machine's memory must vouch for the data. A node without
 // one, as after a reboot, is in doubt until it has caught up with a primary: see promise.suffices for what that costs.
 
-// stampEvery is how old a copy must be for the witness to tell it, if it is put back in a way that leaves no trace.
-// Any other copy is told however fresh it is.
+// stampEvery is how old a copy must be for the stamp to tell it. One that is fresher is told by its traces, or by memory.go.
 const stampEvery = 200 * time.Millisecond
 
 // A stamp is written in the data, and then to the witness.
@@ -116,22 +115,23 @@ func openOwn(path string) (*os.File, error) {
 	return f, nil
 }
 
-// readStamp returns one that vouches for nothing if it cannot.
-func readStamp(path string) (s stamp) {
+// readOwn returns what vouches for nothing if it cannot.
+func readOwn[T any](path string) (nothing T) {
 	f, err := openOwn(path)
 	if err != nil {
-		return stamp{}
+		return nothing
 	}
 	defer f.Close()
-	if json.NewDecoder(f).Decode(&s) != nil {
-		return stamp{}
+	var v T
+	if json.NewDecoder(f).Decode(&v) != nil {
+		return nothing
 	}
-	return s
+	return v
 }
 
-// write is in place, so that pg_basebackup and pg_rewind never see the file go, or change its size.
-func (s stamp) write(path string) error {
-	text, err := json.Marshal(s)
+// writeOwn is in place, so that pg_basebackup and pg_rewind never see a stamp go, or change its size.
+func writeOwn(path string, v any) error {
+	text, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
@@ -143,20 +143,34 @@ func (s stamp) write(path string) error {
 	return errors.Join(err, unix.Fdatasync(int(f.Fd())), f.Close())
 }
 
+// A testimony is what the witness has: the last stamp, and what memory.go has learnt.
+type testimony struct {
+	stamp
+	Memory       memory `json:"memory"`
+	Acknowledged lsn    `json:"acknowledged"`
+	// Judged is the figure at the last seal, which the server has until it streams again. It may be within a torn record, which the next reign writes over.
+	Judged lsn `json:"judged"`
+}
+
+func (n *node) testimony() testimony { return readOwn[testimony](n.witnessFile()) }
+
 // claim has the witness vouch for a directory, and for no other from now on.
-func (n *node) claim(dir string) error {
-	s, err := freshStamp(dir)
-	if err != nil {
+func (n *node) claim(dir string) (err error) {
+	w := n.testimony()
+	if w.stamp, err = freshStamp(dir); err != nil {
 		return err
 	}
-	if err := s.write(filepath.Join(dir, stampName)); err != nil {
+	if err := writeOwn(filepath.Join(dir, stampName), w.stamp); err != nil {
 		return err
 	}
-	return s.write(n.witnessFile())
+	return writeOwn(n.witnessFile(), w)
 }
 
 // attest puts the node in doubt unless the witness vouches for its data, and stamps that afresh. It needs the lock.
 func (n *node) attest(ctx context.Context) error {
+	if err := n.note(); err != nil {
+		return err
+	}
 	if !exists(dataDir) || exists(rewindingFile) {
 		return nil // Such a node promises nothing.
 	}
@@ -164,12 +178,22 @@ func (n *node) attest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !readStamp(n.witnessFile()).vouchesFor(readStamp(filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack() {
-		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
-		// Its role may be as old as its data, or be for other data.
-		if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed)); err != nil {
-			return err
-		}
+	var because string
+	switch {
+	case !n.testimony().vouchesFor(readOwn[stamp](filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack():
+		because = "it is new, its machine has restarted, or its data is a copy"
+	case n.endedUnheard():
+		because = "its server has ended unwatched, so nothing says how much it had acknowledged"
+	default:
+		return n.claim(dataDir)
+	}
+	slog.Warn("in doubt until this node has caught up", "because", because)
+	// Its role may be as old as its data, or be for other data.
+	if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
+		return err
+	}
+	if err := n.forgetMemory(); err != nil {
+		return err
 	}
 	return n.claim(dataDir)
 }

@@ -140,6 +140,53 @@ func TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL(t *testing.T) {
 	d.standbysAloneLoseNothing(primary)
 }
 
+// The last records go as if they had never been written, and no stamp has been made since before them.
+func TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged(t *testing.T) {
+	for name, test := range map[string]struct{ ofThePrimary, shutDown bool }{
+		"a standby":                 {},
+		"the primary":               {ofThePrimary: true},
+		"a standby that shuts down": {shutDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, primary := idle(t, "TENURE_TTL=4s")
+			short, whole, behind := d.others(primary)[0], primary, d.others(primary)[1]
+			if test.ofThePrimary {
+				short, whole = whole, short
+			}
+			d.crash(behind)
+			short.signal(syscall.SIGSTOP)
+			d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+			at := primary.column("select (pg_current_wal_insert_lsn() - '0/0')::bigint")[0]
+			segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], at>>24)
+			d.commit(primary)
+			if test.shutDown { // At once, and so with no restartpoint. It removes its memory.
+				check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGQUIT))
+				eventually(t, "it to shut down", func() bool { return !d.has(short, "data/postmaster.pid") })
+			}
+			d.crash(short)
+			d.crash(whole)
+			d.shell(short, fmt.Sprintf("truncate -s %d %s; truncate -s 16M %[2]s", at%(1<<24), segment))
+			d.standbysAloneLoseNothing(whole)
+		})
+	}
+}
+
+// The standbys have acknowledged the whole pages of a record that never ends, and the next reign writes less than that.
+func TestAcceptancePostgresDoesNotTakeATornRecordForLostWAL(t *testing.T) {
+	d, first := idle(t, "TENURE_TTL=4s")
+	first.signal(syscall.SIGSTOP) // Or its next probe would flush the rest.
+	end := first.column("select (pg_logical_emit_message(false, 'ballast', repeat('x', 2 << 20)) - '0/0')::bigint")[0]
+	for _, n := range d.others(first) {
+		eventually(t, "the pages to reach "+n.name, func() bool {
+			return len(n.column(fmt.Sprint("select 1 where pg_last_wal_receive_lsn() - '0/0' >= ", end-end%8192))) == 1
+		})
+	}
+	d.crash(first)
+	second := d.commit(d.others(first)...)
+	check(t, syscall.Kill(int(second.column(postmasterID)[0]), syscall.SIGKILL))
+	d.noRowIsLost(d.commit(d.others(first)...).rows()) // With one in doubt, there would be no primary.
+}
+
 func TestAcceptancePostgresClonesACopyFromTheMiddleOfARewind(t *testing.T) {
 	d, first := idle(t, slowed(t, "pg_rewind"), "TENURE_TTL=4s")
 	d.diverge(first)

@@ -82,6 +82,7 @@ func (c *cluster) newDatabase(prefix string, host int, env ...string) *database 
 		os.RemoveAll(d.dir)
 		for _, n := range d.nodes {
 			os.Remove(d.witness(n))
+			n.freeMemory()
 		}
 	})
 	for i := range 3 {
@@ -152,8 +153,34 @@ func (d *database) witness(n *postgres) string {
 	return fmt.Sprintf("/dev/shm/tenure-postgres-%.16x", sha256.Sum256([]byte(d.path(n, ""))))
 }
 
-// crash kills every process of a node. They are those that work in its directory.
-func (d *database) crash(n *postgres) { killAllIn(d.t, filepath.Join(d.dir, n.name)) }
+// freeMemory removes the System V segments that a node's killed servers have left.
+func (n *postgres) freeMemory() {
+	for line := range strings.Lines(string(must(os.ReadFile("/proc/sysvipc/shm")))) {
+		const id, attached, group = 1, 6, 8
+		if fields := strings.Fields(line); fields[group] == fmt.Sprint(n.group) && fields[attached] == "0" {
+			unix.SysvShmCtl(must(strconv.Atoi(fields[id])), unix.IPC_RMID, nil)
+		}
+	}
+}
+
+// crash kills every process of a node, and none sees another die. They are those that work in its directory.
+func (d *database) crash(n *postgres) {
+	dir := filepath.Join(d.dir, n.name)
+	var server []int
+	for _, process := range must(filepath.Glob("/proc/[0-9]*")) {
+		if cwd, _ := os.Readlink(process + "/cwd"); strings.HasPrefix(cwd, dir) {
+			pid := must(strconv.Atoi(filepath.Base(process)))
+			syscall.Kill(pid, syscall.SIGSTOP)
+			if name, _ := os.ReadFile(process + "/comm"); string(name) == "postgres\n" {
+				server = append(server, pid)
+			}
+		}
+	}
+	for _, pid := range server { // Before the monitor hook, whose death would thaw it.
+		syscall.Kill(pid, syscall.SIGKILL)
+	}
+	killAllIn(d.t, dir)
+}
 
 // cutOff leaves a node able to talk only to itself and to the application. Every connection but the
 // application's comes from 127.0.0.1. Connections are remembered because a socket that has been closed
@@ -606,13 +633,22 @@ func (d *database) dropWAL(primary *postgres) {
 // The setting is overridden under a primary, and then before a promotion.
 func TestAcceptancePostgresCommitsNothingAloneWhateverIsSet(t *testing.T) {
 	d, first := idle(t)
-	override := []string{"alter system set synchronous_standby_names = ''", "select pg_reload_conf()"}
+	override := []string{"alter system set synchronous_standby_names = ''", "alter system set restart_after_crash = on", "select pg_reload_conf()"}
 	d.commitsNothingAlone(first, override...)
 	for _, n := range d.others(first) {
 		d.run(n, override...)
 	}
 	d.tenure("lease", "move", "postgres", d.others(first)[0].name).succeeds()
-	d.commitsNothingAlone(d.settled())
+	second := d.settled()
+	d.commitsNothingAlone(second)
+
+	t.Log("nor does a primary recover from a crash in place, after which it would show the commits that were waiting")
+	postmaster := second.column(postmasterID)[0]
+	check(t, syscall.Kill(int(second.column("select pid from pg_stat_activity where backend_type = 'walwriter'")[0]), syscall.SIGKILL))
+	eventually(t, "its postmaster to end", func() bool {
+		_, err := os.Readlink(fmt.Sprintf("/proc/%d/cwd", postmaster))
+		return err != nil
+	})
 	d.allAgree()
 }
 

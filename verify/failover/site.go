@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const postgresBin = "/usr/lib/postgresql/15/bin"
@@ -53,6 +55,9 @@ func newSite() (*site, error) {
 
 func (s *site) close(keep bool) {
 	killAllIn(s.dir)
+	for _, n := range s.nodes {
+		n.freeMemory()
+	}
 	if keep {
 		fmt.Fprintln(os.Stderr, "the logs are in", s.dir)
 	} else if err := os.RemoveAll(s.dir); err != nil {
@@ -115,6 +120,17 @@ func (n *node) postmaster() (int, error) {
 
 func (n *node) processes() []int { return processesIn(n.dir) }
 func (n *node) kill()            { killAllIn(n.dir) }
+
+// freeMemory removes the System V segment that a killed server has left. It is on the seventh line of postmaster.pid.
+func (n *node) freeMemory() {
+	text, _ := os.ReadFile(filepath.Join(n.dir, "data/postmaster.pid")) // It may have shut down.
+	var key, id int
+	if lines := strings.Split(string(text), "\n"); len(lines) > 7 {
+		if _, err := fmt.Sscan(lines[6], &key, &id); err == nil {
+			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // It may have gone.
+		}
+	}
+}
 
 func processesIn(dir string) (pids []int) {
 	links, _ := filepath.Glob("/proc/[0-9]*/cwd") // The pattern is well formed.

@@ -1,0 +1,179 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// WAL that has been damaged, or put back, looks as if it had never been written. Only the server knows how much of it was
+// acknowledged, and notes that in its shared memory before it tells anybody. Memory of System V's kind outlives a server
+// that is killed, with or without us. So the witness takes the figure from there, and a seal holds the WAL to it.
+//
+// A server that ends by itself removes its segment, which then lasts only while we have it attached. If we had not, the
+// figure is lost, and the node is in doubt.
+
+const outlivingMemory = "--shared_memory_type=sysv"
+
+// A memory is a server's segment. Ids are used again, so it is known by its postmaster too.
+type memory struct {
+	ID         int `json:"id"`
+	Postmaster int `json:"postmaster"`
+}
+
+// The parts of PostgreSQL 15's layout that we read. The memory of any other version says nothing.
+const (
+	indexAt, deviceAt, inodeAt = 32, 40, 48 // In PGShmemHeader.
+	nameSize                   = 48         // An entry of the index is a name, and then an address.
+	indexWithin                = 16 << 20   // Only locks come before the index.
+
+	versionsAt, stateAt            = 8, 16 // In ControlFileData.
+	controlVersion, catalogVersion = 1300, 202209061
+
+	flushedAt  = 48 // WalRcvData.flushedUpto.
+	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
+)
+
+// attach returns nil if the segment has gone.
+func (m memory) attach() []byte {
+	var s unix.SysvShmDesc
+	if _, err := unix.SysvShmCtl(m.ID, unix.IPC_STAT, &s); err != nil || m.Postmaster == 0 || int(s.Cpid) != m.Postmaster {
+		return nil
+	}
+	contents, _ := unix.SysvShmAttach(m.ID, 0, unix.SHM_RDONLY) // It may have just gone.
+	return contents
+}
+
+func detach(contents []byte) {
+	_ = unix.SysvShmDetach(contents) // It may be nil.
+}
+
+// namedMemory is the one in postmaster.pid, once the server has made it.
+func namedMemory() (m memory, named bool) {
+	text, _ := os.ReadFile("data/postmaster.pid") // There is none after a clean shutdown.
+	lines := strings.Split(string(text), "\n")
+	if len(lines) < 8 {
+		return m, false
+	}
+	_, err := fmt.Sscan(lines[0]+" "+lines[6], &m.Postmaster, new(string), &m.ID)
+	return m, err == nil
+}
+
+// isOurs is for a memory that a file names, which may be a copy, or of another boot.
+func (m memory) isOurs() bool {
+	contents := m.attach()
+	defer detach(contents)
+	var data unix.Stat_t
+	return unix.Stat(dataDir, &data) == nil && uint64At(contents, deviceAt) == uint64(data.Dev) && uint64At(contents, inodeAt) == data.Ino
+}
+
+// uint64At is zero beyond the end.
+func uint64At(contents []byte, at uint64) uint64 {
+	if at > uint64(len(contents)) || uint64(len(contents))-at < 8 {
+		return 0
+	}
+	return native.Uint64(contents[at:])
+}
+
+// acknowledged is the end of the WAL that a standby has told its primary of, or that a primary has told its clients of.
+func acknowledged(contents []byte) lsn {
+	index := contents[:min(len(contents), indexWithin)]
+	address := func(name string) uint64 {
+		_, entry, _ := bytes.Cut(index, []byte(name+"\x00"))
+		return uint64At(entry, uint64(nameSize-len(name)-1))
+	}
+	control := address("Control File")
+	if control == 0 {
+		return 0 // The server has only just started.
+	}
+	// The addresses are the server's own. Its segment began at that page before the index which puts pg_control in its place.
+	const page = 4096
+	indexed := uint64At(contents, indexAt)
+	for base := indexed / page * page; indexed-base < indexWithin; base -= page {
+		if uint64At(contents, control-base+versionsAt) != native.Uint64(native.AppendUint32(native.AppendUint32(nil, controlVersion), catalogVersion)) {
+			continue
+		}
+		// What a primary had received as a standby may have ended in a torn record, which it has written over.
+		if state := native.Uint32(contents[control-base+stateAt:]); state != inRecovery && state != shutDownInRecovery {
+			return lsn(uint64At(contents, address("Wal Sender Ctl")-base+releasedAt))
+		}
+		return lsn(uint64At(contents, address("Wal Receiver Ctl")-base+flushedAt))
+	}
+	return 0
+}
+
+// note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.
+func (n *node) note() error {
+	w := n.testimony()
+	if named, _ := namedMemory(); w.Memory == (memory{}) && named.isOurs() {
+		w.Memory = named
+	}
+	contents := w.Memory.attach()
+	detach(n.attached)
+	n.attached = contents
+	if contents == nil {
+		return nil
+	}
+	ended := !n.serves(w.Memory.Postmaster) && n.hasNoProcess() // Before the figure is read, so that it is the last.
+	// Nobody counts a server that is being rewound, and its data may yet be dropped.
+	if figure := acknowledged(contents); figure != w.Judged && !exists(rewindingFile) {
+		w.Acknowledged, w.Judged = max(w.Acknowledged, figure), 0
+	}
+	if !ended {
+		return writeOwn(n.witnessFile(), w)
+	}
+	id := w.Memory.ID
+	w.Memory = memory{}
+	if err := writeOwn(n.witnessFile(), w); err != nil {
+		return err
+	}
+	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // The server may have done so.
+	detach(n.attached)
+	n.attached = nil
+	return nil
+}
+
+func (n *node) hasNoProcess() bool {
+	pids, err := n.processes()
+	return err == nil && len(pids) == 0
+}
+
+// endedUnheard is for just after note, and reports whether a server has taken its figure with it.
+func (n *node) endedUnheard() bool {
+	if n.attached != nil || n.testimony().Memory == (memory{}) {
+		return false
+	}
+	// A primary that shuts down ends its WAL with a checkpoint, and does not start without that.
+	c, err := readControl()
+	return err != nil || c.State != shutDown || !mayLead()
+}
+
+// forgetMemory is for a server that has ended, and whose figure is not needed.
+func (n *node) forgetMemory() error {
+	w := n.testimony()
+	w.Memory = memory{}
+	return writeOwn(n.witnessFile(), w)
+}
+
+// forgetAcknowledged is for when the WAL is exchanged for a primary's, or has been found to end there.
+func (n *node) forgetAcknowledged(after lsn) error {
+	w := n.testimony()
+	w.Acknowledged, w.Judged = after, max(w.Judged, w.Acknowledged)
+	return writeOwn(n.witnessFile(), w)
+}
+
+// hasLostWAL is for a node that acknowledges nothing more, and whose WAL has reached all of h and ends there.
+func (n *node) hasLostWAL(h history, end lsn) (bool, error) {
+	if err := n.note(); err != nil {
+		return false, err
+	}
+	if short, err := fallsShort(h, end, n.testimony().Acknowledged); short || err != nil {
+		return short, err
+	}
+	return goesOnAfter(h, end)
+}

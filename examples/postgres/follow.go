@@ -279,9 +279,6 @@ func (n *node) undoRewind(ctx context.Context) error {
 		if err := errors.Join(sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
 			return err
 		}
-		if err := n.forgetMemory(); err != nil {
-			return err
-		}
 		if err := swapInSpare(); err != nil {
 			return err
 		}
@@ -324,7 +321,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(n.claim(spareDir), n.forgetAcknowledged(0), n.forgetMemory()); err != nil {
+	if err := errors.Join(n.claim(spareDir), n.forgetAcknowledged(0)); err != nil {
 		return err
 	}
 	if err := swapInSpare(); err != nil {

@@ -16,7 +16,7 @@ import (
 // that is killed, with or without us. So the witness takes the figure from there, and a seal holds the WAL to it.
 //
 // A server that ends by itself removes its segment, which then lasts only while we have it attached. If we had not, the
-// figure is lost, and the node is in doubt.
+// witness has only the figure from the last stamp.
 
 const outlivingMemory = "--shared_memory_type=sysv"
 
@@ -53,23 +53,23 @@ func detach(contents []byte) {
 	_ = unix.SysvShmDetach(contents) // It may be nil.
 }
 
-// namedMemory is the one in postmaster.pid, once the server has made it.
-func namedMemory() (m memory, named bool) {
+// namedMemory is the one in postmaster.pid, if that is of this very data. The file may be a copy, or of another boot.
+func namedMemory() (m memory) {
 	text, _ := os.ReadFile("data/postmaster.pid") // There is none after a clean shutdown.
 	lines := strings.Split(string(text), "\n")
 	if len(lines) < 8 {
-		return m, false
+		return memory{}
 	}
-	_, err := fmt.Sscan(lines[0]+" "+lines[6], &m.Postmaster, new(string), &m.ID)
-	return m, err == nil
-}
-
-// isOurs is for a memory that a file names, which may be a copy, or of another boot.
-func (m memory) isOurs() bool {
+	if _, err := fmt.Sscan(lines[0]+" "+lines[6], &m.Postmaster, new(string), &m.ID); err != nil {
+		return memory{}
+	}
 	contents := m.attach()
 	defer detach(contents)
 	var data unix.Stat_t
-	return unix.Stat(dataDir, &data) == nil && uint64At(contents, deviceAt) == uint64(data.Dev) && uint64At(contents, inodeAt) == data.Ino
+	if unix.Stat(dataDir, &data) != nil || uint64At(contents, deviceAt) != uint64(data.Dev) || uint64At(contents, inodeAt) != data.Ino {
+		return memory{}
+	}
+	return m
 }
 
 // uint64At is zero beyond the end.
@@ -110,10 +110,11 @@ func acknowledged(contents []byte) lsn {
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.
 func (n *node) note() error {
 	w := n.testimony()
-	if named, _ := namedMemory(); w.Memory == (memory{}) && named.isOurs() {
-		w.Memory = named
-	}
 	contents := w.Memory.attach()
+	if contents == nil {
+		w.Memory = namedMemory()
+		contents = w.Memory.attach()
+	}
 	detach(n.attached)
 	n.attached = contents
 	if contents == nil {
@@ -141,23 +142,6 @@ func (n *node) note() error {
 func (n *node) hasNoProcess() bool {
 	pids, err := n.processes()
 	return err == nil && len(pids) == 0
-}
-
-// endedUnheard is for just after note, and reports whether a server has taken its figure with it.
-func (n *node) endedUnheard() bool {
-	if n.attached != nil || n.testimony().Memory == (memory{}) {
-		return false
-	}
-	// A primary that shuts down ends its WAL with a checkpoint, and does not start without that.
-	c, err := readControl()
-	return err != nil || c.State != shutDown || !mayLead()
-}
-
-// forgetMemory is for a server that has ended, and whose figure is not needed.
-func (n *node) forgetMemory() error {
-	w := n.testimony()
-	w.Memory = memory{}
-	return writeOwn(n.witnessFile(), w)
 }
 
 // forgetAcknowledged is for when the WAL is exchanged for a primary's, or has been found to end there.

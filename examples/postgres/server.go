@@ -89,10 +89,11 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.attest(ctx); err != nil {
 		return err
 	}
-	// Even a follower starts sealed, so that it acknowledges nothing before the witness knows of its memory.
-	saved := savedRole()
-	if err := cmp.Or(r, sealed).save(); err != nil {
-		return err
+	// A reign is over, for one.
+	if r != "" || !savedRole().outlastsRestart() {
+		if err := cmp.Or(r, sealed).save(); err != nil {
+			return err
+		}
 	}
 	if err := replace(standbyFile, nil); err != nil {
 		return err
@@ -101,10 +102,7 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
-	if err := n.launch(ctx, newAlias(), raised...); err != nil || r != "" || !saved.outlastsRestart() {
-		return err
-	}
-	return n.assume(saved)
+	return n.launch(ctx, newAlias(), raised...)
 }
 
 // closeLatch keeps anything else from starting the server, such as pg_ctl or the system's own unit. A primary's data
@@ -150,19 +148,12 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := n.forgetMemory(); err != nil {
-		return err
-	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	starting, exited := context.WithCancelCause(context.WithoutCancel(ctx)) // Or the next caller might start another.
 	go func() { exited(fmt.Errorf("PostgreSQL did not start (%v); see postgres.log", cmd.Wait())) }()
-	err = until(starting, func() (bool, error) {
-		_, named := namedMemory()
-		return named && n.running(), nil
-	})
-	return errors.Join(err, n.note())
+	return until(starting, func() (bool, error) { return n.running(), nil })
 }
 
 // assume saves a role, and has the server take it up.

@@ -178,22 +178,12 @@ func (n *node) attest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var because string
-	switch {
-	case !n.testimony().vouchesFor(readOwn[stamp](filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack():
-		because = "it is new, its machine has restarted, or its data is a copy"
-	case n.endedUnheard():
-		because = "its server has ended unwatched, so nothing says how much it had acknowledged"
-	default:
-		return n.claim(dataDir)
-	}
-	slog.Warn("in doubt until this node has caught up", "because", because)
-	// Its role may be as old as its data, or be for other data.
-	if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
-		return err
-	}
-	if err := n.forgetMemory(); err != nil {
-		return err
+	if !n.testimony().vouchesFor(readOwn[stamp](filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack() {
+		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
+		// Its role may be as old as its data, or be for other data.
+		if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed)); err != nil {
+			return err
+		}
 	}
 	return n.claim(dataDir)
 }

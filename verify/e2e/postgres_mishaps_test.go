@@ -142,15 +142,11 @@ func TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL(t *testing.T) {
 
 // The last records go as if they had never been written, and no stamp has been made since before them.
 func TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged(t *testing.T) {
-	for name, test := range map[string]struct{ ofThePrimary, shutDown bool }{
-		"a standby":                 {},
-		"the primary":               {ofThePrimary: true},
-		"a standby that shuts down": {shutDown: true},
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, who := range []string{"a standby", "the primary"} {
+		t.Run(who, func(t *testing.T) {
 			d, primary := idle(t, "TENURE_TTL=4s")
 			short, whole, behind := d.others(primary)[0], primary, d.others(primary)[1]
-			if test.ofThePrimary {
+			if who == "the primary" {
 				short, whole = whole, short
 			}
 			d.crash(behind)
@@ -159,10 +155,7 @@ func TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged(t *testing.T) {
 			at := primary.column("select (pg_current_wal_insert_lsn() - '0/0')::bigint")[0]
 			segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], at>>24)
 			d.commit(primary)
-			if test.shutDown { // At once, and so with no restartpoint. It removes its memory.
-				check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGQUIT))
-				eventually(t, "it to shut down", func() bool { return !d.has(short, "data/postmaster.pid") })
-			}
+			check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGKILL)) // Before any child, or it would remove its memory.
 			d.crash(short)
 			d.crash(whole)
 			d.shell(short, fmt.Sprintf("truncate -s %d %s; truncate -s 16M %[2]s", at%(1<<24), segment))

@@ -163,24 +163,8 @@ func (n *postgres) freeMemory() {
 	}
 }
 
-// crash kills every process of a node, and none sees another die. They are those that work in its directory.
-func (d *database) crash(n *postgres) {
-	dir := filepath.Join(d.dir, n.name)
-	var server []int
-	for _, process := range must(filepath.Glob("/proc/[0-9]*")) {
-		if cwd, _ := os.Readlink(process + "/cwd"); strings.HasPrefix(cwd, dir) {
-			pid := must(strconv.Atoi(filepath.Base(process)))
-			syscall.Kill(pid, syscall.SIGSTOP)
-			if name, _ := os.ReadFile(process + "/comm"); string(name) == "postgres\n" {
-				server = append(server, pid)
-			}
-		}
-	}
-	for _, pid := range server { // Before the monitor hook, whose death would thaw it.
-		syscall.Kill(pid, syscall.SIGKILL)
-	}
-	killAllIn(d.t, dir)
-}
+// crash kills every process of a node. They are those that work in its directory.
+func (d *database) crash(n *postgres) { killAllIn(d.t, filepath.Join(d.dir, n.name)) }
 
 // cutOff leaves a node able to talk only to itself and to the application. Every connection but the
 // application's comes from 127.0.0.1. Connections are remembered because a socket that has been closed

@@ -20,7 +20,7 @@ What remains is [a fresh copy that leaves no trace, of a server that has left no
 
 `TestAcceptancePostgresDoesNotCountAnOldCopy` lost a row without the fix. See also `TestTheWitnessTellsAnOldCopy` and `TestAcceptancePostgresComesBackFromAPowerCut`.
 
-Storms with old copies among their faults lost no row. One ended with a node that never followed: it had been given [a copy from the middle of a rewind](bug-pg-copy-of-a-rewind.md).
+Storms with old copies among their faults lost no row; the last twenty, on a starved machine, had 234 faults and 28 copies put back. An earlier one ended with a node that never followed: it had been given [a copy from the middle of a rewind](bug-pg-copy-of-a-rewind.md).
 
 It costs availability. If a machine has rebooted and not caught up, and another is down or empty, nothing is promoted until that returns or the operator removes `doubt`. So a power cut from which only two machines
 return needs a person. It also costs five small synced writes a second.

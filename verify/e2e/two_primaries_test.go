@@ -466,6 +466,7 @@ func TestAPromotionWhoseStopIsFinalDoesNotOutliveItsPromoter(t *testing.T) {
 		"it is in the hook's group":          {plain, "./db slowly 0; exit", alone},
 		"it has left the group":              {plain, "setsid ./db slowly 0 & wait", alone},
 		"it has forked twice":                {plain, "(env -i setsid ./db slowly 0 >/dev/null 2>&1 &); sleep 600", alone},
+		"it has lowered its soft limit":      {plain, "prlimit --locks=1000: setsid ./db slowly 0 & wait", alone},
 		"it has left, and hold is frozen":    {plain, "setsid ./db slowly 0 & wait", whileFrozen},
 		"it has changed its limits, as root": {asRoot, "prlimit --locks=1000 setsid ./db slowly 0 & wait", alone},
 	} {

@@ -106,16 +106,17 @@ func namespacePath(pid int) string { return fmt.Sprintf("/proc/%d/ns/uts", pid) 
 
 func readNamespace(pid int) (string, error) { return os.Readlink(namespacePath(pid)) }
 
+// readLimit returns the hard one, from the line "Max file locks SOFT HARD locks".
 func readLimit(pid int) (string, error) {
-	p, err := procfs.NewProc(pid)
+	limits, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", pid))
 	if err != nil {
 		return "", err
 	}
-	limits, err := p.Limits()
-	if err == nil && limits == (procfs.ProcLimits{}) { // The file of one that is just ending is empty.
-		err = syscall.ESRCH
+	_, line, _ := strings.Cut(string(limits), "Max file locks")
+	if fields := strings.Fields(line); len(fields) >= 2 {
+		return fields[1], nil
 	}
-	return strconv.FormatUint(limits.FileLocks, 10), err
+	return "", syscall.ESRCH // The file of one that is just ending is empty.
 }
 
 // killAll returns once no process has the brand.

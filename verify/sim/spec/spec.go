@@ -111,14 +111,12 @@ type Window struct {
 	request string // Empty unless it may be logged.
 	from    int    // The last step before it.
 	arrived time.Duration
-	// A copy that was told that its outcome was unknown may have left that outcome, from after this step, to this one.
-	inheritsFrom int
+	told    int // The last step that anybody had heard of.
 }
 
 // Arrived opens a call's window. The spec must have been given all that is committed.
 func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
-	w := Window{call: call, from: len(s.steps) - 1, arrived: now}
-	w.inheritsFrom = w.from
+	w := Window{call: call, from: len(s.steps) - 1, arrived: now, told: s.stepAt(s.told)}
 	if call.Kind().Is(pb.Logged) {
 		w.request = identify(call)
 		c := s.copiesOf(w.request)
@@ -126,20 +124,13 @@ func (s *Spec) Arrived(now time.Duration, call *pb.Call) Window {
 		if c.sent == 1 {
 			c.firstArrived = now
 		}
-		switch {
-		case c.unknownFrom == nil, call.GetAcquire() != nil, call.GetAccept() != nil:
-		case identified(call):
-			w.inheritsFrom = *c.unknownFrom
-		default: // It may be a new request, so the outcome must be one that nobody has heard of.
-			w.inheritsFrom = max(*c.unknownFrom, s.stepAt(s.told))
-		}
 	}
 	if call.GetHeartbeat().GetLate() {
 		s.saidLate[actor(call)] = true
 	}
 	if call.Kind().Is(pb.Diskless) {
 		// The leader does not wait to apply what has just committed, which is sound if nobody has heard of it.
-		w.from = s.stepAt(s.told)
+		w.from = w.told
 	}
 	return w
 }
@@ -178,7 +169,24 @@ func (s *Spec) explains(w Window, a *pb.Answer) bool {
 			return true
 		}
 	}
-	return w.inheritsFrom < w.from && slices.ContainsFunc(s.steps[w.inheritsFrom+1:w.from+1], func(st step) bool { return st.answers(w, a) })
+	from := s.inheritsFrom(w)
+	return from < w.from && slices.ContainsFunc(s.steps[from+1:w.from+1], func(st step) bool { return st.answers(w, a) })
+}
+
+// inheritsFrom returns the step after which a copy that was told that its outcome was unknown may have left that outcome to this
+// one. It may have been told so after this one arrived, while that waited in the server's inbox.
+func (s *Spec) inheritsFrom(w Window) int {
+	if w.request == "" || w.call.GetAcquire() != nil || w.call.GetAccept() != nil {
+		return w.from
+	}
+	switch unknownFrom := s.copiesOf(w.request).unknownFrom; {
+	case unknownFrom == nil:
+		return w.from
+	case identified(w.call):
+		return *unknownFrom
+	default: // It may be a new request, so the outcome must be one that nobody had heard of.
+		return max(*unknownFrom, w.told)
+	}
 }
 
 // answers reports whether the step is a copy of the window's call, and allows a.

@@ -109,44 +109,48 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
-| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
-| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
+| [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
+| [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
+| [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
+| [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | partly fixed |
+| [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | partly fixed |
+| [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | open |
+| [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
+| [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
+| [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
+| [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link loses large packets stays, if only small writes reach it | open |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store is steadily too slow serves no read, and stays | open |
-| [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | partly fixed |
-| [frozen-in-turn](bug-frozen-in-turn.md) | real servers that are frozen for over a second, and never run together, do not elect | open |
-| [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease can hold up its node's other renewals | open |
-| [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | partly fixed |
+| [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | open |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
-| [no-hint](bug-no-hint.md) | with no majority a node's calls fail late and with no hint, or never end | open |
-| [held-open-on-slow-disks](bug-held-open-on-slow-disks.md) | on slow disks a call is neither answered nor refused within 2 s | open |
-| [large-reads](bug-large-reads.md) | the leader drops the answers to many large reads, and they wait | open |
+| [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | partly fixed |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
-| [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) | nodes go on sending their reads and writes by way of a starved or lossy server | open |
-| [overload-elects](bug-overload-elects.md) | a leader that is merely busy is deposed | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
+| [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s, and the shortest ttl lapses | open |
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | partly fixed |
-| [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
-| [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | partly fixed |
-| [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | open |
-| [pg-overridden-quorum](bug-pg-overridden-quorum.md) | `alter system` lets a primary commit alone for a second or two | open |
-| [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | open |
-| [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | partly fixed |
-| [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
-| [promoter-gone](bug-promoter-gone.md) | under --stop-is-final, a promotion outlived its promoter and its lease | partly fixed |
-| [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
-| [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
-| [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | open |
-| [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | open |
+| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
+| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
 
 ### Fixed
 
 | bug | what went wrong | now |
 |---|---|---|
+| [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
+| [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
+| [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | fixed |
+| [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
+| [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |
+| [no-hint](bug-no-hint.md) | with no majority a node's calls failed late and with no hint, or never ended | fixed |
+| [held-open-on-slow-disks](bug-held-open-on-slow-disks.md) | on slow disks a call was neither answered nor refused within 2 s | fixed |
+| [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | fixed |
+| [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) | nodes went on sending their reads and writes by way of a starved or lossy server | fixed |
+| [overload-elects](bug-overload-elects.md) | a leader that was merely busy was deposed | fixed |
+| [pg-overridden-quorum](bug-pg-overridden-quorum.md) | `alter system` let a primary commit alone for a second or two | fixed |
+| [promoter-gone](bug-promoter-gone.md) | a promotion outlived its promoter and its lease | fixed |
+| [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | fixed |
 | [two-majorities](bug-two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |
 | [old-disk-votes](bug-old-disk-votes.md) | by default one rolled-back disk lost writes while the other holder was away | fixed |
 | [strict-trusts-an-old-configuration](bug-strict-trusts-an-old-configuration.md) | a disk from before a reshape took the word of too few | fixed |
@@ -224,3 +228,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-invitation](bug-stale-invitation.md) | a polling node was handed invitations that had since passed to others | fixed |
 | [untaken-grant](bug-untaken-grant.md) | a shard was unled for a ttl after a squeeze, under a token that its node knew | fixed |
 | [used-ratio-is-empty](bug-used-ratio-is-empty.md) | `tenure_lease_used_ratio` never counted anything | fixed |
+| [census-overlooks-a-killed-leader](bug-census-overlooks-a-killed-leader.md) | one old disk of three could lose a committed entry, if the leader was killed during the census | fixed |
+| [costly-condition](bug-costly-condition.md) | small conditional writes to a large value stopped every server's store | fixed |
+| [if-config-across-a-restore](bug-if-config-across-a-restore.md) | a number from before a restore matched another configuration after it | fixed |
+| [many-watches](bug-many-watches.md) | one caller's watches, which were sent nothing, deposed the leader | fixed |
+| [pg-orphaned-streamer](bug-pg-orphaned-streamer.md) | what was left of a killed clone wrote into the next one | fixed |
+| [relief-drops-the-doubt](bug-relief-drops-the-doubt.md) | a restarted hold relieved the watchdog and left, and a promotion was never undone | fixed |

@@ -6,6 +6,9 @@ On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.m
 **Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm. A stuck leader is replaced only after half a second, which is the whole of the shortest ttl.
 Credit follows what waits in a server, and nothing waits there when packets are dropped before they reach it. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
 
-**What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md). None of the three workloads has been run since the fixes of [squeezes-lose-leases](bug-squeezes-lose-leases.md).
+**What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 
 **Tests.** `TestTheShortestLeaseOutlastsAStuckLeader` in `verify/sim/world`. `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays the three workloads under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
+
+**The fixes have made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone. Writes
+and reads wait while the lost zone's shards are granted again, and again while its nodes return. `bae732d` fails it too, so at least part of the cause is in the fixes before that. It has not been traced.

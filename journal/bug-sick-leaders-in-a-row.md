@@ -7,9 +7,11 @@
 **Fix.** That of [sick-servers-take-turns](bug-sick-servers-take-turns.md). The twelve seeds of `tenure-lab hostile` that were known to fail now pass, and `TestSickLeadersInARowCostLittleTime` keeps six of them.
 No cure was aimed at the two with a crash loop, 115319 and 129652, so their passing may be luck.
 
+A voter that runs in slices was a third cause: it accused long after the rest, and meanwhile only the ill could come forward (seed 4808). It now watches for a quarter as long if the leader itself admits the wait.
+Not to watch at all was a wrong guess: a needed voter that thawed then deposed the leader that had been waiting for it.
+
 **What is left.** Nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
 `TestFourSickLeadersInARowCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.
 
-A sound candidate is allowed the time of the quickest majority, which may count ill servers with quick disks. If it needs a voter with syncs of over a second it fails its turn, the limit doubles, and the ill then have long turns too. And a
-throttled voter's limit can double less often than the others', so that it has given up on each sound candidate before they back it. Three of 10,000 clusters with restarts or a sick zone were late in these ways, all with syncs of over a
-second, by up to several minutes (seeds 18228, 23416 and 32948 of `tenure-lab hostile`). To leave the accused out of that majority was not built, since one hung disk would then make the limit endless.
+A sound candidate is allowed the time of the quickest majority, which may count ill servers with quick disks. If it needs a voter with syncs of over a second it fails its turn, the limit doubles, and the ill then have long turns too. Two of 10,000
+clusters with restarts or a sick zone break a rule so (seeds 21476 and 23416 of `tenure-lab hostile`), and such an outage has lasted for minutes. To leave the accused out of that majority was not built, since one hung disk would then make the limit endless.

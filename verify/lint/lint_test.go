@@ -139,7 +139,7 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	}
 	entries, _ := filepath.Glob("../../journal/*.md")
 	for _, entry := range entries {
-		if name := filepath.Base(entry); name != "README.md" && !strings.HasPrefix(name, "bug-") && !strings.Contains(string(index), "]("+name+")") {
+		if name := filepath.Base(entry); name != "README.md" && !strings.Contains(string(index), "]("+name+")") {
 			t.Errorf("journal/README.md has no line for %s", name)
 		}
 	}

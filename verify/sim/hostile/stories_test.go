@@ -157,6 +157,30 @@ func TestSoundServersServeAfterAPowerCutBesideASickLeader(t *testing.T) {
 	}
 }
 
+// The fault is in the leader's own link, so no large write reaches it from anywhere. It commits all that does.
+func TestALeaderThatNoLargeWriteReachesIsReplaced(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "large-writes-never-reach-the-leader")
+	c := idle(t, 1, 3)
+	c.Run(time.Second)
+	c.Leader().Relay(pb.CallOf(&pb.RegisterRequest{Node: "writer", RequestId: 1}), func(a *pb.Answer) {
+		c.incarnation = a.GetRegister().GetIncarnation()
+		c.acquire(c.Leader())
+	})
+	if c.Run(time.Second); c.token == 0 {
+		t.Fatal("a healthy cluster does not serve")
+	}
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	served := false
+	c.every(writeEvery, func() {
+		r := &pb.PutRequest{Shard: "orders", Token: c.token, Node: "writer", Incarnation: c.incarnation, Key: "k", Value: make([]byte, valueBytes)}
+		c.door().Relay(pb.CallOf(r), func(a *pb.Answer) { served = served || a != nil && a.GetRefusal() == nil })
+	})
+	if !c.RunUntil(5*time.Second, func() bool { return served }) {
+		bug.Errorf("no write for 5 s, and %v still leads", c.Leader())
+	}
+}
+
 // mended returns a cluster in which nothing could commit for 20 s, so that every leader failed, and which has just begun to serve again.
 func mended(t *testing.T) *cluster {
 	c := serving(t, 1, 3)
@@ -343,7 +367,7 @@ func TestACallWithNoRequestIDIsConfirmedOnSlowDisks(t *testing.T) {
 // Each of these clusters once had a run of sick leaders.
 func TestSickLeadersInARowCostLittleTime(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{10637, 104528, 105620, 128278, 161474, 161938} {
+	for _, seed := range []uint64{4808, 10637, 104528, 105620, 128278, 161474, 161938} {
 		for _, r := range Run(seed, nil, false) {
 			if r.Err != nil {
 				t.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)

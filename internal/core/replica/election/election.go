@@ -63,6 +63,8 @@ type Health struct {
 	AwaitsUs, CouldSucceed bool
 	// If it leads: it has finished all the work that it had then.
 	DoneAsOf mono.Instant
+	// And its oldest had waited so long, when it last said.
+	Admits time.Duration
 }
 
 func (h Health) there() bool { return h.Silence <= h.Timeout }
@@ -304,7 +306,13 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
 
 func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
-	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= v.Stall {
+	// What a leader admits needs watching only for long enough to know that it was not waiting for us. A server that runs in slices
+	// would otherwise accuse long after the rest, and until it had, only ill servers could come forward.
+	watch := v.Stall
+	if j.sitting(h) && h.Admits > limit+h.Saturation {
+		watch /= 4
+	}
+	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= watch {
 		return false
 	}
 	// To accuse the only one that could lead would double the limit for nothing. But rivals to a leader come

@@ -9,6 +9,7 @@ No cure was aimed at the two with a crash loop, 115319 and 129652, so their pass
 
 A voter that runs in slices was a third cause: it accused long after the rest, and meanwhile only the ill could come forward (seed 4808). It now watches for a quarter as long if the leader itself admits the wait.
 Not to watch at all was a wrong guess: a needed voter that thawed then deposed the leader that had been waiting for it.
+The shorter watch has a cost too. If such a voter's syncs take 70 ms or more, it can still depose that leader, and writes then wait 0.4 s where they waited 0.14. To lengthen the watch by what the limit allows for disks cured that in four seeds, and has not been searched.
 
 **What is left.** Nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
 `TestFourSickLeadersInARowCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.

@@ -122,7 +122,10 @@ A server that installs a snapshot from before its commit index breaks no promise
 Otherwise the log holds its last entry, and is kept whole with its term and vote. What is left is an earlier state and all the entries after it, which is what any power cut leaves, since the state is flushed late.
 The server loses time, and its office if it leads. With the bug planted and the nodes still writing, 96 seeds with storms of 4 s took a state back 40 times, and every other check passed.
 
-It is still work thrown away, and `Wants` is there to prevent it. So the search now requires that no state is replaced by an earlier one, and finds the bug within 16 seeds.
+It is still work thrown away, and `Wants` is there to prevent it. So the search now requires that no state is replaced by an earlier one, and found the bug within 16 seeds.
+
+Since [a rotten state can be replaced](bug-swap-meets-old-rot.md), the directory itself brings an older snapshot up to date from the log. So the bug takes no state back, and 200 seeds did not find it. The search keeps its
+rule, and `TestASnapshotThatTheReplicaDoesNotWantIsDiscarded` finds the bug at once.
 
 ## Rules that both hosts need
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -17,11 +18,13 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
+	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/internal/storage/store"
 )
 
 // These tests are about the order of the loop's steps. Each holds the loop still, lines up what it will find, and lets it
@@ -193,6 +196,26 @@ func TestNoEventReachesAReplicaThatIsToEnd(t *testing.T) {
 			t.Fatalf("it ended with %+v, and heard the event: %v", e, heard.Load())
 		}
 	}
+}
+
+// The replica has the last word, since it may have caught up while the snapshot was on its way. A spare wants none at all.
+func TestASnapshotThatTheReplicaDoesNotWantIsDiscarded(t *testing.T) {
+	r := newRig(t)
+	staged, err := store.Create(r.host.disk, "staged")
+	disktest.Must(t, err)
+	disktest.Must(t, staged.Update(func(w state.Writer) error {
+		w.Set(state.HeadKey, wire.Encode(&wire.Head{Applied: &wire.EntryID{Index: 1, Term: 1}}))
+		return nil
+	}))
+	disktest.Must(t, errors.Join(staged.Flush(), staged.Close()))
+	_, err = store.Inspect(r.host.disk, "staged")
+	disktest.Must(t, err)
+
+	r.offer("staged")
+	if _, err := r.host.disk.FS.Stat("staged"); err == nil {
+		t.Fatal("the snapshot has been kept")
+	}
+	r.hold(func() {})() // The loop still runs.
 }
 
 func TestAVerdictOnTheDiskOutranksEveryOtherEnding(t *testing.T) {

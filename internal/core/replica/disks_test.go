@@ -120,6 +120,17 @@ func TestAServerIsNotWitnessedUntilWhatItCaughtUpOnIsSynced(t *testing.T) {
 	}
 }
 
+func TestAMemberWantsOnlyASnapshotThatIsAheadOfItsCommitIndex(t *testing.T) {
+	s := played(t, "ask s1 put k v", "run 100ms")
+	committed, wants := s.Committed(), map[uint64]bool{}
+	s.Server("s2").Do(func(r *replica.Replica, now mono.Instant) {
+		wants[committed], wants[committed+1] = r.Wants(now, committed), r.Wants(now, committed+1)
+	})
+	if s.Run(10 * time.Millisecond); wants[committed] || !wants[committed+1] {
+		t.Errorf("with %d committed, it wants %v", committed, wants)
+	}
+}
+
 // s2 has restarted with the reshape in its log, and is slow to apply it.
 func TestAServerAnswersNoCensusUntilItHasAppliedItsConfiguration(t *testing.T) {
 	s := played(t, "off s3", "stall s2 part=state", "send s1 put k v pad=1000000 every=20ms", "run 1200ms")

@@ -93,16 +93,27 @@ type Cluster struct {
 	// Servers are addresses to start from, as host:port. Any one that runs is enough, even a retired one.
 	Servers []string
 	// Discovery is asked for more addresses whenever no known server answers.
+	//
+	// It gains a way back when every known server has been replaced: a simulated node had registered after 0.36 s. It is off because only the
+	// operator has a source. Turn it on wherever a node may be away for a whole swap. See journal/rediscovery.md.
 	Discovery Source
 	// StateFile, if set, keeps the newest list of servers and the cluster's id across restarts.
+	//
+	// It gains a way back after a restart, if the servers have been replaced since Servers was written; that was not measured. It is off
+	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
 	StateFile string
 	// ID names the only cluster to talk to. Without it, that is the one in StateFile, or else the
 	// first that answers. A cluster that was restored or recovered has a new id: give it here to
 	// move a node onto it, and a StateFile that names the old one is replaced.
+	//
+	// It is off because the id is usually learned, and there is no gain to measure. See journal/restores.md.
 	ID string
 
 	// Certs is a directory that `tenure certs` has written, for mutual TLS. Certificates that are replaced there
 	// are picked up without a restart.
+	//
+	// TLS gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
+	// certificates. Turn it on for anything beyond loopback. See journal/handshakes.md.
 	Certs string
 	// TLS is used in place of Certs, if it is set. With neither, calls are in plain text.
 	TLS *tls.Config

@@ -27,6 +27,10 @@ type Config struct {
 	// is released. It has no default, since one that is too short makes two leaders. See [NoMargin].
 	Margin time.Duration
 	// Work says whether the node's leases may be released as soon as its process has died.
+	//
+	// Saying so gains a quick failover after a crash: 10 to 50 ms at the median in place of the ttl, though 2.2 s when 400 died at once, and
+	// nothing for a process of tens of gigabytes. It is off because work that outlives the process would then lead beside its successor. Turn
+	// it on if no other process acts on the node's leases. See journal/proof-of-death.md and journal/safe-defaults.md.
 	Work    Work
 	Coroner Coroner
 
@@ -39,10 +43,16 @@ type Config struct {
 	// OnOverrun is called when a Lease has no time [Lease.Remaining], and the call of OnLease that was given it has
 	// neither returned nor released it. The Margin was too short, or the process was frozen, and another node may be
 	// about to lead. That is always logged as an error. If the work dies with the process, set this to [Die].
+	//
+	// Die gains an end to work that has outlasted its margin, which was not measured. It is off because, where another process does the work,
+	// it would kill the only one that is trying to demote. See journal/safe-defaults.md.
 	OnOverrun func(*Lease)
 	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
 	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
 	// result before ctx ends, declines the shard this time. Nil means that every position is zero.
+	//
+	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
+	// replicas can lag. See journal/placement.md.
 	Position func(ctx context.Context, shard string) (uint64, error)
 
 	Tuning Tuning
@@ -50,6 +60,9 @@ type Config struct {
 
 // NoMargin is the [Config.Margin] of a node that has nothing to stop, because it checks [Lease.Held] before each act.
 // Such a node cannot overrun.
+//
+// It gains the margin's share of the ttl, and a release that does not wait; that was not measured. It is no default because a node that
+// took a second to stop led for 0.8 s beside its successor. See journal/safe-defaults.md.
 const NoMargin time.Duration = math.MinInt64
 
 // minMargin is less than anything takes to stop, and more than a count of seconds or milliseconds that lacks its unit.
@@ -63,16 +76,25 @@ type Tuning struct {
 	HeartbeatInterval time.Duration
 	// RenewPhase, if set, has each lease renewed by name instead, which costs the cluster far more: a
 	// shard's renewals are sent whenever [Now] is a whole number of RenewIntervals past its phase.
+	//
+	// It gains only the traffic that a workload prescribes. It is off because a round of 4,000 nodes with 120,000 shards took the leader 21
+	// to 34 ms by name, against 1 ms. Turn it on in a load generator. See journal/heartbeats.md.
 	RenewPhase func(shard string) time.Duration
 	// RenewInterval is by default a third of what the margin leaves of the ttl.
 	RenewInterval time.Duration
 	// RenewBatch, if set, is the most tokens in one message, which then carries nothing else. Renewals that have had to wait
 	// for a slow cluster share one all the same.
+	//
+	// It too gains only a prescribed traffic, and is off because it makes more messages; neither was measured. Turn it on in a load
+	// generator. There is no journal entry.
 	RenewBatch int
 	// CallTimeout is how long a read or a write is tried for, if a leader is in reach. By default it is the ttl, or 10 s if that is longer. One that
 	// overload keeps from being sent fails after a second, with [ErrOverloaded].
 	CallTimeout time.Duration
 	// Observer is told of all that the node does.
+	//
+	// It gains a record that a run can be judged by; the lab's costs 224 ns a call. It is off because it runs with the node locked. Turn it
+	// on to test or to trace. See journal/record.md.
 	Observer Observer
 }
 

@@ -40,6 +40,10 @@ type Coroner struct {
 	// in a program of another language.
 	Program string
 	// SkipDialer says that the servers can also be reached without [Cluster.Dialer], which another process cannot use.
+	//
+	// It gains a node that has a Dialer a coroner, and so the quick failover of [Config.Work]. It is off because a coroner that cannot reach
+	// the servers would fail only after the crash. Turn it on if plain TCP reaches them too. It has no journal entry of its own;
+	// journal/safe-defaults.md has the rule.
 	SkipDialer bool
 }
 

@@ -27,7 +27,9 @@ type runCommand struct {
 	TTL         time.Duration `env:"TENURE_TTL" default:"2s" help:"How long commits stop if the primary's machine dies."`
 	PromoteTime time.Duration `env:"PROMOTE_TIME" default:"1m" help:"The longest that a standby takes to replay what it has received."`
 	Servers     []string      `env:"TENURE_SERVERS" required:"" help:"Tenure's servers."`
-	Certs       string        `env:"TENURE_CERTS" help:"This node's directory from 'tenure certs'."`
+	// Certs gains mutual TLS with Tenure, at about 0.8 ms of a core for a handshake. It is off because it needs the operator's certificates.
+	// Turn it on unless Tenure is on loopback. See journal/handshakes.md.
+	Certs string `env:"TENURE_CERTS" help:"This node's directory from 'tenure certs'."`
 }
 
 // run ends when hold has, which gives up the lease first.
@@ -73,6 +75,8 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 
 func (c *runCommand) dial() (_ *client.Conn, err error) {
 	cluster := client.Cluster{Servers: c.Servers, StateFile: "watch.json"}
+	// Discovery gains a way back when every known server has been replaced, which was not measured here. It is off because only the operator
+	// has a source. Turn it on if a node may be away for a whole swap. See journal/rediscovery.md.
 	if source := os.Getenv("TENURE_DISCOVERY"); source != "" { // hold reads it too.
 		if cluster.Discovery, err = client.ParseSource(source); err != nil {
 			return nil, fmt.Errorf("TENURE_DISCOVERY: %w", err)

@@ -71,6 +71,9 @@ func describeBackup(path string, s backup.Summary) string {
 type disaster struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The server's data directory."`
 	// Unlike other flags this is no variable, which could answer for a disaster other than the one meant.
+	//
+	// It gains nothing but leave to go on. It is off because an old cluster that still runs would grant the same shards. Turn it on once
+	// every old server is stopped for good. It has no journal entry of its own; see journal/restores.md for restores.
 	OldServersStopped bool `env:"-" help:"Confirm that every server of the old cluster is stopped, and will stay so."`
 }
 

@@ -17,6 +17,8 @@ const minGarbage = 128 << 20
 // a server's heap is Pebble's memory tables and cache, which have no pointers and cost nothing to mark. Allowing for
 // those only wastes memory, so we allow for the rest.
 func paceCollector(ctx context.Context) {
+	// GOGC gains the operator Go's own pacing, and no gain from that was measured: at 2000 a server grew to 3.1 GB, the servers took 5.1
+	// cores against 3.7, and the p99 was 37 ms against 13. So it is unset. Set it to experiment. See journal/cheaper-server.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -18,27 +18,44 @@ import (
 )
 
 type holdCommand struct {
-	Shards    []string      `arg:"" name:"shard" help:"The shards that this node has a replica of."`
-	Node      string        `required:"" placeholder:"NAME" help:"The node's name, as in its certificate."`
-	Address   string        `placeholder:"ADDR" help:"Where routers reach the database."`
-	Zone      string        `help:"Where it runs."`
-	Priority  int32         `help:"Among candidates at the same position, the highest wins."`
-	TTL       time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
-	StateFile string        `placeholder:"PATH" help:"Keeps the newest list of servers across restarts."`
-	ClusterID string        `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
+	Shards   []string      `arg:"" name:"shard" help:"The shards that this node has a replica of."`
+	Node     string        `required:"" placeholder:"NAME" help:"The node's name, as in its certificate."`
+	Address  string        `placeholder:"ADDR" help:"Where routers reach the database."`
+	Zone     string        `help:"Where it runs."`
+	Priority int32         `help:"Among candidates at the same position, the highest wins."`
+	TTL      time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
+	// It gains a way back after a restart, if the servers have been replaced since --servers was written; that was not measured. It is off
+	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
+	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts."`
+	// It gains a move to a restored cluster, and a refusal of any other; there is nothing to measure. It is off because the state file, or
+	// the first server to answer, gives the id. Turn it on after a restore or a recovery. See journal/restores.md.
+	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
+	// This hook and the three other optional ones are off because only whoever knows the database can write them. Position gains the
+	// promotion of the furthest replica, which was not measured. Turn it on if replicas can lag. See journal/placement.md and
+	// journal/hold.md.
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
 	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
-	Check    string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
-	Monitor  string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
-	Pids     string `placeholder:"COMMAND" help:"Prints the database's process ids. The kernel kills those if this process and its watchdog both die or freeze. Linux only."`
-	Demote   string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
-	Stop     string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
+	// Check gains a failover from a database that runs and cannot lead: PostgreSQL's commits resumed after 11 to 15 s, with a ttl of 2 s.
+	// Turn it on if the database can be asked. See journal/bug-pg-primary-cannot-commit.md.
+	Check string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
+	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
+	// can wait for the database's death. See journal/postgres.md.
+	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
+	// Pids gains safety: without it, a database leads beside its successor for good if hold and its watchdog both die or freeze. With it, the
+	// death of either kills the database, where it would have been demoted. Turn it on whenever the database has processes that hold may
+	// kill. See journal/bug-hold-and-watchdog-gone.md.
+	Pids   string `placeholder:"COMMAND" help:"Prints the database's process ids. The kernel kills those if this process and its watchdog both die or freeze. Linux only."`
+	Demote string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
+	Stop   string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
 
 	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
 	DemoteTime  time.Duration `default:"2s" help:"The longest that --demote takes (default: ${default})."`
 	StopTime    time.Duration `default:"1s" help:"The longest that --stop takes (default: ${default})."`
-	StopIsFinal bool          `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
+	// StopIsFinal spares the wait for --promote-time after a promotion that was cut short, which left PostgreSQL with no primary for a
+	// minute. It is off because it is a promise that only the hooks' author can make, and a false one makes two primaries. Turn it on if hold
+	// may kill all that --promote starts, and --stop cancels whatever was handed on. See journal/bug-pause-in-promotion.md.
+	StopIsFinal bool `help:"--promote can be killed, and --stop cancels whatever it has set going, so an interrupted promotion need not be waited out."`
 }
 
 func (c *holdCommand) Validate() error {

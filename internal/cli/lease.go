@@ -121,9 +121,11 @@ func describeLeaseChange(c *pb.WatchResponse_Change) string {
 }
 
 type leaseMove struct {
-	Shard  string `arg:""`
-	Node   string `arg:"" help:"A live candidate for the shard."`
-	NoWait bool   `help:"Return once the move is logged."`
+	Shard string `arg:""`
+	Node  string `arg:"" help:"A live candidate for the shard."`
+	// NoWait gains a prompt return, which was not measured. It is off so that success means that the shard has moved. Turn it on in a script
+	// that follows the outcome itself. There is no journal entry.
+	NoWait bool `help:"Return once the move is logged."`
 }
 
 func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) error {
@@ -151,9 +153,11 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 }
 
 type leaseRevoke struct {
-	Shard  string `arg:""`
-	Token  uint64 `help:"Revoke only the lease with this token. The default is the present one."`
-	NoWait bool   `help:"Return once the revocation is logged."`
+	Shard string `arg:""`
+	Token uint64 `help:"Revoke only the lease with this token. The default is the present one."`
+	// NoWait gains a prompt return, which was not measured. It is off so that success means that the lease has ended. Turn it on in a script
+	// that follows the outcome itself. There is no journal entry.
+	NoWait bool `help:"Return once the revocation is logged."`
 }
 
 func (c *leaseRevoke) Run(ctx context.Context, p *program, o *operator.Operator) error {

@@ -39,9 +39,11 @@ func (c *nodeList) Run(ctx context.Context, p *program, o *operator.Operator) er
 }
 
 type nodeDrain struct {
-	Node   string `arg:""`
-	Undo   bool   `help:"Let the node hold shards again."`
-	NoWait bool   `help:"Return once the drain is logged."`
+	Node string `arg:""`
+	Undo bool   `help:"Let the node hold shards again."`
+	// NoWait gains a prompt return, which was not measured. It is off so that success means that the node may be switched off. Turn it on in
+	// a script that follows the outcome itself. There is no journal entry.
+	NoWait bool `help:"Return once the drain is logged."`
 }
 
 func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) error {

@@ -26,6 +26,10 @@ type serve struct {
 	RaftAdvertise string `placeholder:"ADDR" help:"How others reach --raft-listen."`
 	HTTPAdvertise string `placeholder:"ADDR" help:"How others reach --http-listen."`
 
+	// `majority` gains service where `strict` waits: after a power cut from which only a bare majority returns, or a reboot beside a dead
+	// server, it served within 0.5 s. It is off because one disk that was rolled back then loses acknowledged writes. Turn it on only if no
+	// disk can ever be rolled back beneath the file system, and a bare majority must return with no operator. See
+	// journal/bug-old-disk-votes.md.
 	Restart         string        `enum:"strict,majority" default:"strict" help:"After a reboot, 'strict' votes once a leader or all the other voters have confirmed this disk. 'majority' settles for a bare majority, and loses data if the disk is old."`
 	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`

@@ -47,9 +47,15 @@ type Options struct {
 	Listen, RaftListen, HTTPListen          string
 	Advertise, RaftAdvertise, HTTPAdvertise string
 	// Nil for plain text.
+	//
+	// Mutual TLS gains authentication, roles and privacy; a handshake costs about 0.8 ms of a core. It is off because it needs the operator's
+	// certificates. Turn it on for any server that listens beyond loopback. See journal/handshakes.md.
 	Certs *certs.Store
 
 	// After a restart, settle for a bare majority's word on the disk.
+	//
+	// It gains service within 0.5 s where a strict server waits for the absent voters. It is off because it loses acknowledged writes if a
+	// disk was rolled back. Turn it on only where none can be. See journal/bug-old-disk-votes.md.
 	BareMajority bool
 	// Where the witness is kept, outside the data directory's volume.
 	WitnessDir string
@@ -63,6 +69,9 @@ type Options struct {
 	LogCache int
 	Log      *slog.Logger
 	// How long a leader stays in each phase of a reshape, so that a test can aim a fault at it.
+	//
+	// It gains faults that land in phases which otherwise last milliseconds; how many more was not measured. It is off because it only slows
+	// a reshape. Turn it on in tests alone. It has no journal entry of its own; journal/faults.md has the faults that are aimed with it.
 	Linger time.Duration
 
 	// The machine that it runs on, if that is not the real one. The disk is given the server's Log.

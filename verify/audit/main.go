@@ -22,7 +22,9 @@ import (
 )
 
 var (
-	seed    = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
+	seed = flag.Uint64("seed", 1, "chooses the faults; the calls and their interleaving are the machine's")
+	// Harsh rounds gain sick leaders: they found one that stayed for over 2 s. They are off because on a busy machine they fail a sound
+	// system. Turn them on, on a quiet one, after a change to elections. There is no journal entry; the runs are in docs/evidence/audit.md.
 	harsh   = flag.Int("harsh", 0, "rounds of throttling and packet loss to add, which need a quiet machine")
 	program = flag.String("tenure", "bin/tenure", "the program to audit")
 	out     = flag.String("out", "out/audit", "where to leave the record and the servers' logs, under the seed")

@@ -19,6 +19,8 @@ import (
 	"tenure/internal/certs"
 )
 
+// It gains a check, with real processes, of the first grants after a restore. It is off because it waits for a minute. Turn it on after a
+// change to restores. See journal/restores.md.
 var waitOutEmbargo = flag.Bool("embargo", false, "wait the minute until a restored cluster grants again")
 
 // restoredFrom founds another cluster on a backup.

@@ -39,6 +39,9 @@ func Sometimes(t testing.TB, name string) *Mark {
 }
 
 // ByHand is Sometimes for a test that needs minutes or a quiet machine. It is skipped unless TENURE_KNOWN is set, as by `make known`.
+//
+// The variable gains those tests, and is off because CI has neither the time nor the quiet; no figure is recorded. Turn it on when
+// working on such a bug, with the value `fail` to have the bug fail its test. There is no journal entry.
 func ByHand(t testing.TB, name string) *Mark {
 	if os.Getenv("TENURE_KNOWN") == "" {
 		t.Skipf("%s takes too long to show; run it with `make known`", name)

@@ -36,11 +36,16 @@ const (
 
 type runCommand struct {
 	trialFlags
-	Program   string `aliases:"tenure" placeholder:"PATH" help:"The server's program, also given as --tenure (default: the one built into the lab)."`
+	Program string `aliases:"tenure" placeholder:"PATH" help:"The server's program, also given as --tenure (default: the one built into the lab)."`
+	// TLS gains the handshakes and the encryption that production has; a handshake costs about 0.8 ms of a core. It is off because on one
+	// machine the nodes pay their half from the same cores. Turn it on for storms of connections, and for figures that are to stand for
+	// production. See journal/handshakes.md.
 	TLS       bool   `help:"Use mutual TLS everywhere."`
 	Discovery string `enum:"file,dns" default:"file" help:"The nodes' outside source of addresses: file, or dns, which runs dnsmasq."`
 	Data      string `type:"path" placeholder:"DIR" help:"Where the servers' data directories go while they run (default: --out)."`
-	Packets   int    `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip and tc."`
+	// Packets gains links that queue, as loopback never does: at 45,000 the median renewal went from 6 ms to 150. It is off because no
+	// workload prescribes it, and it needs ip and tc. Turn it on to reproduce a full link. See journal/narrow-links.md.
+	Packets int `placeholder:"N" help:"Each server's link passes only N packets a second each way. Needs ip and tc."`
 }
 
 func (r *runCommand) Run(ctx context.Context, p *program) error {

@@ -32,9 +32,13 @@ type trialFlags struct {
 	Workload string  `arg:"" type:"path" help:"A YAML file; see workloads/SCHEMA.md."`
 	Seed     *uint64 `help:"In place of the workload's."`
 	System   string  `default:"${system}" help:"The system under test. Any other than ${system} needs the program tenure-lab-SYSTEM."`
-	Style    string  `help:"How the system's nodes keep their leases; see docs/evidence/lab.md."`
-	Out      string  `type:"path" placeholder:"DIR" help:"For the report, the record and the logs (default: a new directory in lab-runs/)."`
-	Sample   int     `placeholder:"N" help:"Thin the record: keep the reads and writes of one shard in N, and histograms of short waits."`
+	// The style `riding` renews as the client does by default, which takes the leader 1 ms for a round of 120,000 shards against 21 to 34. It
+	// is off because workloads prescribe renewals by name. Turn it on to see what a real fleet costs. See journal/heartbeats.md.
+	Style string `help:"How the system's nodes keep their leases; see docs/evidence/lab.md."`
+	Out   string `type:"path" placeholder:"DIR" help:"For the report, the record and the logs (default: a new directory in lab-runs/)."`
+	// Sample gains a small record: 10 MB against 109 for main-job.yaml, with one shard in 50. It is off because the other shards' reads then
+	// go unchecked. Turn it on at full size, or on many machines. See journal/record.md.
+	Sample int `placeholder:"N" help:"Thin the record: keep the reads and writes of one shard in N, and histograms of short waits."`
 }
 
 // read reads the workload, unless it hands the whole command over to another system's program.

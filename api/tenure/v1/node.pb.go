@@ -304,6 +304,9 @@ type HeartbeatRequest struct {
 	// Renew every lease of the incarnation, named or not, at a cost that does not depend on how many there are.
 	// It cannot bring back one that has expired. So the caller may count it only for leases whose time has not run out
 	// when the answer arrives, and must name any other before it uses that again.
+	//
+	// It gains 1 ms of the leader's for a round of 120,000 shards, against 21 to 34 by name. It is off because a caller must heed
+	// that rule. Turn it on in any that does, as the Go client does. See journal/heartbeats.md.
 	KeepAll bool `protobuf:"varint,4,opt,name=keep_all,json=keepAll,proto3" json:"keep_all,omitempty"`
 	// Optional. Of the tokens in this range, the caller has named all that it knows of. See orphans. Only a caller
 	// that knows of every call made under its incarnation can tell an orphan from a lease that is in use.
@@ -315,8 +318,14 @@ type HeartbeatRequest struct {
 	Late bool `protobuf:"varint,7,opt,name=late,proto3" json:"late,omitempty"`
 	// Optional, with keep_all: the sum of the tokens that the caller has, modulo 2^64. Unless the cluster's is the same,
 	// nothing is kept but what is named. So a lease that the caller does not know of runs out, and needs no release.
+	//
+	// It gains a simpler client, which was not measured. It is off because all must be named while the sums differ. Turn it on in a
+	// client that does not look for orphans. See journal/other-languages.md.
 	IfTokenSum *uint64 `protobuf:"varint,8,opt,name=if_token_sum,json=ifTokenSum,proto3,oneof" json:"if_token_sum,omitempty"`
 	// The caller heeds the answer's withheld. So a lease that is being revoked or released need not hold up its others.
+	//
+	// Its gain was not measured. It is off because a caller that ignored withheld would keep a lease that is being ended. Turn it
+	// on in any that heeds it. See journal/bug-one-lease-costs-the-others.md.
 	InPart        bool `protobuf:"varint,9,opt,name=in_part,json=inPart,proto3" json:"in_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -40,6 +40,9 @@ import (
 
 // Hooks are shell commands. Each has TENURE_SHARD in its environment, and TENURE_TOKEN if it is run
 // for a lease. One that runs out of time is killed, with what it has started.
+//
+// The optional ones and StopIsFinal are off by default. Their flags, in internal/cli/hold.go, say what each gains, why it is off and when
+// to turn it on, and name its journal entry.
 type Hooks struct {
 	// Position prints how far the replica has got, as a decimal number. Optional.
 	Position string

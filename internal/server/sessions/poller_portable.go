@@ -18,6 +18,9 @@ import (
 
 // A Poller without epoll gives each connection a goroutine for each direction, and never finds itself
 // behind. That is enough for `tenure dev`. The tag "portable" lets it be tested on Linux.
+//
+// The tag gains nothing else, and is off because a goroutine for each connection, even a tuned one, cost 10 to 35% more cores. Turn it on
+// only to test this file. See journal/poller.md.
 type Poller struct {
 	open      Opener
 	afterPass func()

@@ -51,7 +51,9 @@ func (r Range) plus(other Range) Range { return Range{r.Min + other.Min, r.Max +
 // Physics says how the world behaves in good health. It may be changed at any moment.
 type Physics struct {
 	Latency Range // One way, between any two machines.
-	InOrder bool  // No envelope overtakes another in its lane, as with TCP.
+	// InOrder gains queues like a real link's, which was not measured. It is off because reordering is the harder test of safety. Turn it on
+	// where waits are judged. See journal/squeezes.md.
+	InOrder bool // No envelope overtakes another in its lane, as with TCP.
 	// The chances that an envelope is lost, that it comes twice, and that a copy is late by Straggle.
 	Loss, Duplication, Straggling float64
 	Straggle                      Range
@@ -85,6 +87,9 @@ type World struct {
 	// Replica has the options of every replica started from now on, apart from Self and Rand.
 	Replica replica.Options
 	// NoWitnesses makes every start like one after a reboot, even the first.
+	//
+	// It gains the restarts that a witness would spare, which was not measured. It is off because real servers have witnesses. Turn it on to
+	// try the rules for reboots. See journal/bug-old-disk-votes.md.
 	NoWitnesses bool
 	Rand        *rand.Rand
 

@@ -72,3 +72,7 @@ wait for witnesses are wrong, and were not found in that many. The stories are n
   election. No follower can tell that from a slow link. Healing now drops envelopes that were drawn to be late.
 - A learner that gave up its id was flagged, when it had heard of a cancel just after the next change named it. The
   leader replaces it, and it has no vote. The check now excuses a learner that an earlier change let go, and no other.
+- A relayed acquire won a lease and its reply was lost. The lease ended, the node won the shard again, and after an election the relay's second copy was answered with the new
+  token, as `lease.proto` allows. The record had one attempt, so the judge found nobody who had asked for the first lease (seed 1201759, by a tester who had not written the code). Such a call is now
+  recorded as having had a later attempt, but only if its node was granted the shard under a lower token while it was open. A first patch put every relayed acquire in doubt. That would have hidden
+  a late copy that wins a *second* lease, as `TestTheJudgeSeesALeaseThatNoRecordedAcquireHasWon` shows.

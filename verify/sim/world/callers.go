@@ -151,11 +151,18 @@ func (p *Process) Send(s *Server, call *pb.Call, plain bool, then func(*pb.Answe
 		return
 	}
 	// Until it is answered it is in the record as a call that may yet take effect.
-	op, from := history.Op{Node: p.number, Sent: p.firstSent[call]}, len(w.ops)
+	op, from, sent := history.Op{Node: p.number, Sent: p.firstSent[call]}, len(w.ops), w.now
 	w.recordCall(op, call, nil)
 	s.call(call, plain, func(a *pb.Answer) {
 		end := len(w.ops)
 		op.Ended = w.now
+		if token := a.GetAcquire().GetToken(); token != 0 && !plain && call.GetAcquire().RequestId != 0 {
+			// A relay resends such a call. Its first copy may have won an earlier lease, and the answer be to one that only renewed.
+			// The judge lets a call of several attempts account for a lower token, and never for a higher one.
+			if at := w.grantedBefore(token); at > sent {
+				op.Attempt = at
+			}
+		}
 		w.recordCall(op, call, a)
 		copy(w.ops[from:], w.ops[end:])
 		w.ops = w.ops[:end]

@@ -104,7 +104,7 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 		}
 		for _, token := range r.Heartbeat.Tokens {
 			renewal := op
-			renewal.Kind, renewal.Shard, renewal.Token = history.Renew, shard(w.granted[token]), token
+			renewal.Kind, renewal.Shard, renewal.Token = history.Renew, shard(w.granted[token].shard), token
 			if slices.Contains(a.GetHeartbeat().GetStale(), token) {
 				renewal.Outcome = history.Stale
 			} else if slices.Contains(a.GetHeartbeat().GetWithheld(), token) {

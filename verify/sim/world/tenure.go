@@ -25,13 +25,29 @@ type Tenure struct {
 // or not another node happens to be waiting for the shard.
 type tenures struct {
 	live      map[string]uint64  // By shard.
-	granted   map[uint64]string  // The shard of every token so far.
+	granted   map[uint64]grant   // Every token so far.
 	actors    map[string][]*Node // All that have ever acted on each shard.
 	lastToken uint64
 }
 
+type grant struct {
+	shard, holder string
+	at            Time
+}
+
 // Grants counts the leases that have been granted.
 func (t *tenures) Grants() int { return len(t.granted) }
+
+// grantedBefore returns when a token's holder was last granted the same shard under a lower one, or zero.
+func (t *tenures) grantedBefore(token uint64) (last Time) {
+	later := t.granted[token]
+	for lower, g := range t.granted {
+		if lower < token && g.shard == later.shard && g.holder == later.holder {
+			last = max(last, g.at)
+		}
+	}
+	return last
+}
 
 // changeHolder takes a change of holder as it commits.
 func (w *World) changeHolder(lease *pb.Lease, at *Server) {
@@ -48,7 +64,7 @@ func (w *World) changeHolder(lease *pb.Lease, at *Server) {
 	if lease.Token <= w.lastToken {
 		w.Violate(risingTokens, "token %d of %s follows token %d", lease.Token, lease.Shard, w.lastToken)
 	}
-	w.lastToken, w.granted[lease.Token] = lease.Token, lease.Shard
+	w.lastToken, w.granted[lease.Token] = lease.Token, grant{lease.Shard, lease.Holder, w.now}
 	if w.OnGrant != nil {
 		w.OnGrant(lease, at)
 	}

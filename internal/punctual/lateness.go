@@ -12,31 +12,48 @@ const remembered = 5 * time.Second
 
 // A Meter tells how late a timer has lately been heard for want of a turn among this process's own goroutines. Go has no priorities,
 // so in a saturated process even a punctual timer waits behind all that are runnable. The zero Meter is ready to use.
-type Meter struct{ worst atomic.Int64 }
+type Meter struct {
+	worst atomic.Int64
+
+	// These are Run's own.
+	last            reading
+	since           time.Time // When recent began.
+	earlier, recent time.Duration
+}
+
+// A reading is the clock, and the CPU time that the process has used.
+type reading struct {
+	at   time.Time
+	used time.Duration
+}
 
 // Lateness is the worst of the last few seconds.
 func (m *Meter) Lateness() time.Duration { return time.Duration(m.worst.Load()) }
 
-// Run measures until ctx ends. A delay in which the process had little CPU does not count: it was starved or frozen, and not busy.
+// Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context, period time.Duration) {
-	var earlier, recent time.Duration
-	ticks, heardAt, used := Tick(ctx, period), time.Now(), cpuTime()
-	for since := heardAt; ; {
+	ticks := Tick(ctx, period)
+	m.last = reading{time.Now(), cpuTime()}
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+			m.hear(reading{time.Now(), cpuTime()}, period)
 		}
-		now, usedNow := time.Now(), cpuTime()
-		if now.Sub(since) > remembered {
-			earlier, recent, since = recent, 0, now
-		}
-		if gap := now.Sub(heardAt); 2*(usedNow-used) > gap {
-			recent = max(recent, gap-period)
-		}
-		heardAt, used = now, usedNow
-		m.worst.Store(int64(max(earlier, recent)))
 	}
+}
+
+// hear takes a tick. A delay in which the process had little CPU does not count: it was starved or frozen, and not busy.
+func (m *Meter) hear(now reading, period time.Duration) {
+	if now.at.Sub(m.since) > remembered {
+		m.earlier, m.recent, m.since = m.recent, 0, now.at
+	}
+	if gap := now.at.Sub(m.last.at); 2*(now.used-m.last.used) > gap {
+		m.recent = max(m.recent, gap-period)
+	}
+	m.last = now
+	m.worst.Store(int64(max(m.earlier, m.recent)))
 }
 
 func cpuTime() time.Duration {

@@ -90,3 +90,30 @@ func TestAMeterTellsOfTimersThatWaitBehindOtherGoroutines(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+func TestAMeterCountsOnlyABusyDelayAndForgetsIt(t *testing.T) {
+	const period, late = 20 * time.Millisecond, 200 * time.Millisecond
+	m := Meter{last: reading{at: time.Now()}}
+	after := func(gap, used time.Duration) time.Duration {
+		m.hear(reading{m.last.at.Add(gap), m.last.used + used}, period)
+		return m.Lateness()
+	}
+	calm := func(lasts time.Duration) time.Duration {
+		for range lasts / period {
+			after(period, period)
+		}
+		return m.Lateness()
+	}
+	if got := after(period+late, late/4); got != 0 {
+		t.Errorf("a process that was starved tells of %v", got)
+	}
+	if got := after(period+late, late); got != late {
+		t.Errorf("a process that was busy for %v tells of %v", late, got)
+	}
+	if got := calm(remembered); got != late {
+		t.Errorf("after %v it tells of %v", remembered, got)
+	}
+	if got := calm(remembered + 2*period); got != 0 {
+		t.Errorf("after twice that it still tells of %v", got)
+	}
+}

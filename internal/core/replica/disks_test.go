@@ -129,6 +129,11 @@ func TestAMemberWantsOnlyASnapshotThatIsAheadOfItsCommitIndex(t *testing.T) {
 	if s.Run(10 * time.Millisecond); wants[committed] || !wants[committed+1] {
 		t.Errorf("with %d committed, it wants %v", committed, wants)
 	}
+	leaderWants := true
+	s.Leader().Do(func(r *replica.Replica, now mono.Instant) { leaderWants = r.Wants(now, committed+100) })
+	if s.Run(10 * time.Millisecond); leaderWants {
+		t.Error("the leader wants one")
+	}
 }
 
 // s2 has restarted with the reshape in its log, and is slow to apply it.

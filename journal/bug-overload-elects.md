@@ -9,6 +9,6 @@ One that is starved or frozen has had no CPU, says nothing, and is replaced as b
 
 **Tests.** `TestALeaderThatIsAsLateAsTheOthersStays` and `TestASaturatedLeaderThatDiesIsReplacedInTime` in `verify/sim/hostile`, and `TestAMeterTellsOfTimersThatWaitBehindOtherGoroutines`.
 
-**Cost.** A field of gossip. Within ten seconds of being saturated, a leader whose machine is lost is given up after 0.5 s and not 0.1, and a sick one after 1 s and not 0.5.
+**Cost.** A field of gossip. Within ten seconds of being saturated, a leader whose machine is lost is given up after 0.5 s and not 0.1, and a sick one [after 1 s and not 0.5](bug-saturated-leader-stays.md).
 
 **Wrong guess.** That it was only the silence. With that allowed for, the leader was deposed for getting nothing done in four runs of seven.

@@ -1,0 +1,72 @@
+package world
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/holder"
+	"tenure/internal/core/mono"
+	"tenure/verify/known"
+)
+
+// The leader is lost before it has missed two of the node's heartbeats, and in a second case just after.
+func TestOneElectionProlongsNoDeadNodesLease(t *testing.T) {
+	t.Parallel()
+	const ttl, limit = 10 * time.Second, 10*time.Second + 300*time.Millisecond
+	lasts := func(leaderLostAfter time.Duration) time.Duration {
+		s := newStory(t)
+		n, _ := s.holding(holder.Config{TTL: ttl}, "orders")
+		s.Run(3 * time.Second)
+		n.Kill()
+		diedAt := s.Now()
+		s.Run(leaderLostAfter)
+		s.Leader().PowerOff()
+		s.await("the lease to end", ttl+Promptly, func() bool { return s.live["orders"] == 0 })
+		return s.Now() - diedAt
+	}
+	bug := known.Bug(t, "election-before-suspicion")
+	if took := lasts(600 * time.Millisecond); took > limit {
+		bug.Errorf("a lease of %v has outlived its node by %v", ttl, took)
+	}
+	if took := lasts(1500 * time.Millisecond); took > limit {
+		t.Errorf("a lease of %v has outlived a node that was suspected by %v", ttl, took)
+	}
+}
+
+// A node that is 50 ms from an idle cluster makes a tenth of the writes that may go in one round trip.
+func TestABurstOfWritesWithinTheWindowIsNotRefused(t *testing.T) {
+	t.Parallel()
+	refused := func(bytes int) (count int) {
+		s := newStory(t)
+		n, tokens := s.holding(holder.Config{}, "orders")
+		for _, server := range s.Servers {
+			server.To(&n.Machine).Delay = Range{50 * time.Millisecond, 50 * time.Millisecond}
+		}
+		var ops []*holder.Op
+		n.Do(func(h *holder.Node, now mono.Instant) {
+			for i := range pb.WriteWindow / 10 {
+				put := &pb.PutRequest{Node: n.Name, Incarnation: n.Incarnation(), Shard: "orders", Token: tokens[0], Key: fmt.Sprint(i), Value: make([]byte, bytes)}
+				ops = append(ops, &holder.Op{Call: pb.CallOf(put)})
+				h.Submit(now, ops[i])
+			}
+		})
+		s.Run(Promptly)
+		for _, op := range ops {
+			if op.Answer.GetWrite() == nil {
+				if count++; pb.RefusalOf(op.Err).GetReason() != pb.Reason_OVERLOADED {
+					t.Fatalf("a write of %d bytes has the answer %v, and the error %v", bytes, op.Answer, op.Err)
+				}
+			}
+		}
+		return count
+	}
+	if count := refused(1 << 10); count > 0 {
+		t.Errorf("%d small writes were refused", count)
+	}
+	bug := known.Bug(t, "large-writes-refused")
+	if count := refused(256 << 10); count > 0 {
+		bug.Errorf("%d large writes were refused", count)
+	}
+}

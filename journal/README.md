@@ -126,11 +126,13 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | open |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | partly fixed |
+| [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
+| [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
+| [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s, and the shortest ttl lapses | open |
-| [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | partly fixed |
 | [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
 | [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
 
@@ -138,6 +140,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
 | [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | fixed |

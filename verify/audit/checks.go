@@ -24,7 +24,7 @@ func newCheck(name string, test func(*evidence, *tally), forgeries ...func(*evid
 var checks = []check{
 	newCheck("one-holder", oneHolder, forgeLongHold, forgeAcceptOfHeld),
 	newCheck("lease-lasts", leaseLasts, forgeEarlyVacancy),
-	newCheck("lease-expires", leaseExpires, forgeUndyingLease, forgeUndyingAccept, forgeUndyingWithHeartbeats, forgeUndyingDespiteSum),
+	newCheck("lease-expires", leaseExpires, forgeUndyingLease, forgeUndyingAccept, forgeUndyingWithHeartbeats, forgeUndyingDespiteSum, forgeUndyingByElections),
 	newCheck("heartbeats-keep-all", heartbeatsKeepAll, forgeUnkeptLease),
 	newCheck("lists-tell-all", listsTellAll, forgeHiddenOrphan, forgeDeadOrphan, forgeWrongSum),
 	newCheck("kept-only-if-sound", keptOnlyIfSound, forgeKeptDespiteSum, forgeKeptDespiteRevocation),
@@ -75,7 +75,7 @@ var checks = []check{
 	newCheck("removed-disturbs-nobody", removedDisturbsNobody, forgeDisturbance),
 	newCheck("lost-disk-new-id", lostDiskNewID, forgeOldID),
 	newCheck("answered-in-2s", answeredInTime, forgeSlow("s1")),
-	newCheck("completed-in-2s", completedInTime, forgeSlow("")),
+	newCheck("completed-in-2s", completedInTime, forgeSlow(""), forgeIdleRevocation),
 	newCheck("stuck-leader-replaced", stuckLeaderReplaced, forgeStuckLeader),
 	newCheck("client-refuses-in-time", clientRefusesInTime, forgeSlowRefusal),
 	newCheck("refusals-carry-hints", refusalsCarryHints, forgeNoHint),

@@ -65,6 +65,7 @@ type grant struct {
 	revocable        instant // When it may first have been revoked.
 	revoked          moment  // By when it is known to have been.
 	lastShownRevoked instant
+	surelyRevoked    bool // A revocation was answered, or a read showed it. That its token was stale may have another cause.
 }
 
 type moment struct {
@@ -289,6 +290,7 @@ func (g *grant) learn(f fact) {
 	case f.kind == readRevoked:
 		g.revoked.lower(moment{f.end, f.call})
 		g.lastShownRevoked = max(g.lastShownRevoked, f.start)
+		g.surelyRevoked = true
 	case stale && g.revocable < f.end:
 		g.revoked.lower(moment{f.end, f.call})
 	case stale, f.kind == released && f.live:

@@ -282,6 +282,15 @@ func forgeUndyingWithHeartbeats(e *evidence) {
 	e.accepted(at+shortTTL+timeLimit+time.Millisecond, request, forgedToken)
 }
 
+// forgeUndyingByElections has a node fall silent after one heartbeat, and a new leader count its lease again much later.
+func forgeUndyingByElections(e *evidence) {
+	at, request, last := e.afterwards(), forger.accept(1, "forged"), e.statuses[len(e.statuses)-1]
+	e.accepted(at, request, forgedToken)
+	e.add(at+time.Second, "s1", &pb.HeartbeatRequest{Node: forger.node, Incarnation: forger.incarnation}, &pb.HeartbeatResponse{})
+	e.add(at+4*shortTTL, last.server, last.request, &pb.StatusResponse{Term: last.reply.(*pb.StatusResponse).Term + 1})
+	e.accepted(at+4*shortTTL+time.Millisecond, request, forgedToken)
+}
+
 // forgeRenewingRepeat has a lease last as if one repeat, halfway through, had renewed it.
 func forgeRenewingRepeat(e *evidence) {
 	at, request, status := e.afterwards(), forger.accept(1, "forged"), e.statuses[len(e.statuses)-1]

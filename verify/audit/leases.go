@@ -35,7 +35,7 @@ func leaseLasts(e *evidence, t *tally) {
 
 // leaseExpires: a lease ends once its renewals do, whatever elections follow. No document gives a bound, so this
 // allows a second ttl and the time limit, beyond any time without a majority. That is promised for a node that
-// falls silent. If its heartbeats go on, each new leader may count again, but only one ttl.
+// falls silent. If its heartbeats go on, each new leader may count again, but only one ttl, and only until they stop.
 func leaseExpires(e *evidence, t *tally) {
 	beats := groupBy(where(e.calls, func(c call) bool { return is[*pb.HeartbeatRequest](c) && c.reply != nil }), func(c call) string { return c.who })
 	for _, g := range e.grants {
@@ -44,10 +44,23 @@ func leaseExpires(e *evidence, t *tally) {
 		}
 		idle, limit := span{e.lastRenewed(g), g.lastLive}, 2*g.ttl+timeLimit
 		if slices.ContainsFunc(beats[g.node], func(c call) bool { return c.within(idle) && g.ownedBy(claimOf(c.request)) }) {
+			silence := span{e.lastHeard(g.node, idle), idle.end}
+			t.expect(e.charged(silence) <= limit, g, "live though its node was silent", silence)
 			idle.start, limit = max(idle.start, e.termBegan(idle.end)), g.ttl+timeLimit
 		}
 		t.expect(e.charged(idle) <= limit, g, "live but not renewed", idle)
 	}
+}
+
+// lastHeard is the latest, within a span, at which the cluster can have had a sign of life from a node.
+func (e *evidence) lastHeard(node string, s span) instant {
+	last := s.start
+	for _, c := range e.renewals[node] {
+		if c.start <= s.end {
+			last = max(last, min(c.end, s.end))
+		}
+	}
+	return last
 }
 
 // lastRenewed is the latest at which a lease can have been granted or renewed, before it was last found live.

@@ -67,11 +67,13 @@ func isolate() int {
 
 // play runs the script under load, and returns what was seen.
 func play(dir string) *record {
-	// On few cores, marking the record takes seconds, and holds up some of the nodes and not the watch for stalls.
-	// So garbage is left alone for as long as it fits, which is about one run.
+	// On few cores, marking the record takes seconds. Goroutines that the network wakes then queue for the CPU, while the watch for
+	// stalls, which a timer wakes, goes ahead of them and sees nothing. So garbage is left alone for as long as it fits, which is about
+	// one run. That also leaves fewer stalls to excuse the servers. See journal/bug-loosened-tests.md.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
 	r := &recorder{}
+	r.calls = make([]call, 0, 2<<20) // To grow, it would hold every caller at its lock for a third of a second, unseen by that watch too.
 	c := newCluster(r, dir)
 	defer c.destroy()
 	operator := newCaller(c, "operator", "operator", byGRPC)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 // lateFor is how long a node must have been late before the leader revokes its leases unasked.
@@ -34,6 +35,7 @@ func (e *evidence) findRevocations() {
 			g.revocable = min(g.revocable, c.start)
 			if c.reply != nil {
 				g.revoked.lower(moment{c.end, c})
+				g.surelyRevoked = true
 			}
 		}
 	}
@@ -42,6 +44,12 @@ func (e *evidence) findRevocations() {
 			g.revocable = min(g.revocable, f.start+lateFor)
 		}
 	}
+}
+
+// staleByRevocation reports whether a token that was found stale at some moment is known to have been revoked. A revocation that was
+// only sent is not enough, unless the holder's time had yet to run out, so that nothing else can have been the cause.
+func (g *grant) staleByRevocation(at instant) bool {
+	return g.revocable < at && (g.surelyRevoked || at < g.entitled().end)
 }
 
 func (e *evidence) revoked() (all []*grant) {
@@ -130,4 +138,13 @@ func forgeHastyRevocation(e *evidence) {
 func forgeEndlessRevocation(e *evidence) {
 	c, at := e.forgeRevocation()
 	e.forgeShown(at+4*shortTTL, c, true)
+}
+
+// forgeIdleRevocation has a write given up as its lease runs out, under a revocation that nobody saw take effect.
+func forgeIdleRevocation(e *evidence) {
+	c, at := forger, e.afterwards()
+	c.token = forgedToken
+	e.add(at, "s1", c.acquire(1), &pb.AcquireResponse{Token: c.token})
+	e.add(at+2, "s1", &pb.RevokeRequest{Shard: c.shard, Token: c.token}, nil)
+	e.add(at+shortTTL, "", c.put("k", 0, nil), nil).err = client.ErrStaleToken
 }

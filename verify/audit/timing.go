@@ -94,7 +94,7 @@ func completedInTime(e *evidence, t *tally) {
 	// ErrClosed means that the audit crashed the node in the middle of the call.
 	for _, c := range where(calls, func(c call) bool { return !c.final() && !errors.Is(c.err, client.ErrClosed) }) {
 		// A write whose lease is revoked under it cannot learn what became of a copy that went unanswered.
-		revoked := errors.Is(c.err, client.ErrStaleToken) && e.grants[claimOf(c.request).token].revocable < c.end
+		revoked := errors.Is(c.err, client.ErrStaleToken) && e.grants[claimOf(c.request).token].staleByRevocation(c.end)
 		t.expect(revoked || e.charged(c.span, c.who) < c.end-c.start, "gave up with no excuse:", c)
 	}
 }

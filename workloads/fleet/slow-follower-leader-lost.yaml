@@ -1,5 +1,6 @@
 # One follower's syncs take a second, and then the leader loses power, so that every election and every commit
 # needs the slow disk. Writes are slow or refused with a hint; handovers are still timed.
+# In its last run in full a timed request waited for 5.9 s, so it is expected to fail: see full-size-waits in README.md.
 #   bin/tenure-lab run workloads/fleet/slow-follower-leader-lost.yaml
 name: slow-follower-leader-lost
 seed: 1
@@ -25,8 +26,8 @@ timeline:
   - {at_s: 8, do: set_load, shed: true, for_s: 23}
   - {at_s: 28, do: start, target: [crash]}
 pass:
-  renew_p999_ms: 7000       # what a lease has left when its renewal falls due
-  wait_max_ms: 8000
+  renew_p999_ms: 2000
+  wait_max_ms: 2000
   lost_leases: 0
   unled_max_s: 12
   rejoin_max_s: 5

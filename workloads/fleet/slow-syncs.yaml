@@ -1,5 +1,6 @@
 # Every sync of every server takes a second, for more than two leases. Renewals wait for no disk, and the leader
 # stays. Writes are slow or refused with a hint; handovers are still timed, so the log must keep moving.
+# In its last run in full a timed request waited for 7 s, so it is expected to fail: see full-size-waits in README.md.
 #   bin/tenure-lab run workloads/fleet/slow-syncs.yaml
 name: slow-syncs
 seed: 1
@@ -24,7 +25,7 @@ timeline:
   - {at_s: 3, do: set_load, shed: true, for_s: 28}
 pass:
   renew_p999_ms: 2000
-  wait_max_ms: 8000
+  wait_max_ms: 2000
   lost_leases: 0
   unled_max_s: 10
   rejoin_max_s: 5

@@ -1,6 +1,7 @@
 # Both followers run for 40 ms in every 100, as under a container's CPU quota, and the leader loses power before
 # they have had time to adapt. One of them must carry the fleet. Writes are slow or refused with a hint; handovers are
 # still timed.
+# Its last run in full had a wait of 2.2 s, so it is expected to fail: see full-size-waits in README.md.
 #   bin/tenure-lab run workloads/fleet/throttled-leader-lost.yaml
 name: throttled-leader-lost
 seed: 1
@@ -26,8 +27,8 @@ timeline:
   - {at_s: 3.5, do: set_load, shed: true, for_s: 27}
   - {at_s: 28, do: start, target: [crash]}
 pass:
-  renew_p999_ms: 2500
-  wait_max_ms: 2500
+  renew_p999_ms: 2000
+  wait_max_ms: 2000
   lost_leases: 0
   unled_max_s: 10
   rejoin_max_s: 5

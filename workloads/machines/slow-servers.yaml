@@ -1,5 +1,6 @@
 # Three hosts. The leader's disk stalls, every disk is slow, and then the leader is lost while the others are under a CPU
-# quota. Under the last two, writes are slow or refused with a hint, and handovers may take eight syncs.
+# quota. Under the last two, writes are slow or refused with a hint, and handovers take several syncs.
+# So it is expected to fail on its waits: see full-size-waits in README.md.
 name: slow-servers
 seed: 1
 duration_s: 110
@@ -29,8 +30,8 @@ timeline:
   - {at_s: 70, do: set_load, shed: true, for_s: 23}
   - {after: crash, delay_s: 20, do: start, target: [crash]}
 pass:
-  renew_p999_ms: 2500
-  wait_max_ms: 8000
+  renew_p999_ms: 2000
+  wait_max_ms: 2000
   lost_leases: 0
   unled_max_s: 12
   rejoin_max_s: 5

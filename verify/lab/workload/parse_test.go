@@ -1,13 +1,12 @@
 package workload
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"tenure/verify/known"
 )
 
 const workloads = "../../../workloads"
@@ -27,14 +26,21 @@ func TestShippedWorkloadsParse(t *testing.T) {
 
 // A majority is up and connected throughout each of these.
 func TestScenariosHoldWaitsToThePromise(t *testing.T) {
-	bug := known.Bug(t, "loosened-tests")
-	for _, name := range []string{"lossy-leader", "throttled-leader-lost", "slow-syncs", "slow-follower-leader-lost"} {
-		w, err := Read(filepath.Join(workloads, "fleet", name+".yaml"))
-		if err != nil {
-			t.Fatal(err)
+	// These two are for what the promise leaves out: servers that lack their cores, and nodes that cannot find the cluster.
+	excepted := map[string]time.Duration{"squeeze.yaml": 5 * time.Second, "fleet/stale-record.yaml": 5 * time.Second}
+	for _, pattern := range []string{"*.yaml", "*/*.yaml"} {
+		names, _ := fs.Glob(os.DirFS(workloads), pattern)
+		if names == nil {
+			t.Errorf("no workload is named %s", pattern)
 		}
-		if w.Pass.WaitMax > 2*time.Second {
-			bug.Errorf("%s allows a wait of %v", name, w.Pass.WaitMax)
+		for _, name := range names {
+			w, err := Read(filepath.Join(workloads, name))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if w.Pass.WaitMax > max(2*time.Second, excepted[name]) || w.Pass.RenewP999 > 2*time.Second {
+				t.Errorf("%s allows a wait of %v, and %v at the 99.9th percentile of renewals", name, w.Pass.WaitMax, w.Pass.RenewP999)
+			}
 		}
 	}
 }

@@ -21,9 +21,10 @@ One run on two cores had the collector on and traced, and probes beside the audi
 
 - **The record is hundreds of megabytes of pointers,** so a mark took 0.1 s at first and seconds later. Go then gives a quarter of the cores to marking and has allocating goroutines help, and the rest no longer keep up.
   Through one mark of 2.7 s the byte took 0.14 to 0.46 s, ten times running, and the watch saw nothing. A goroutine that a timer wakes goes to the head of a run queue, and one that the network wakes to the tail. A call has several such turns.
+  Over the run's 27 s of marking the byte was late for 57% of the time, against 21% otherwise, and a probe like the watch for 22%.
 - **The list of calls grew under its lock,** which held every caller for 0.3 s, with or without a collection. The watch takes no such lock. The list is now made large enough at the start.
 
-Neither is the servers' doing. That run passed, but only by excusing 25 s of stalls. To turn the collector on, the watch would have to excuse those seconds, and the servers' own faults in them. With it off, that time is judged.
+Neither is the servers' doing. The run passed, so the failures themselves were not seen again. To turn the collector on, the watch would have to excuse those seconds, and the servers' own faults in them. With it off, that time is judged.
 
 ## What was never strict
 

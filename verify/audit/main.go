@@ -69,7 +69,7 @@ func isolate() int {
 func play(dir string) *record {
 	// On few cores, marking the record takes seconds. Goroutines that the network wakes then queue for the CPU, while the watch for
 	// stalls, which a timer wakes, goes ahead of them and sees nothing. So garbage is left alone for as long as it fits, which is about
-	// one run. That also leaves fewer stalls to excuse the servers. See journal/bug-loosened-tests.md.
+	// one run. See journal/bug-loosened-tests.md.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(10 << 30))
 	r := &recorder{}

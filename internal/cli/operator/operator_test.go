@@ -113,6 +113,19 @@ func TestRestoredClustersAreNumberedApart(t *testing.T) {
 }
 
 // Replacing s1 with s4 comes to the same voters before, during and after the change, so it can be repeated.
+// The change may end before the request arrives, and that makes no configuration for if_config to catch.
+func TestAnEditInTheLastPhaseOfAChangeDoesNotUndoIt(t *testing.T) {
+	three, five := servers(1, 2, 3), servers(1, 2, 3, 4, 5)
+	history := &pb.HistoryResponse{
+		Changes:        []*pb.Change{{Phase: pb.Change_LEAVING, From: three, To: five}},
+		Configurations: []*pb.Configuration{{Number: 1, Servers: three}, {Number: 4, Servers: five}},
+	}
+	got, _, err := Edit{Remove: []string{"s1"}, Add: []string{server(6).Address}}.apply(history)
+	if !slices.Equal(got, Addresses(servers(2, 3, 4, 5, 6))) {
+		t.Errorf("it comes to %v: %v", got, err)
+	}
+}
+
 func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	edit, want := Edit{Remove: []string{"s1"}, Add: []string{server(4).Address}}, Addresses(servers(2, 3, 4))
 	history := func(change *pb.Change, configs ...[]*pb.Server) *pb.HistoryResponse {
@@ -128,6 +141,7 @@ func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 		"before":          history(nil, before),
 		"during a repair": history(&pb.Change{Phase: pb.Change_CATCHING_UP, From: before, Repair: true}, before, append(servers(1, 2, 3), reborn)),
 		"while joint":     history(&pb.Change{Phase: pb.Change_JOINT, From: before}, before, servers(1, 2, 3, 4)),
+		"while leaving":   history(&pb.Change{Phase: pb.Change_LEAVING, From: before}, before, servers(2, 3, 4)),
 		"after":           history(&pb.Change{Phase: pb.Change_DONE, From: before}, before, servers(2, 3, 4)),
 	} {
 		if got, from, err := edit.apply(h); !slices.Equal(got, want) || from != uint64(len(h.Configurations)) {

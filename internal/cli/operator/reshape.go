@@ -101,7 +101,8 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	}
 	config := history.Configurations[len(history.Configurations)-1]
 	voters := config.Servers
-	if n := len(history.Changes); n > 0 && history.Changes[n-1].InFlight() {
+	// A change that is leaving has made its last configuration. It may end under that number, so it must count as made.
+	if n := len(history.Changes); n > 0 && history.Changes[n-1].InFlight() && history.Changes[n-1].Phase != pb.Change_LEAVING {
 		voters = history.Changes[n-1].From
 	}
 	gone := "" // One that was removed before.

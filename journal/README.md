@@ -121,7 +121,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
-| [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link loses large packets stays, if only small writes reach it | open |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | open |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
@@ -140,6 +139,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link lost large packets stayed, if only small writes reached it | fixed |
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
@@ -237,3 +237,5 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [many-watches](bug-many-watches.md) | one caller's watches, which were sent nothing, deposed the leader | fixed |
 | [pg-orphaned-streamer](bug-pg-orphaned-streamer.md) | what was left of a killed clone wrote into the next one | fixed |
 | [relief-drops-the-doubt](bug-relief-drops-the-doubt.md) | a restarted hold relieved the watchdog and left, and a promotion was never undone | fixed |
+| [all-disks-turn-slow](bug-all-disks-turn-slow.md) | an election took 17 syncs if every disk turned slow as it began | fixed |
+| [edit-undoes-a-change](bug-edit-undoes-a-change.md) | `replace`, typed in the last phase of an `add`, removed the servers just added | fixed |

@@ -11,8 +11,12 @@ The tests are `TestADeadLeaderIsReplacedInTimeJustAfterAnOutage` and `TestASickL
 
 **Wrong guess.** That it was enough to cap the limit on silence. The dead leader was then accused in time, but every successor had been accused in the outage, and sat on the bench for a fifth of the other limit.
 
-**What is left.** A leader that falls sick before a calm stretch has passed has the whole of the doubled limit. One that is starved of CPU just after a run of silences is never calm, and so keeps the timeout that spares it.
-`TestASickLeaderIsReplacedInTimeJustAfterAnOutage` shows the first.
+**The second fix.** A leader that was starved of CPU just after a run of pauses was never calm, so it kept the limits that spared it, for good. The check of the promises found that. Doubling is for delays that nobody can explain, so a leader in office
+now gets none if it is plainly to blame: its own silence or disk exceeds the plain limit, or [probes](bug-large-writes-never-reach-the-leader.md) show that its links lose large packets and another's do not (`View.toBlame`).
+The tests are `TestAStarvedLeaderIsReplacedJustAfterARunOfPauses` and `TestASickLeaderIsReplacedInTimeJustAfterAnOutage`. The cost is that a leader's pauses of over half a second are no longer learnt, unless a majority has them too.
 
-No cure was found for that. To the followers, a leader that cannot pass on a large entry looks just like one whose entry is still on its way over a narrow link, and a limit that never outgrew that would elect nobody there.
+**What is left.** A leader that fails for a reason that shows nowhere else, before a calm stretch has passed, has the whole of the doubled limit. A link that passes probes and loses entries is such a reason.
+`TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage` shows it.
+
+No cure was found for that. To the followers, such a leader looks just like one whose entry is still on its way over a narrow link, and a limit that never outgrew that would elect nobody there.
 A calm stretch of one second was tried, and began runs of terms in 6 hostile clusters of 6,000.

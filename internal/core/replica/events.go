@@ -35,6 +35,10 @@ func (r *Replica) Receive(now mono.Instant, e *wire.Envelope) {
 	if known := r.peers.Known(); r.life.Ended() || known == nil || e.ClusterId != known.ClusterId || e.From == r.env.ID || e.From == raft.None {
 		return
 	}
+	if wire.Lane(e.Lane) == wire.Probe {
+		r.peers.Probed(e)
+		return
+	}
 	p, restarted := r.peers.Hear(e)
 	if restarted {
 		r.life.PeerRestarted()

@@ -28,7 +28,7 @@ func newNetwork() network { return network{steps: map[string]uint64{}} }
 // A part is an envelope with one thing in it.
 type part struct {
 	from, to *world.Server
-	kind     string // "gossip", "tail", "calls", "replies", or the type of a Raft message.
+	kind     string // "gossip", "probe", "tail", "calls", "replies", or the type of a Raft message.
 	envelope *wire.Envelope
 	raft     *raftpb.Message
 }
@@ -112,6 +112,9 @@ func (s *script) takeApart(m *world.Message) (parts []part) {
 	}
 	if m.Envelope.Tail != nil {
 		add("tail", nil).Tail = m.Envelope.Tail
+	}
+	if m.Envelope.Padding != nil {
+		add("probe", nil).Padding = m.Envelope.Padding
 	}
 	if m.Envelope.Calls != nil {
 		add("calls", nil).Calls = m.Envelope.Calls

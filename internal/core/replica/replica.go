@@ -164,7 +164,7 @@ func (r *Replica) flushRaft() {
 func (r *Replica) elect() {
 	if r.reconsider && r.life.Member() && !r.raft.HasReady() {
 		r.reconsider = false
-		r.election.Decide(r.lead.Wait())
+		r.election.Decide(r.lead.Wait(), r.lead.InOffice())
 	}
 }
 

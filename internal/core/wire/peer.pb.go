@@ -98,7 +98,9 @@ type Envelope struct {
 	Replies []*RelayedReply `protobuf:"bytes,9,rep,name=replies,proto3" json:"replies,omitempty"`
 	// An encoded raftpb.Message: the next entries of the sender's log, for a receiver that has restarted.
 	Tail []byte `protobuf:"bytes,10,opt,name=tail,proto3" json:"tail,omitempty"`
-	Lane uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
+	// All that a probe has.
+	Padding []byte `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	Lane    uint32 `protobuf:"varint,20,opt,name=lane,proto3" json:"lane,omitempty"`
 	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
@@ -207,6 +209,13 @@ func (x *Envelope) GetTail() []byte {
 	return nil
 }
 
+func (x *Envelope) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 func (x *Envelope) GetLane() uint32 {
 	if x != nil {
 		return x.Lane
@@ -251,6 +260,9 @@ type Gossip struct {
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
 	// The servers that the sender has lately heard from.
 	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
+	// Those of them whose probes do not come, and whether it sends the receiver its own.
+	Misses []uint64 `protobuf:"fixed64,53,rep,packed,name=misses,proto3" json:"misses,omitempty"`
+	Probes bool     `protobuf:"varint,54,opt,name=probes,proto3" json:"probes,omitempty"`
 	// How long its disk keeps it waiting at present, and how long a sync usually takes.
 	DelayNanos int64 `protobuf:"varint,18,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
 	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
@@ -422,6 +434,20 @@ func (x *Gossip) GetHears() []uint64 {
 		return x.Hears
 	}
 	return nil
+}
+
+func (x *Gossip) GetMisses() []uint64 {
+	if x != nil {
+		return x.Misses
+	}
+	return nil
+}
+
+func (x *Gossip) GetProbes() bool {
+	if x != nil {
+		return x.Probes
+	}
+	return false
 }
 
 func (x *Gossip) GetDelayNanos() int64 {
@@ -1019,7 +1045,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xf5\x02\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\x8f\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1032,10 +1058,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05calls\x18\b \x03(\v2\x18.tenure.wire.RelayedCallR\x05calls\x123\n" +
 	"\areplies\x18\t \x03(\v2\x19.tenure.wire.RelayedReplyR\areplies\x12\x12\n" +
 	"\x04tail\x18\n" +
-	" \x01(\fR\x04tail\x12\x12\n" +
+	" \x01(\fR\x04tail\x12\x18\n" +
+	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xa9\r\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xd9\r\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1051,7 +1078,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x14\n" +
-	"\x05hears\x18( \x03(\x06R\x05hears\x12\x1f\n" +
+	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +
+	"\x06misses\x185 \x03(\x06R\x06misses\x12\x16\n" +
+	"\x06probes\x186 \x01(\bR\x06probes\x12\x1f\n" +
 	"\vdelay_nanos\x18\x12 \x01(\x03R\n" +
 	"delayNanos\x12\x1d\n" +
 	"\n" +

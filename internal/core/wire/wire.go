@@ -28,6 +28,7 @@ const (
 	Entries             // The leader's log.
 	Relay               // Nodes' calls, and the replies to them...
 	Bulk                // ...except their reads and writes, of which there can be a flood.
+	Probe               // Nothing but a large packet now and then, to see that those get through.
 	Lanes               // How many there are.
 )
 

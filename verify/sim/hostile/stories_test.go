@@ -3,6 +3,7 @@ package hostile
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,7 +161,6 @@ func TestSoundServersServeAfterAPowerCutBesideASickLeader(t *testing.T) {
 // The fault is in the leader's own link, so no large write reaches it from anywhere. It commits all that does.
 func TestALeaderThatNoLargeWriteReachesIsReplaced(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "large-writes-never-reach-the-leader")
 	c := idle(t, 1, 3)
 	c.Run(time.Second)
 	c.Leader().Relay(pb.CallOf(&pb.RegisterRequest{Node: "writer", RequestId: 1}), func(a *pb.Answer) {
@@ -176,8 +176,91 @@ func TestALeaderThatNoLargeWriteReachesIsReplaced(t *testing.T) {
 		r := &pb.PutRequest{Shard: "orders", Token: c.token, Node: "writer", Incarnation: c.incarnation, Key: "k", Value: make([]byte, valueBytes)}
 		c.door().Relay(pb.CallOf(r), func(a *pb.Answer) { served = served || a != nil && a.GetRefusal() == nil })
 	})
-	if !c.RunUntil(5*time.Second, func() bool { return served }) {
-		bug.Errorf("no write for 5 s, and %v still leads", c.Leader())
+	if !c.RunUntil(world.Promptly, func() bool { return served }) {
+		t.Errorf("no write for 2 s, and %v still leads", c.Leader())
+	}
+}
+
+// A node that calls the leader itself leaves no trace at any server if its call is lost.
+func TestALeaderThatLosesLargePacketsIsNamedAndReplacedThoughNobodyCalls(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"in", "out"} {
+		c := idle(t, 1, 3)
+		c.Run(time.Second)
+		sick := c.fallsIll(c.Leader())[0]
+		for _, s := range c.sound {
+			if direction == "in" {
+				*s.To(&sick.Machine) = choked
+			} else {
+				*sick.To(&s.Machine) = choked
+			}
+		}
+		if !c.RunUntil(world.Promptly, func() bool { return c.Leader() != nil && c.Leader() != sick }) {
+			t.Fatalf("%s: it still leads after 2 s", direction)
+		}
+		if c.outageWithin(20 * time.Second); c.term() > c.termBefore {
+			t.Errorf("%s: %d more terms have begun", direction, c.term()-c.termBefore)
+		}
+		var status *pb.StatusResponse
+		c.Leader().Call(pb.CallOf(&pb.StatusRequest{}), func(a *pb.Answer) { status = a.GetStatus() })
+		c.Run(time.Second)
+		named := func(p *pb.Progress) bool {
+			return p.Name == sick.Name && !p.Ready && strings.Contains(p.Reason, "large packets")
+		}
+		if !slices.ContainsFunc(status.GetProgress(), named) || status.Tolerates != 0 {
+			t.Errorf("%s: the status is %v", direction, status)
+		}
+	}
+}
+
+// The links are not found out at the same moment, so the first leader may be thought worse than the rest.
+func TestALeaderStaysIfEveryLinkLosesLargePackets(t *testing.T) {
+	t.Parallel()
+	c := idle(t, 1, 3)
+	c.Run(time.Second)
+	join(c.Servers, c.Servers, choked)
+	if c.outageWithin(20 * time.Second); c.term() > c.termBefore+1 {
+		t.Errorf("%d terms have begun", c.term()-c.termBefore)
+	}
+}
+
+// The pauses have doubled both limits, and the leader is never quick enough for them to come down.
+func TestAStarvedLeaderIsReplacedJustAfterARunOfPauses(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := serving(t, seed, 3)
+		for range 10 {
+			paused := c.Leader()
+			paused.Pause()
+			if !c.RunUntil(time.Minute, func() bool { return c.Leader() != nil && c.Leader() != paused }) {
+				t.Fatal("a leader that is paused has not been replaced")
+			}
+			paused.Resume()
+			c.Run(150 * ms)
+		}
+		starved := c.fallsIll(c.Leader())[0]
+		starved.Throttle(5*ms, 700*ms)
+		if !c.RunUntil(world.Promptly, func() bool { return c.Leader() != nil && c.Leader() != starved }) {
+			t.Errorf("seed %d: it still leads after 2 s", seed)
+		}
+	}
+}
+
+// The leader admits a long wait, but that was for the very voter that now judges it.
+func TestAVoterThatThawsLeavesTheLeaderThatWaitedForIt(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{ms, 70 * ms, 150 * ms} {
+		for seed := range uint64(4) {
+			c := serving(t, seed, 3)
+			followers := slices.DeleteFunc(slices.Clone(c.Servers), func(s *world.Server) bool { return s == c.Leader() })
+			followers[0].SlowSyncs(exactly(sync))
+			c.fallsIll(followers[1])[0].Stall(world.Log)
+			c.Run(5 * time.Second)
+			followers[0].Busy(3 * time.Second)
+			if c.outageWithin(5 * time.Second); c.term() > c.termBefore {
+				t.Errorf("seed %d, with syncs of %v: %d terms have begun", seed, sync, c.term()-c.termBefore)
+			}
+		}
 	}
 }
 
@@ -212,13 +295,23 @@ func TestASickLeaderIsReplacedInTimeTenSecondsAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestASickLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
+// Probes cross this link, so nothing tells the followers that the fault is the leader's.
+func TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "patience-outlasts-its-cause")
 	c := mended(t)
-	join(c.fallsIll(c.Leader()), c.sound, choked)
+	join(c.fallsIll(c.Leader()), c.sound, world.Link{NoEntries: true})
 	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
+	}
+}
+
+func TestASickLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	c := mended(t)
+	join(c.fallsIll(c.Leader()), c.sound, choked)
+	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+		t.Errorf("no write for %v", outage)
 	}
 }
 
@@ -367,7 +460,7 @@ func TestACallWithNoRequestIDIsConfirmedOnSlowDisks(t *testing.T) {
 // Each of these clusters once had a run of sick leaders.
 func TestSickLeadersInARowCostLittleTime(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{4808, 10637, 104528, 105620, 128278, 161474, 161938} {
+	for _, seed := range []uint64{4808, 10637, 104528, 105620, 128278, 161474, 161938, 21476, 23416, 2016196, 2018244} {
 		for _, r := range Run(seed, nil, false) {
 			if r.Err != nil {
 				t.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)
@@ -376,21 +469,55 @@ func TestSickLeadersInARowCostLittleTime(t *testing.T) {
 	}
 }
 
-// A joint configuration bears an ill minority of each set. Here they come first in turn, and each is tried for half a second.
+// fourSickInARow returns the longest time without a write. A joint configuration bears an ill minority of each set. Here they come first in turn.
+func fourSickInARow(t *testing.T, seed uint64, sick world.Link) time.Duration {
+	c := serving(t, seed, 3)
+	leader, newcomers := c.Leader(), c.spares(7)
+	c.Sync = exactly(20 * ms)
+	if c.reshape(newcomers, world.Joint); c.Phase() != world.Joint {
+		t.Fatalf("the change is in the phase %q", c.Phase())
+	}
+	c.sound = slices.Clone(c.Servers)
+	join(c.fallsIll(leader, newcomers[0], newcomers[1], newcomers[2]), c.sound, sick)
+	return c.outageWithin(3 * time.Second)
+}
+
 func TestFourSickLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 6; seed++ {
+		if outage := fourSickInARow(t, seed, choked); outage > world.Promptly {
+			t.Errorf("seed %d: no write for %v", seed, outage)
+		}
+	}
+}
+
+// Probes cross these links, so each has to be tried for half a second.
+func TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise(t *testing.T) {
 	t.Parallel()
 	bug := known.Bug(t, "sick-leaders-in-a-row")
 	for seed := uint64(1); seed <= 6 && !bug.Shown(); seed++ {
-		c := serving(t, seed, 3)
-		leader, newcomers := c.Leader(), c.spares(7)
-		c.Sync = exactly(20 * ms)
-		if c.reshape(newcomers, world.Joint); c.Phase() != world.Joint {
-			t.Fatalf("the change is in the phase %q", c.Phase())
+		if outage := fourSickInARow(t, seed, world.Link{NoEntries: true}); outage > world.Promptly {
+			bug.Errorf("seed %d: no write for %v", seed, outage)
 		}
-		c.sound = slices.Clone(c.Servers)
-		join(c.fallsIll(leader, newcomers[0], newcomers[1], newcomers[2]), c.sound, choked)
-		if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
-			bug.Errorf("seed %d: no write for %v, in %d terms", seed, outage, c.term()-c.termBefore)
+	}
+}
+
+// No disk has been slow before, so each server at first takes its own to have hung.
+func TestAnElectionEndsThoughAllDisksTurnSlowAsItBegins(t *testing.T) {
+	t.Parallel()
+	const sync = 2 * time.Second
+	for seed := uint64(15); seed < 23; seed++ {
+		c := serving(t, seed, 5)
+		c.InOrder = false
+		c.fallsIll(c.Leader())[0].PowerOff()
+		c.Run(time.Duration(80+seed) * ms)
+		c.sync = sync
+		for _, s := range c.sound {
+			s.SlowSyncs(exactly(sync))
+		}
+		began := c.Now()
+		if !c.RunUntil(9*sync, func() bool { return c.servedAt > began+writeEvery }) {
+			t.Errorf("seed %d: no write in the time of nine syncs", seed)
 		}
 	}
 }

@@ -229,6 +229,9 @@ func (m *Message) String() string {
 			g.Term, g.LogEnd.GetIndex(), g.LogEnd.GetTerm(), g.Claim, g.PreVote, g.Turns, g.Hears, g.Refuses, g.OutOfReach,
 			time.Duration(g.DelayNanos), time.Duration(g.WaitNanos)))
 	}
+	if e.Padding != nil {
+		parts = append(parts, "a probe")
+	}
 	if e.Tail != nil {
 		parts = append(parts, "its tail")
 	}

@@ -7,10 +7,10 @@
 //  1. It backs one server: a leader or candidate that it has not accused, or else the first in turn of those that a
 //     majority could elect. Its gossip gives that one its pre-vote.
 //  2. It campaigns when a majority backs it, and stands for as long as they can still vote for it.
-//  3. It accuses the server that it backs, if that falls silent, resigns, or keeps work waiting for too long. The
+//  3. It accuses the server that it backs, if that falls silent, resigns, keeps work waiting for too long, or cannot be given any. The
 //     accused goes last in turn, everywhere, and is not backed again until the others have had a moment to come forward.
 //  4. Once it has accused more often than ill servers can explain, each accusation doubles the limit that was broken. A calm
-//     stretch brings it down again (backoff.go).
+//     stretch brings it down again (backoff.go). A leader that is plainly to blame gets none of that.
 //
 // Why an election ends: suppose that a majority stays up and connected, with bounded delays, and that nothing commits.
 // The one among them with the longest log could be elected, so each of them backs somebody, and every moment is charged
@@ -52,6 +52,8 @@ type Health struct {
 	Delay time.Duration
 	// How much longer its work may wait, because its process is saturated.
 	Saturation time.Duration
+	// Its links to a majority lose large packets.
+	Choked bool
 	// A change of servers is removing it.
 	Leaving bool
 
@@ -61,6 +63,8 @@ type Health struct {
 	PreVote uint64
 	// If we lead: it has restarted, and waits for entries of our term. Its log has all that would outlast that term.
 	AwaitsUs, CouldSucceed bool
+	// It leads, and has committed an entry.
+	InOffice bool
 	// If it leads: it has finished all the work that it had then.
 	DoneAsOf mono.Instant
 	// And its oldest had waited so long, when it last said.
@@ -221,7 +225,8 @@ func (j *Judge) compare(v View, a, b Health) int {
 		}
 		return 2*h.Term + uint64(h.Claim-wire.Gossip_CANDIDATE) // A leader comes before a candidate of its term.
 	}
-	return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(j.turns[a.ID], j.turns[b.ID]), falseFirst(a.Leaving, b.Leaving), cmp.Compare(a.ID, b.ID))
+	return cmp.Or(cmp.Compare(standing(b), standing(a)), cmp.Compare(j.turns[a.ID], j.turns[b.ID]),
+		falseFirst(a.Choked, b.Choked), falseFirst(a.Leaving, b.Leaving), cmp.Compare(a.ID, b.ID))
 }
 
 // holdsTo reports whether a server comes before its turn. An election with slow disks would otherwise begin again
@@ -276,23 +281,24 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	if v.self().Claim != wire.Gossip_LEADER || v.majority(func(Health) bool { return true }) {
 		j.alone = 0
 	}
-	limit := j.limit(v)
+	backed := v.health(j.backed.ID)
+	limit := j.limit(v, backed)
 	if j.backed.ID != nobody && limit != membership.Forever {
-		j.debit(v.health(j.backed.ID), passed, ran)
+		j.debit(backed, passed, ran)
 	}
 	for _, h := range v.Servers {
-		j.credit(v, h, limit)
+		j.credit(v, h)
 	}
 	if j.backed.ID == nobody || limit == membership.Forever { // Without a majority in sight, the fault may be ours.
 		return nobody
 	}
-	backed := v.health(j.backed.ID)
 	// A leader that has restarted or stepped down is as good as gone. One that hands over enters a later term.
 	resigned := j.backed.Claim == wire.Gossip_LEADER && backed.Claim < wire.Gossip_CANDIDATE && backed.Term == j.backed.Term
 	switch {
 	case backed.Silence == membership.Forever: // A closed connection is no sign that a limit was too short.
 	case !backed.there():
 		j.silence.strike(j.backed, v.Applied)
+	case j.sitting(backed) && j.turnsWorkAway(v, backed):
 	case resigned, j.overdue(v, backed, limit):
 		j.idleness.strike(j.backed, v.Applied)
 	default:
@@ -308,9 +314,10 @@ func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER &&
 func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
 	// What a leader admits needs watching only for long enough to know that it was not waiting for us. A server that runs in slices
 	// would otherwise accuse long after the rest, and until it had, only ill servers could come forward.
+	// But the disk that it was waiting for must have had its time.
 	watch := v.Stall
 	if j.sitting(h) && h.Admits > limit+h.Saturation {
-		watch /= 4
+		watch = min(watch, watch/4+v.disksFor(h))
 	}
 	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= watch {
 		return false
@@ -320,6 +327,18 @@ func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
 	return j.sitting(h) || slices.ContainsFunc(v.Servers, func(rival Health) bool { return rival.ID != h.ID && rival.available() })
 }
 
+// turnsWorkAway reports whether a leader has no work waiting only because none that is large can reach it. Nothing bounds how
+// often that would be held against it, so there must be a better server that has yet to fail.
+func (j *Judge) turnsWorkAway(v View, h Health) bool {
+	return h.InOffice && h.Choked && v.hasWideVoter(func(id uint64) bool { return j.accounts[id].accusedIn == 0 })
+}
+
+func (v View) hasWideVoter(test func(id uint64) bool) bool {
+	return slices.ContainsFunc(v.Servers, func(h Health) bool {
+		return h.InTouch && !h.Choked && v.Applied.Server(h.ID).GetRole() == pb.Voter && test(h.ID)
+	})
+}
+
 // doublings is for the limit on silence, which follows the other a little. A candidate may be failing only because a voter seems to come and go.
 func (j *Judge) doublings() int {
 	return max(j.silence.doublings(), min(j.idleness.doublings(), maxFollowed))
@@ -327,19 +346,43 @@ func (j *Judge) doublings() int {
 
 func (j *Judge) patience(v View) time.Duration { return v.Stall << j.idleness.doublings() }
 
-// limit is for how long a server may finish nothing. It allows for the quickest majority that we know of, so when all
-// disks are slow alike, nobody is accused for that.
-func (j *Judge) limit(v View) time.Duration {
-	delay := membership.QuorumWait(v.Known, func(id uint64) time.Duration {
-		if h := v.health(id); h.InTouch {
-			return h.Delay
-		}
+// limit is for how long a server may finish nothing.
+func (j *Judge) limit(v View, h Health) time.Duration {
+	disks := v.disksFor(h)
+	switch {
+	case disks == membership.Forever:
 		return membership.Forever
-	})
+	case v.toBlame(h, disks):
+		return v.Stall + disks
+	}
+	return j.patience(v) + disks
+}
+
+// toBlame reports whether a leader is plainly worse than others would be. It then gets no doublings, which are for delays that nobody
+// can explain. It must be in office, so that the argument for an election's end stands.
+func (v View) toBlame(h Health, disks time.Duration) bool {
+	return h.InOffice && (max(h.Delay, h.Silence)-v.Stall > disks || h.Choked && v.hasWideVoter(func(uint64) bool { return true }))
+}
+
+// disksFor allows for the quickest majority that we know of, so when all disks are slow alike, nobody is accused for that. A quick disk
+// that no entry reaches is of no use to a sound leader.
+func (v View) disksFor(leader Health) time.Duration {
+	quickest := func(withChoked bool) time.Duration {
+		return membership.QuorumWait(v.Known, func(id uint64) time.Duration {
+			if h := v.health(id); h.InTouch && (withChoked || !h.Choked) {
+				return h.Delay
+			}
+			return membership.Forever
+		})
+	}
+	delay := quickest(leader.Choked)
+	if delay == membership.Forever {
+		delay = quickest(true)
+	}
 	if delay == membership.Forever {
 		return membership.Forever
 	}
-	return j.patience(v) + latency.SlowerBy*delay
+	return latency.SlowerBy * delay
 }
 
 // debit charges the server that we back for the time that has passed. To have gathered its pre-votes is progress.
@@ -354,7 +397,7 @@ func (j *Judge) debit(h Health, passed, ran time.Duration) {
 }
 
 // credit takes a leader's word for how long its oldest work has waited. All hear the same figure, and so accuse together.
-func (j *Judge) credit(v View, h Health, limit time.Duration) {
+func (j *Judge) credit(v View, h Health) {
 	if h.Claim != wire.Gossip_LEADER || !h.there() {
 		return
 	}
@@ -365,7 +408,7 @@ func (j *Judge) credit(v View, h Health, limit time.Duration) {
 	if j.sitting(h) { // Otherwise it has answered for that wait already.
 		a.owed = waited
 	}
-	if waited < limit/2 {
+	if waited < j.limit(v, h)/2 && !j.turnsWorkAway(v, h) {
 		a.accusedIn = 0
 	}
 	j.enter(h.ID, a)
@@ -373,7 +416,7 @@ func (j *Judge) credit(v View, h Health, limit time.Duration) {
 
 func (j *Judge) accuse(v View, h Health) {
 	patience := j.patience(v)
-	if !h.there() { // What idle leaders have taught us must not delay a dead one's successor.
+	if !h.there() || v.toBlame(h, v.disksFor(h)) { // What other leaders have taught us must not delay this one's successor.
 		patience = v.Stall << j.doublings()
 	}
 	j.benchedUntil = v.Now.Add(patience / benchedFor)

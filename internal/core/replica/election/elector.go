@@ -34,9 +34,10 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, life *life
 	return &Elector{env: env, peers: others, raft: raft, life: life, disks: disks}
 }
 
-// Decide takes how long this server's oldest work as leader has waited, if it leads. It must be a member.
-func (e *Elector) Decide(wait time.Duration) {
+// Decide takes how long this server's oldest work as leader has waited, if it leads, and whether it is in office. It must be a member.
+func (e *Elector) Decide(wait time.Duration, inOffice bool) {
 	v, was := e.view(wait), e.decision
+	v.self().InOffice = inOffice
 	d := e.judge.Decide(v, e.peers.Ran()-e.decidedAt)
 	e.decision = d
 	e.decidedAt = e.peers.Ran()
@@ -63,6 +64,8 @@ func (e *Elector) noteAccusation(v View, h Health) {
 		why = "it is silent, or has closed its connection"
 	case h.Claim < wire.Gossip_ELECTABLE:
 		why = "it has ceased to lead"
+	case h.Choked:
+		why = "its links lose large packets"
 	}
 	e.env.Note(slog.LevelInfo, "accused a server", "server", e.peers.Name(h.ID), "because", why, "timeout", h.Timeout, "patience", e.judge.patience(v))
 }
@@ -97,7 +100,7 @@ func (e *Elector) own(wait time.Duration) Health {
 	return Health{
 		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
 		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
-		DoneAsOf: e.env.Now.Add(-wait),
+		DoneAsOf: e.env.Now.Add(-wait), Choked: e.peers.Choked(id),
 	}
 }
 
@@ -119,7 +122,7 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 		ID: p.ID, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
 		Willing: !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
 		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
-		Admits: time.Duration(g.GetWaitNanos()),
+		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID),
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()

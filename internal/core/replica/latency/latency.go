@@ -72,9 +72,14 @@ func (g *Gauge) Wait() time.Duration {
 // Stalled is Wait, with an allowance for a store that is working off a burst.
 func (g *Gauge) Stalled() time.Duration { return max(g.logWait(), g.state.Stalled()) }
 
-// Stuck tells a log that has stopped from one that is slow.
+// Stuck tells a log that has stopped from one that is slow. When all disks turn slow together, none has a past to go by, but no majority
+// is quicker either. If each then withdrew in its turn, every election would be spoilt until all had learnt.
 func (g *Gauge) Stuck() bool {
-	return g.logWait() > tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning()))
+	if g.logWait() <= tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning())) {
+		return false
+	}
+	quickest := g.quickest(g.Delay)
+	return quickest == membership.Forever || g.logWait() > tolerable(quickest)
 }
 
 // Delay is how long a server may well keep a write waiting. One that is stopping is as good as stalled.

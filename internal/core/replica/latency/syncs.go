@@ -39,6 +39,9 @@ func (s *syncTimes) expected(now mono.Instant) time.Duration {
 	if now.Sub(s.endedAt) < timing.Stall {
 		return max(s.usual, s.recent[0])
 	}
+	if now.Sub(s.endedAt) < timing.Stall+2*s.twiceRunning() { // An election has too few writes to move the median.
+		return max(s.usual, s.twiceRunning())
+	}
 	return s.usual
 }
 

@@ -145,26 +145,29 @@ func (f *followers) walledIn(s *pb.Server, h membership.Health) bool {
 	return !h.Reaches(membership.Deciders(f.State.Members.Config())...)
 }
 
-// missingLinks returns the running voters with which a running voter has no link. The leader's own work does not need
-// those links, so nothing else shows that they are missing until it has been lost.
-func (f *followers) missingLinks(id uint64) (others []*pb.Server) {
+// badLinks returns the running voters with which a running voter has a link that fails a test. The leader's own work may not need
+// those links, and then nothing else shows that they are bad until it has been lost.
+func (f *followers) badLinks(id uint64, bad func(a, b uint64) bool) (others []*pb.Server) {
 	config := f.State.Members.Config()
 	runs := func(s *pb.Server) bool { return s.GetRole() == pb.Voter && f.keepsUp(s.Id) && f.Peers.Live(s.Id) }
 	if !runs(config.Server(id)) {
 		return nil
 	}
 	for _, s := range config.Servers {
-		if runs(s) && !f.Peers.Linked(id, s.Id) {
+		if runs(s) && bad(id, s.Id) {
 			others = append(others, s)
 		}
 	}
 	return others
 }
 
-// tolerated counts one end of each missing link as having failed already, so that the rest all reach each other.
+func (f *followers) missing(a, b uint64) bool { return !f.Peers.Linked(a, b) }
+func (f *followers) useless(a, b uint64) bool { return f.missing(a, b) || f.Peers.LosesLarge(a, b) }
+
+// tolerated counts one end of each bad link as having failed already, so that the rest all reach each other.
 func (f *followers) tolerated() int {
 	sound := func(id uint64) bool {
-		return f.keepsUp(id) && !slices.ContainsFunc(f.missingLinks(id), func(s *pb.Server) bool { return s.Id < id })
+		return f.keepsUp(id) && !slices.ContainsFunc(f.badLinks(id, f.useless), func(s *pb.Server) bool { return s.Id < id })
 	}
 	return max(0, membership.Margin(sound, membership.Deciders(f.State.Members.Config())...))
 }
@@ -188,7 +191,7 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}
-	switch missing := f.missingLinks(s.Id); {
+	switch missing, choked := f.badLinks(s.Id, f.missing), f.badLinks(s.Id, f.Peers.LosesLarge); {
 	case p.Deaf:
 		p.Ready = false
 		p.Reason = "it runs, but takes no part, since nothing from the leader reaches it at " + s.RaftAddress
@@ -198,6 +201,9 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case missing != nil && f.State.Members.Change() == nil: // During one, only what holds it up is named.
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(missing)
+	case choked != nil && f.State.Members.Change() == nil:
+		p.Ready = false
+		p.Reason = "large packets are lost or held up between it and " + listLinks(choked) + "; check the MTU"
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"

@@ -92,7 +92,7 @@ func (t *transferrer) maySucceed(id uint64) bool {
 		return false
 	}
 	config := t.State.Members.Config()
-	if t.Peers.Get(id).Gossip.AppliedConfig < config.Number || t.Disks.Outclassed(id) {
+	if t.Peers.Get(id).Gossip.AppliedConfig < config.Number || t.Disks.Outclassed(id) || t.Peers.Choked(id) && !t.Peers.Choked(t.Env.ID) {
 		return false
 	}
 	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) })

@@ -67,16 +67,20 @@ func (t *Table) Gossip(member bool, tell func(*Peer, *wire.Gossip)) bool {
 	for _, s := range t.involved(member) {
 		t.Get(s.Id).owed = true
 	}
-	hears := t.hears()
+	hears, misses := t.hears(), t.missed(t.env.ID)
 	for _, p := range t.others {
 		if !p.owed {
 			continue
 		}
 		p.owed = false
 		g := t.gossipFor(p)
-		g.Hears = hears
+		g.Hears, g.Misses = hears, misses
+		g.Probes = member && t.Live(p.ID)
 		tell(p, g)
 		t.Envelope(p.ID, wire.Control, 0).Gossip = g
+		if g.Probes {
+			t.probe(p)
+		}
 	}
 	return true
 }

@@ -56,8 +56,11 @@ type Peer struct {
 	Heard bool
 	// When its last envelope came, and its last gossip.
 	HeardAt, GossipAt mono.Instant
-	// By Table.Ran: when its last envelope came, and the last sign of any kind.
-	spokeAt, signAt time.Duration
+	// By Table.Ran: when its last envelope came, its last gossip, and the last sign of any kind.
+	spokeAt, gossipedAt, signAt time.Duration
+	// When we last sent it a probe, and for how long it has gossiped since one of its own came.
+	probedAt mono.Instant
+	unprobed time.Duration
 
 	gossipClock int64  // What its own clock read at its last gossip.
 	address     string // From its own gossip, for when no configuration of ours has it.
@@ -148,6 +151,7 @@ func (t *Table) meet(p *Peer, boot uint64) {
 	p.MetAt = t.env.Now
 	p.Gossip = nil
 	p.Knows = 0
+	p.unprobed = 0
 	p.owed = true
 	t.GossipNow() // It is waiting to be confirmed.
 }
@@ -156,6 +160,7 @@ func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
 	if g.Question != p.Gossip.GetQuestion() && g.Question != 0 {
 		t.GossipNow() // It is waiting for the answer.
 	}
+	t.awaitProbe(p, g)
 	p.Gossip = g
 	p.GossipAt = t.env.Now
 	p.address = g.RaftAddress

@@ -239,7 +239,9 @@ func TestAStarvedLeaderIsReplacedJustAfterARunOfPauses(t *testing.T) {
 			c.Run(150 * ms)
 		}
 		starved := c.fallsIll(c.Leader())[0]
-		starved.Throttle(5*ms, 700*ms)
+		starved.Saturate(time.Duration(seed%2) * 200 * ms) // Its pulses are late in its slices too.
+		c.Run(200 * ms)
+		starved.Throttle(time.Duration(5+seed%2*25)*ms, 700*ms)
 		if !c.RunUntil(world.Promptly, func() bool { return c.Leader() != nil && c.Leader() != starved }) {
 			t.Errorf("seed %d: it still leads after 2 s", seed)
 		}

@@ -312,6 +312,9 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
 
 func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
+	if j.sitting(h) && h.Silence > limit { // Saturation explains work that waits, but not so long a silence.
+		return true
+	}
 	// What a leader admits needs watching only for long enough to know that it was not waiting for us. A server that runs in slices
 	// would otherwise accuse long after the rest, and until it had, only ill servers could come forward.
 	// But the disk that it was waiting for must have had its time.

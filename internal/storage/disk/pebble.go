@@ -14,7 +14,8 @@ import (
 // OpenPebble opens a database with the given tuning, and with the format and the handling of
 // failures that all of ours share.
 func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
-	o.FS = pebbleFS{d.FS, d}
+	files := &pebbleFS{FS: d.FS, disk: d}
+	o.FS = files
 	o.MemTableSize = uint64(d.Shares().MemTable)
 	o.Logger = pebbleLogger{d}
 	o.FormatMajorVersion = pebble.FormatValueSeparation
@@ -24,6 +25,15 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 	o.AddEventListener(pebble.EventListener{
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		BackgroundError: d.backgroundError,
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+			files.rewriting = d.FS.PathJoin(dir, info.Input.DiskFileNum.String()+valuesExt)
+		},
+		// Pebble tells nobody else that a rewrite has failed, and begins it again at once.
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+				d.backgroundError(info.Err)
+			}
+		},
 	})
 	turn := &compactions{}
 	o.Experimental.CompactionScheduler = turn
@@ -101,16 +111,28 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf is how Pebble reports a failed sync. If it returned, the write would be acknowledged.
 func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(format, args...)) }
 
-// A pebbleFS is the file system as Pebble sees it. It makes up for two things that Pebble leaves out.
+// A pebbleFS is the file system as Pebble sees it. It makes up for things that Pebble leaves out.
 type pebbleFS struct {
 	vfs.FS
 	disk Disk
+	// The file of values that is being rewritten without its garbage. Only the one running compaction uses this.
+	rewriting string
 }
+
+const rewriteCategory = "pebble-blob-file-rewrite"
 
 // Create syncs the directory before it creates a marker. A marker names the manifest that Pebble has
 // just created, and Pebble syncs the two names together: a file system that kept only the second
 // would leave a database that cannot be opened.
-func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+//
+// It also verifies a file of values that is about to be rewritten. This is the one moment at which a rewrite holds no lock, and can
+// still fail: Pebble panics at damage that it meets later, and picks the same file at every start.
+func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == rewriteCategory {
+		if err := p.disk.Verify(p.rewriting); err != nil {
+			return nil, Judge(err)
+		}
+	}
 	if strings.HasPrefix(p.PathBase(path), "marker.") {
 		if err := p.disk.SyncDir(p.PathDir(path)); err != nil {
 			return nil, err
@@ -121,7 +143,7 @@ func (p pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 
 // Open checks that a file of values is there and has a whole footer. Pebble panics if it finds out for
 // itself, and the server would then die at every start, without ever setting its data aside.
-func (p pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := p.FS.Open(path, options...)
 	if filepath.Ext(path) != valuesExt {
 		return f, err

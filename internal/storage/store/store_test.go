@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -204,6 +205,46 @@ func TestADamagedValueIsCorruption(t *testing.T) {
 	defer s.Close()
 	if _, _, err := s.Get([]byte("k0")); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("the read ended with %v, which would stop the server and not set its data aside", err)
+	}
+}
+
+// Pebble rewrites a file of values that is mostly garbage. It would panic at the damage, and again at every start.
+func TestDamageThatARewriteOfValuesMeetsIsCorruption(t *testing.T) {
+	mem := vfs.NewMem()
+	s, err := Create(disktest.On(mem), "state")
+	must(t, err)
+	set := func(key string, value []byte) {
+		must(t, s.Update(func(w state.Writer) error {
+			w.Set([]byte(key), value)
+			return nil
+		}))
+	}
+	set("a", valueAt(9))
+	for index := range uint64(2) {
+		advance(t, s, index+1)
+		must(t, s.Flush())
+	}
+	must(t, s.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+	must(t, s.Close())
+	values := slices.DeleteFunc(disktest.Files(t, mem, "state"), func(path string) bool { return !strings.HasSuffix(path, ".blob") })
+	data, err := mem.UnsafeGetFileDataBuffer(slices.Min(values))
+	must(t, err)
+	data[100] ^= 1
+
+	var told atomic.Bool
+	d := disktest.On(mem)
+	d.Corrupt = func(error) { told.Store(true) }
+	d.Budget = disk.UsualBudget
+	d.Budget.GarbageAge = 0
+	s, err = Open(d, "state")
+	must(t, err)
+	defer s.Close()
+	for began := time.Now(); !told.Load(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("nobody has been told")
+		}
+		set("z", []byte("z")) // A flush has Pebble look for work.
+		must(t, s.Flush())
 	}
 }
 

@@ -72,14 +72,24 @@ func (g *Gauge) Wait() time.Duration {
 // Stalled is Wait, with an allowance for a store that is working off a burst.
 func (g *Gauge) Stalled() time.Duration { return max(g.logWait(), g.state.Stalled()) }
 
-// Stuck tells a log that has stopped from one that is slow. When all disks turn slow together, none has a past to go by, but no majority
-// is quicker either. If each then withdrew in its turn, every election would be spoilt until all had learnt.
+// Stuck tells a log that has stopped from one that is slow. When all disks turn slow together, none has a past to go by, but the rest of
+// a majority is no quicker. If each then withdrew in its turn, every election would be spoilt until all had learnt.
 func (g *Gauge) Stuck() bool {
 	if g.logWait() <= tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning())) {
 		return false
 	}
-	quickest := g.quickest(g.Delay)
-	return quickest == membership.Forever || g.logWait() > tolerable(quickest)
+	for _, own := range []time.Duration{membership.Forever, 0} { // A majority without us, or else one that needs us.
+		others := g.quickest(func(id uint64) time.Duration {
+			if id == g.env.ID {
+				return own
+			}
+			return g.Delay(id)
+		})
+		if others != membership.Forever {
+			return g.logWait() > tolerable(others)
+		}
+	}
+	return true
 }
 
 // Delay is how long a server may well keep a write waiting. One that is stopping is as good as stalled.

@@ -14,3 +14,4 @@ So candidates were given half a second, and each rival spoilt the last one's ter
 **Cost.** After two slow syncs a server is thought slow for a little longer.
 
 **Wrong guesses.** That the first of those changes would do: alone, it left the worst case as it was. And to count the disk itself in that majority, so that a hung voter which was needed kept promising its vote.
+And to believe any two slow writes: one stall makes two, and a sick leader was then allowed four times that stall (`TestOneStallIsNotTakenForASlowDisk`).

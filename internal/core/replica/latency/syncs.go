@@ -14,6 +14,8 @@ type syncTimes struct {
 	endedAt mono.Instant
 	// The median, which a stall or two does not move.
 	usual time.Duration
+	// Between the ends of the last two.
+	apart time.Duration
 }
 
 func newSyncTimes(usual time.Duration) syncTimes {
@@ -27,6 +29,7 @@ func newSyncTimes(usual time.Duration) syncTimes {
 func (s *syncTimes) add(now mono.Instant, took time.Duration) {
 	copy(s.recent[1:], s.recent[:])
 	s.recent[0] = took
+	s.apart = now.Sub(s.endedAt)
 	s.endedAt = now
 	sorted := s.recent
 	slices.Sort(sorted[:])
@@ -55,8 +58,9 @@ func (s *syncTimes) age(now mono.Instant) {
 	}
 }
 
-// twiceRunning is how long each of the last two writes took at least. It learns sooner than the median.
-func (s *syncTimes) twiceRunning() time.Duration { return min(s.recent[0], s.recent[1]) }
+// twiceRunning is how long each of the last two writes took at least. It learns sooner than the median. Two that
+// waited for one stall end together, and are not believed.
+func (s *syncTimes) twiceRunning() time.Duration { return min(s.recent[0], s.recent[1], s.apart) }
 
 // pauses remembers the last few times that this process did not run.
 type pauses struct {

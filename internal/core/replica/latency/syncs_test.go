@@ -1,0 +1,20 @@
+package latency
+
+import (
+	"testing"
+	"time"
+
+	"tenure/internal/core/mono"
+)
+
+func TestOneStallIsNotTakenForASlowDisk(t *testing.T) {
+	const usual, slow = time.Millisecond, 2 * time.Second
+	for apart, want := range map[time.Duration]time.Duration{usual: usual, slow: slow} {
+		s, now := newSyncTimes(usual), mono.Instant(time.Hour)
+		s.add(now, slow)
+		s.add(now.Add(apart), slow)
+		if got := s.expected(now.Add(apart + time.Second)); got != want {
+			t.Errorf("after two slow writes that ended %v apart, it expects %v", apart, got)
+		}
+	}
+}

@@ -199,7 +199,8 @@ func (l *Log) Trim(retention hosting.Retention) (*wire.EntryID, error) {
 	base, t := l.base, l.synced
 	l.mu.Unlock()
 
-	firstKept, err := search(l.position, base.index+1, t.last.index+1, func(p position) bool {
+	// What the state has flushed is committed. Anything later may be in the middle of being replaced.
+	firstKept, err := search(l.position, base.index+1, min(t.last.index, retention.Flushed)+1, func(p position) bool {
 		return retention.Keeps(p.index, p.end-p.start, t.last.end-p.end)
 	})
 	if err != nil {

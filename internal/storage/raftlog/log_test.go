@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -272,6 +273,32 @@ func TestAFailedSyncIsNeverAcknowledged(t *testing.T) {
 		}
 	}()
 	_ = l.Append(nil, run(1, 1, 1, 10), true)
+}
+
+// Pebble shows a write before it is synced, and the log's own record of its end moves only afterwards.
+func TestATrimWhileTheTailIsBeingReplacedFindsNoDamage(t *testing.T) {
+	var l *Log
+	var trimErr error
+	trimmed := false
+	trimInSync := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileSyncData || trimmed {
+			return nil
+		}
+		for _, err := l.position(50); err == nil; _, err = l.position(50) {
+			runtime.Gosched()
+		}
+		_, trimErr = l.Trim(hosting.Retention{Flushed: 4, Needed: 4, Keep: 1 << 20, Limit: 1 << 20})
+		trimmed = true
+		return nil
+	})}
+	l = create(t, disktest.On(errorfs.Wrap(vfs.NewMem(), trimInSync)))
+	defer l.Close()
+	must(t, l.Append(nil, run(1, 100, 1, 10), true))
+	trimInSync.On()
+	must(t, l.Append(nil, run(5, 6, 2, 10), true))
+	if !trimmed || trimErr != nil {
+		t.Errorf("trimmed: %t, with %v", trimmed, trimErr)
+	}
 }
 
 func FuzzRecords(f *testing.F) {

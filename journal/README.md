@@ -240,3 +240,5 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [all-disks-turn-slow](bug-all-disks-turn-slow.md) | an election took 17 syncs if every disk turned slow as it began | fixed |
 | [edit-undoes-a-change](bug-edit-undoes-a-change.md) | `replace`, typed in the last phase of an `add`, removed the servers just added | fixed |
 | [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md) | one flipped bit in a stored value made a server panic at every start | fixed |
+| [stale-page-of-the-log](bug-stale-page-of-the-log.md) | after one slow read of its log, a leader sent entries that had been replaced, and a follower applied them | fixed |
+| [trim-meets-a-replaced-tail](bug-trim-meets-a-replaced-tail.md) | a deposed leader took its sound log for corrupt, and gave up its id | fixed |

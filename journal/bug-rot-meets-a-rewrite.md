@@ -1,9 +1,9 @@
 # rot-meets-a-rewrite: one flipped bit in a stored value made a server panic at every start
 
-**Fixed.** Found by a tester who had not written the code. No data was lost, but the server stayed down until somebody wiped it, and never said that its disk was damaged.
+**Fixed.** Found by two testers, each alone, who had not written the code. No data was lost, but the server stayed down until somebody wiped it, and never said that its disk was damaged.
 
 **How it showed.** Some keys were overwritten and others were not, and a bit flipped in one of the others. When Pebble rewrote that file of values to drop its garbage, the process died, and it did so within 0.3 s of each start.
-The scrub begins after 10 s, so no verdict was ever recorded.
+The scrub begins after 10 s, so no verdict was ever recorded. `tenure recover` could die the same way.
 
 **Cause.** Pebble's rewrite reports damage without saying in which file, and panics at that. It is a sibling of [damaged-server-never-starts](bug-damaged-server-never-starts.md), whose guards look only at names, sizes and footers.
 

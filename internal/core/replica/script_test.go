@@ -195,6 +195,9 @@ func (s *script) befall(server *world.Server, c command) {
 	case "slow": // by=DURATION: each sync takes that much longer.
 		by := s.duration(c.options["by"])
 		server.SlowSyncs(world.Range{Min: by, Max: by})
+	case "slow-fetches": // by=DURATION: each read of the log takes that much longer.
+		by := s.duration(c.options["by"])
+		server.SlowFetches = world.Range{Min: by, Max: by}
 	case "throttle": // runs=DURATION frozen=DURATION
 		server.Throttle(s.duration(c.options["runs"]), s.duration(c.options["frozen"]))
 	case "room": // is=BYTES [less=BYTES]: what its disk has left for puts.

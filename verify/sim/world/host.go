@@ -192,7 +192,7 @@ func (h *host) carryOut(fx replica.Effects) {
 		})
 	}
 	for _, from := range fx.Fetches {
-		h.read(Log, func() { h.fetch(from) })
+		h.fetch(from)
 	}
 	if fx.Snapshot != nil {
 		h.order(fx.Snapshot)
@@ -268,12 +268,18 @@ func (h *host) saveIdentity() {
 	h.identity, h.saving = nil, false
 }
 
+// fetch sees the log as it is when the read begins. Writes do not wait for it, so they may replace what it has seen.
 func (h *host) fetch(from uint64) {
 	entries := h.disk.Entries[:0]
 	if h.disk.Entry(from) != nil {
 		entries = h.disk.Entries[from-h.disk.Base.Index-1:]
 	}
-	h.replica.Fetched(from, slices.Clone(entries[:min(len(entries), fetchEntries)]))
+	entries = slices.Clone(entries[:min(len(entries), fetchEntries)])
+	takes := h.w.Store.plus(h.SlowFetches)
+	if h.w.Chance(h.w.Straggling) {
+		takes = takes.plus(h.w.Straggle)
+	}
+	h.onDisk(Log, takes, func() { h.post(func() { h.replica.Fetched(from, entries) }) })
 }
 
 // trim flushes the state if that is due, and cuts from the log what it may.

@@ -21,6 +21,8 @@ type Server struct {
 	Room *int64
 	// SlowQueries is added to each read of its store that a caller has asked for.
 	SlowQueries Range
+	// SlowFetches is added to each read of its log.
+	SlowFetches Range
 	lateness    time.Duration // The longest of Saturate.
 
 	cpu       cpu

@@ -176,11 +176,19 @@ func (n *Node) TakeFetches() {
 }
 
 // Fetched takes entries read from the log, or none if they have been trimmed.
+//
+// The read saw the log as it was when it began, and any entry that was not committed then may have been replaced since. One that has our
+// term for its index is ours, and if that is applied it stays so.
 func (n *Node) Fetched(from uint64, entries []*raftpb.Entry) {
 	l := n.log
 	n.fetchedAt = n.env.Now
 	l.fetching = slices.DeleteFunc(l.fetching, func(index uint64) bool { return index == from })
-	entries = slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetIndex() > n.applied })
+	unsure := func(e *raftpb.Entry) bool {
+		return e.GetIndex() > n.applied || !l.holds(&wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
+	}
+	if i := slices.IndexFunc(entries, unsure); i >= 0 {
+		entries = entries[:i]
+	}
 	if len(entries) > 0 {
 		l.pages = append(l.pages[max(0, len(l.pages)+1-maxPages):], entries)
 	}

@@ -242,3 +242,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md) | one flipped bit in a stored value made a server panic at every start | fixed |
 | [stale-page-of-the-log](bug-stale-page-of-the-log.md) | after one slow read of its log, a leader sent entries that had been replaced, and a follower applied them | fixed |
 | [trim-meets-a-replaced-tail](bug-trim-meets-a-replaced-tail.md) | a deposed leader took its sound log for corrupt, and gave up its id | fixed |
+| [drain-succeeds-too-early](bug-drain-succeeds-too-early.md) | `tenure node drain` said "holds no shard" a second before the shard came back | fixed |

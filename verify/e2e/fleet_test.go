@@ -83,6 +83,18 @@ func TestMoveAndDrain(t *testing.T) {
 	c.tenure("lease", "move", "x", "dead").fails("dead")
 }
 
+// The shard is vacant while the other candidate is asked, and then goes back.
+func TestADrainDoesNotSucceedWhileItsShardMayComeBack(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	c.candidate("a", "x")
+	declining := c.join(client.Config{Name: "b", OnLease: func(*client.Lease) {}, Position: func(ctx context.Context, _ string) (uint64, error) {
+		<-ctx.Done()
+		return 0, ctx.Err()
+	}})
+	check(t, declining.Stand(within(t, patience), client.Candidacy{Shard: "x"}))
+	c.tenure("node", "drain", "a").fails("a keeps 1 stranded shard .*: x\n")
+}
+
 func TestWatchFollowsTheLeader(t *testing.T) {
 	c := newCluster(t).founded()
 	c.settles(c.servers...)

@@ -113,8 +113,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
-| [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | partly fixed |
-| [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | partly fixed |
+| [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirms a commit whose wait for a standby was cancelled | open |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | open |
 | [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
@@ -139,6 +138,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | fixed |
+| [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | fixed |
 | [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link lost large packets stayed, if only small writes reached it | fixed |
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
@@ -243,3 +244,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stale-page-of-the-log](bug-stale-page-of-the-log.md) | after one slow read of its log, a leader sent entries that had been replaced, and a follower applied them | fixed |
 | [trim-meets-a-replaced-tail](bug-trim-meets-a-replaced-tail.md) | a deposed leader took its sound log for corrupt, and gave up its id | fixed |
 | [drain-succeeds-too-early](bug-drain-succeeds-too-early.md) | `tenure node drain` said "holds no shard" a second before the shard came back | fixed |
+| [failing-demote-bids](bug-failing-demote-bids.md) | a node whose demote hook always failed took the lease | fixed |
+| [pg-demotion-confirms](bug-pg-demotion-confirms.md) | the end of a reign showed commits that no standby had | fixed |
+| [pg-failed-clone](bug-pg-failed-clone.md) | a clone that could not be stamped made the node forget what it had acknowledged | fixed |
+| [pg-memory-taken](bug-pg-memory-taken.md) | a node whose server's memory had been taken vouched for WAL that it had lost | fixed |

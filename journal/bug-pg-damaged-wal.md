@@ -1,6 +1,6 @@
 # pg-damaged-wal: a standby took a damaged record for the end of its WAL
 
-**Partly fixed.** A node is in doubt if its WAL goes on after a bad record, or ends before what it has acknowledged. One rare damage is byte for byte a torn record.
+**Fixed.** A node is in doubt if its WAL goes on after a bad record, or ends before what it has acknowledged.
 
 **How it showed.** Six bytes of a standby's WAL were overwritten while it, the primary and the other standby were down. The two standbys promised, one was promoted, and a committed row that came after the damage was lost.
 
@@ -13,10 +13,11 @@ That left a damaged last record, which is just like one that a crash has torn, a
 It keeps one [in its shared memory](bug-pg-unstamped-copy.md), and `fallsShort` holds the WAL to that. The figure may rightly be within a torn record, but only at the end of a page, and only if the pages up to it go on with that record.
 At first the witness read such a figure again after the seal, and took the next reign's shorter WAL for a loss: `TestAcceptancePostgresDoesNotTakeATornRecordForLostWAL`. A standby that is relayed the next reign with no seal can still be in doubt for that, until it has caught up.
 
-**What remains.** The last record ends exactly with the page on which it began, as about one in a thousand does, and damage makes its length greater. That is the start of a longer record whose rest never came, with the same figure in memory.
-To doubt there would put both standbys in doubt whenever a primary dies between two pages. A file system with checksums turns such damage into an error, which is never taken for the end.
+**The last case.** The last record ends exactly with the page on which it began, as about one in a thousand does, and damage makes its length greater. We took that to be byte for byte the start of a longer record whose rest never came.
+It is not: a record's data begins with a header for each of its parts, and their lengths add up to its own. `beginsRecord` checks that, and the pointer to the record before, so only damage that forges both passes.
+On 216,568 real records, with every kind of index and of compression, it accepted every prefix, and told each of 76,117 lengths of a transaction's record in which one bit had been set.
 
 **The tests.** `TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL` and `TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged` each lost a row without its fix. See also `TestDamageIsToldFromTheEndOfTheWAL` and `TestDamageThatNothingFollowsIsToldFromTheEndOfTheWAL`.
-`TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne` is expected to fail.
+`TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne` and `TestATornRecordIsToldByTheLengthsOfItsParts` fail without the last.
 
 **The cost.** Each seal reads a mebibyte more.

@@ -1,10 +1,10 @@
 # pg-former-primary: a former primary answered beside its successor
 
-**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. A few sessions can outlast a postmaster that no signal thaws.
+**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. A few sessions can outlast a postmaster that cannot die.
 
 It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` and the watchdog were killed or frozen together. Each defence needed one of our processes to run.
 
-`hold` now tells the monitor hook the lease's deadline. The hook sets a POSIX timer that sends it SIGKILL then, and holds a pipe whose closing has the kernel send the postmaster SIGINT (`fuse.go`). Applications are let in only after that.
+`hold` now tells the monitor hook the lease's deadline. The hook sets a POSIX timer that sends it SIGKILL then, and holds a pipe whose closing has the kernel send the postmaster SIGQUIT (`fuse.go`). Applications are let in only after that.
 A parent-death signal and a timer in `tenure-postgres` would have been shorter, but a pause of that process alone would then kill a healthy primary, and it knows nothing of the lease.
 `data/postmaster.opts` is a link to a descriptor that only we pass, and PostgreSQL does not start unless it can write there. A setting would not do: `postgresql.conf` gets replaced from templates.
 

@@ -1,6 +1,6 @@
 # pg-old-copy: a standby that was put back from a copy lost acknowledged rows
 
-**Partly fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. Two narrow cases that no witness sees are listed below.
+**Partly fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. One case that no witness sees is named below.
 
 A standby was put back from a copy a few seconds old, while the other was behind, and the primary rebooted. The two standbys promised, one was promoted, and the primary was rewound: 200 of 200 rows were on no node.
 The argument took it that a node keeps what it has acknowledged, and no code checked that.
@@ -16,7 +16,7 @@ The argument took it that a node keeps what it has acknowledged, and no code che
 A node that the witness does not vouch for is in doubt (`witness.go`). It drops its old role, follows only a token that Tenure confirms, and is sure again once it has replayed what the primary then had. Until then a promotion that
 involves it needs the promises of all three (`promise.suffices`): a commit is on two nodes, so the furthest of three has it even if one is old.
 
-What remains is [a fresh copy that leaves no trace, of a server that has left no memory](bug-pg-unstamped-copy.md), and [a machine that is restored with its memory](bug-pg-resumed-memory-image.md). [A copy from before the first primary](bug-pg-founding-copy.md) passed too, at first.
+What remains is [a machine that is restored with its memory](bug-pg-resumed-memory-image.md). [A fresh copy](bug-pg-unstamped-copy.md) and [a copy from before the first primary](bug-pg-founding-copy.md) passed too, at first.
 
 `TestAcceptancePostgresDoesNotCountAnOldCopy` lost a row without the fix. See also `TestTheWitnessTellsAnOldCopy` and `TestAcceptancePostgresComesBackFromAPowerCut`.
 

@@ -6,4 +6,7 @@ A machine outside the charter stood for the shard with the highest position. The
 The charter's addresses were compared with a node's own flags, and never with the holder's.
 
 `TestAcceptancePostgresFollowsNoOutsider` shows it. It costs nothing. An outsider can still hold the lease or overwrite the charter, since Tenure lets any node stand for any shard. That stops commits, and the members log why; it changes no data.
-The members could revoke nothing, and the outsider would only stand again. The cure is for Tenure to know who may stand for a shard, which it has no means to be told. `TestAcceptancePostgresCannotBeKeptUnledByAnOutsider` is expected to fail.
+
+**Why the rest has no fix here.** To Tenure the outsider is the same as a member: it has a node's certificate, and registers, stands and renews as they do. So any rule that refuses it must be told who the members are, by somebody
+whom an outsider cannot pass for. The charter will not do, since the first holder writes it and any holder can overwrite it. The members can revoke nothing, and if they could, so could the outsider.
+That leaves a list of candidates for each shard, kept by the operator: a new kind of right, with commands of its own, which is a feature. `TestAcceptancePostgresCannotBeKeptUnledByAnOutsider` is expected to fail.

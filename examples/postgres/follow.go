@@ -114,7 +114,10 @@ func (n *node) awaitReign(ctx context.Context, p primary, word promise) (upstrea
 }
 
 func (n *node) startFollowing(ctx context.Context, p primary, as alias) error {
-	if err := errors.Join(n.start(ctx), n.assume(following(p, as))); err != nil {
+	if err := n.start(ctx); err != nil {
+		return err
+	}
+	if err := n.assume(following(p, as)); err != nil {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)
@@ -264,7 +267,10 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(remove(piecesFile), n.claim(dataDir), n.forgetAcknowledged(0)); err != nil {
+	if err := remove(piecesFile); err != nil {
+		return err
+	}
+	if err := n.claimInstead(dataDir); err != nil {
 		return err
 	}
 	return remove(rewindingFile)
@@ -277,6 +283,9 @@ func (n *node) undoRewind(ctx context.Context) error {
 	case identity(spareDir):
 		slog.Warn("undoing a rewind that did not finish")
 		if err := errors.Join(sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
+			return err
+		}
+		if err := n.forgetMemory(); err != nil {
 			return err
 		}
 		if err := swapInSpare(); err != nil {
@@ -321,7 +330,10 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := p.stillReigns(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(n.claim(spareDir), n.forgetAcknowledged(0)); err != nil {
+	if err := n.claimInstead(spareDir); err != nil {
+		return err
+	}
+	if err := n.forgetMemory(); err != nil {
 		return err
 	}
 	if err := swapInSpare(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -17,16 +18,20 @@ import (
 // the hook has died, of that or of anything else.
 //
 // The kernel also thaws a postmaster that has been sent SIGSTOP, so that it ends its backends. No signal does that for one
-// that a cgroup or a debugger has frozen. So hold is told of the backends, and has the kernel kill them itself.
+// that a cgroup or a debugger has frozen. So hold is told of it, and has the kernel kill it. Its death kills every backend,
+// however new: see filter.go.
 
 // maxPids is as many as hold takes.
 const maxPids = 128
 
-// printPids leaves out the postmaster. Were that killed, nothing would end a busy backend that has begun since.
+// printPids names children too, since a postmaster that is stuck on a disk may take for ever to die.
 func (n *node) printPids() error {
 	pids, err := n.children()
 	if err != nil {
 		return err
+	}
+	if postmaster, running := n.postmaster(); running {
+		pids = slices.Insert(pids, 0, postmaster)
 	}
 	for _, pid := range pids[:min(len(pids), maxPids)] {
 		if _, err := fmt.Println(pid); err != nil {
@@ -39,9 +44,10 @@ func (n *node) printPids() error {
 // deadlinesFD is where hold tells the monitor hook, again and again, until when the database may lead.
 const deadlinesFD = 3
 
-// shutDownWithUs has the kernel ask a postmaster for a fast shutdown when this process ends.
+// shutDownWithUs has the kernel ask a postmaster for an immediate shutdown when this process ends. A fast one would show the commits
+// that are waiting: see waiters.go.
 func shutDownWithUs(postmaster int) error {
-	return errors.Join(signalAtOurEnd(postmaster, syscall.SIGINT), signalAtOurEnd(postmaster, syscall.SIGCONT))
+	return errors.Join(signalAtOurEnd(postmaster, syscall.SIGQUIT), signalAtOurEnd(postmaster, syscall.SIGCONT))
 }
 
 // signalAtOurEnd leaves a pipe open. Whichever end is closed first, the owner of the other is sent its signal.

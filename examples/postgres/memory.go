@@ -15,8 +15,8 @@ import (
 // acknowledged, and notes that in its shared memory before it tells anybody. Memory of System V's kind outlives a server
 // that is killed, with or without us. So the witness takes the figure from there, and a seal holds the WAL to it.
 //
-// A server that ends by itself removes its segment, which then lasts only while we have it attached. If we had not, the
-// witness has only the figure from the last stamp.
+// A server that ends by itself would remove its segment, and filter.go forbids it. The segment can still go unread: by ipcrm,
+// under kernel.shm_rmid_forced, or with its IPC namespace. Then the figure is lost, and the node is in doubt.
 
 const outlivingMemory = "--shared_memory_type=sysv"
 
@@ -53,23 +53,51 @@ func detach(contents []byte) {
 	_ = unix.SysvShmDetach(contents) // It may be nil.
 }
 
-// namedMemory is the one in postmaster.pid, if that is of this very data. The file may be a copy, or of another boot.
-func namedMemory() (m memory) {
+// namedMemory is the one in postmaster.pid, once the server has made it.
+func namedMemory() (m memory, named bool) {
 	text, _ := os.ReadFile("data/postmaster.pid") // There is none after a clean shutdown.
 	lines := strings.Split(string(text), "\n")
 	if len(lines) < 8 {
-		return memory{}
+		return m, false
 	}
-	if _, err := fmt.Sscan(lines[0]+" "+lines[6], &m.Postmaster, new(string), &m.ID); err != nil {
-		return memory{}
-	}
+	_, err := fmt.Sscan(lines[0]+" "+lines[6], &m.Postmaster, new(string), &m.ID)
+	return m, err == nil
+}
+
+// isOurs is for a memory that a file names, which may be a copy, or of another boot.
+func (m memory) isOurs() bool {
 	contents := m.attach()
 	defer detach(contents)
+	return isOfOurData(contents)
+}
+
+func isOfOurData(contents []byte) bool {
 	var data unix.Stat_t
-	if unix.Stat(dataDir, &data) != nil || uint64At(contents, deviceAt) != uint64(data.Dev) || uint64At(contents, inodeAt) != data.Ino {
-		return memory{}
+	return unix.Stat(dataDir, &data) == nil && uint64At(contents, deviceAt) == uint64(data.Dev) && uint64At(contents, inodeAt) == data.Ino
+}
+
+// freeStrayMemory does what a server that starts would, were it allowed to. One that failed to start has left a segment that no
+// file names. Its key is the data's inode, or the next that was free.
+func freeStrayMemory() {
+	var data unix.Stat_t
+	if unix.Stat(dataDir, &data) != nil {
+		return
 	}
-	return m
+	for key := int32(data.Ino); ; key++ {
+		id, err := unix.SysvShmGet(int(key), 0, 0)
+		if err != nil {
+			return
+		}
+		var s unix.SysvShmDesc
+		if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &s); err != nil || s.Nattch > 0 {
+			continue
+		}
+		contents, _ := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY) // It may be another user's.
+		if isOfOurData(contents) {
+			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // Or the server takes the next key.
+		}
+		detach(contents)
+	}
 }
 
 // uint64At is zero beyond the end.
@@ -110,11 +138,10 @@ func acknowledged(contents []byte) lsn {
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.
 func (n *node) note() error {
 	w := n.testimony()
-	contents := w.Memory.attach()
-	if contents == nil {
-		w.Memory = namedMemory()
-		contents = w.Memory.attach()
+	if named, _ := namedMemory(); w.Memory == (memory{}) && named.isOurs() {
+		w.Memory = named
 	}
+	contents := w.Memory.attach()
 	detach(n.attached)
 	n.attached = contents
 	if contents == nil {
@@ -133,7 +160,7 @@ func (n *node) note() error {
 	if err := writeOwn(n.witnessFile(), w); err != nil {
 		return err
 	}
-	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // The server may have done so.
+	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // It may have been removed, and have lasted only for us.
 	detach(n.attached)
 	n.attached = nil
 	return nil
@@ -142,6 +169,16 @@ func (n *node) note() error {
 func (n *node) hasNoProcess() bool {
 	pids, err := n.processes()
 	return err == nil && len(pids) == 0
+}
+
+// endedUnheard is for just after note, and reports whether a server's memory has gone before its last figure was read.
+func (n *node) endedUnheard() bool { return n.attached == nil && n.testimony().Memory != memory{} }
+
+// forgetMemory is for a server that has ended, and whose figure is not needed.
+func (n *node) forgetMemory() error {
+	w := n.testimony()
+	w.Memory = memory{}
+	return writeOwn(n.witnessFile(), w)
 }
 
 // forgetAcknowledged is for when the WAL is exchanged for a primary's, or has been found to end there.

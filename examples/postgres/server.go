@@ -89,11 +89,10 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := n.attest(ctx); err != nil {
 		return err
 	}
-	// A reign is over, for one.
-	if r != "" || !savedRole().outlastsRestart() {
-		if err := cmp.Or(r, sealed).save(); err != nil {
-			return err
-		}
+	// Even a follower starts sealed, so that it acknowledges nothing before the witness knows of its memory.
+	saved := savedRole()
+	if err := cmp.Or(r, sealed).save(); err != nil {
+		return err
 	}
 	if err := replace(standbyFile, nil); err != nil {
 		return err
@@ -102,7 +101,10 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err != nil {
 		return err
 	}
-	return n.launch(ctx, newAlias(), raised...)
+	if err := n.launch(ctx, newAlias(), raised...); err != nil || r != "" || !saved.outlastsRestart() {
+		return err
+	}
+	return n.assume(saved)
 }
 
 // closeLatch keeps anything else from starting the server, such as pg_ctl or the system's own unit. A primary's data
@@ -148,12 +150,20 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	if err := n.forgetMemory(); err != nil {
+		return err
+	}
+	freeStrayMemory()
+	if err := startFiltered(cmd); err != nil {
 		return err
 	}
 	starting, exited := context.WithCancelCause(context.WithoutCancel(ctx)) // Or the next caller might start another.
 	go func() { exited(fmt.Errorf("PostgreSQL did not start (%v); see postgres.log", cmd.Wait())) }()
-	return until(starting, func() (bool, error) { return n.running(), nil })
+	err = until(starting, func() (bool, error) {
+		_, named := namedMemory()
+		return named && n.running(), nil
+	})
+	return errors.Join(err, n.note())
 }
 
 // assume saves a role, and has the server take it up.
@@ -208,12 +218,19 @@ func (n *node) silence(ctx context.Context, how shutdown, wanted func() bool) er
 		if err != nil || len(pids) == 0 || !wanted() {
 			return err
 		}
-		if postmaster, running := n.postmaster(); how == fast && running && slices.Contains(pids, postmaster) {
-			_ = syscall.Kill(postmaster, syscall.SIGINT) // It may have just ended.
+		postmaster, running := n.postmaster()
+		listed := running && slices.Contains(pids, postmaster)
+		if how == fast && listed {
+			if err := n.interrupt(ctx, postmaster); err != nil {
+				return err
+			}
 			if err := until(ctx, func() (bool, error) { return !n.serves(postmaster), nil }); err != nil {
 				return err
 			}
 			continue
+		}
+		if listed { // It goes last: see waiters.go.
+			pids = append(slices.DeleteFunc(pids, func(pid int) bool { return pid == postmaster }), postmaster)
 		}
 		for _, pid := range pids {
 			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && err != syscall.ESRCH {

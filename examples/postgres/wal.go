@@ -117,7 +117,88 @@ func fallsShort(h history, end, had lsn) (bool, error) {
 	if err != nil && err != errEndOfWAL && err != errOverwritten {
 		return false, err
 	}
-	return r.at < had || r.at == had && r.unread == 0, nil
+	switch {
+	case r.at != had || r.unread == 0:
+		return r.at <= had, nil
+	case had-end > pageSize:
+		return false, nil // Each further page has said how much was left of it.
+	}
+	// It is all on one page, so it may be a whole record whose length has been damaged.
+	r.at = end
+	if err := r.load(had - pageSize); err != nil {
+		return false, err
+	}
+	if end%pageSize == 0 {
+		if err := r.turnPage(0); err != nil {
+			return false, err
+		}
+	}
+	return !beginsRecord(r.page[r.at%pageSize:], r.at), nil
+}
+
+// beginsRecord reports whether some bytes could be the first of a record at that place. Its checksum is of no use without the
+// rest. But it points back to the record before, and its data begins with a header for each part, whose lengths add up to its own.
+// This is PostgreSQL 15's DecodeXLogRecord.
+func beginsRecord(b []byte, start lsn) bool {
+	const (
+		longestRecord = 1 << 31 // With the rest of a segment that it has switched from.
+
+		lastBlock, topLevelXID, origin, longData, shortData = 32, 252, 253, 254, 255 // What a header is of.
+		hasImage, sameRelation                              = 0x10, 0x80             // A block's flags.
+		hasHole, compressed                                 = 0x01, 0x1C             // An image's.
+	)
+	if len(b) < recordHeader {
+		return true
+	}
+	length, previous := int64(native.Uint32(b)), lsn(native.Uint64(b[8:]))
+	if previous == 0 || previous >= start || start-previous > longestRecord {
+		return false
+	}
+	at, data := int64(recordHeader), int64(0)
+	// take passes over a field, and is its value if that is of up to four bytes and is all there.
+	take := func(size int64) int64 {
+		at += size
+		if at > int64(len(b)) {
+			return 0
+		}
+		switch field := b[at-size:]; size {
+		case 1:
+			return int64(field[0])
+		case 2:
+			return int64(native.Uint16(field))
+		default:
+			return int64(native.Uint32(field))
+		}
+	}
+	for last := false; !last && at+data < length && at <= int64(len(b)); {
+		switch part := take(1); {
+		case part == shortData:
+			data, last = data+take(1), true
+		case part == longData:
+			data, last = data+take(4), true
+		case part == origin:
+			take(2)
+		case part == topLevelXID:
+			take(4)
+		case part > lastBlock:
+			return false
+		default:
+			flags := take(1)
+			data += take(2)
+			if flags&hasImage != 0 {
+				data += take(2)
+				take(2)
+				if image := take(1); image&hasHole != 0 && image&compressed != 0 {
+					take(2)
+				}
+			}
+			if flags&sameRelation == 0 {
+				take(12)
+			}
+			take(4)
+		}
+	}
+	return at > int64(len(b)) || at+data == length
 }
 
 // longestHole is how much WAL may be missing, with what follows still found. Every seal reads that much in vain.

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"slices"
 	"testing"
-
-	"tenure/verify/known"
 )
 
 const size, length = 16 * pageSize, 64 // Of writeWAL's segment, and of each of its records.
@@ -96,7 +95,6 @@ func TestDamageThatNothingFollowsIsToldFromTheEndOfTheWAL(t *testing.T) {
 
 // The second record ended with the first page, and now says that it is a page longer.
 func TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne(t *testing.T) {
-	bug := known.Bug(t, "pg-damaged-wal")
 	const end = firstPageHeader + length
 	writeWAL(t, func(s []byte) {
 		clear(s[pageSize:])
@@ -105,6 +103,37 @@ func TestALastRecordWhoseLengthIsDamagedIsToldFromATornOne(t *testing.T) {
 	if short, err := fallsShort(history{{}}, size+end, size+pageSize); err != nil {
 		t.Fatal(err)
 	} else if !short {
-		bug.Errorf("a record is lost, and the node is not in doubt")
+		t.Errorf("a record is lost, and the node is not in doubt")
+	}
+}
+
+// The second record begins as PostgreSQL's do, and the node had acknowledged the first page.
+func TestATornRecordIsToldByTheLengthsOfItsParts(t *testing.T) {
+	const end = firstPageHeader + length
+	const whole, long = pageSize - end, 3 * pageSize
+	mainData := func(bytes uint32) []byte { return native.AppendUint32([]byte{254}, bytes) }
+	image := slices.Concat([]byte{0, 0x10, 0, 0}, native.AppendUint16(nil, pageSize), make([]byte, 3+12+4))
+	for name, test := range map[string]struct {
+		length  uint32
+		headers []byte
+		short   bool
+	}{
+		"it is torn":                       {long, mainData(long - recordHeader - 5), false},
+		"it is torn, and has a page image": {recordHeader + uint32(len(image)) + pageSize, image, false},
+		"it was whole":                     {long, mainData(whole - recordHeader - 5), true},
+		"and one bit has flipped":          {whole | 1<<13, mainData(whole - recordHeader - 5), true},
+		"its headers are damaged too":      {long, []byte{100}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			writeWAL(t, func(s []byte) {
+				clear(s[pageSize:])
+				native.PutUint32(s[end:], test.length)
+				native.PutUint64(s[end+8:], size+firstPageHeader)
+				copy(s[end+recordHeader:], test.headers)
+			})
+			if short, err := fallsShort(history{{}}, size+end, size+pageSize); short != test.short || err != nil {
+				t.Errorf("short: %v, %v", short, err)
+			}
+		})
 	}
 }

@@ -166,6 +166,15 @@ func (n *node) claim(dir string) (err error) {
 	return writeOwn(n.witnessFile(), w)
 }
 
+// claimInstead is for a directory that has a primary's WAL in place of the node's own. What the node has acknowledged may be
+// forgotten only once the witness has stopped vouching for the old data, which the node keeps if this fails.
+func (n *node) claimInstead(dir string) error {
+	if err := n.claim(dir); err != nil {
+		return err
+	}
+	return n.forgetAcknowledged(0)
+}
+
 // attest puts the node in doubt unless the witness vouches for its data, and stamps that afresh. It needs the lock.
 func (n *node) attest(ctx context.Context) error {
 	if err := n.note(); err != nil {
@@ -178,12 +187,22 @@ func (n *node) attest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !n.testimony().vouchesFor(readOwn[stamp](filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack() {
-		slog.Warn("in doubt until this node has caught up", "because", "it is new, its machine has restarted, or its data is a copy")
-		// Its role may be as old as its data, or be for other data.
-		if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed)); err != nil {
-			return err
-		}
+	var because string
+	switch {
+	case !n.testimony().vouchesFor(readOwn[stamp](filepath.Join(dataDir, stampName)), fresh) || !n.running() && walPutBack():
+		because = "it is new, its machine has restarted, or its data is a copy"
+	case n.endedUnheard():
+		because = "its server has ended and its shared memory has gone, so nothing says how much it had acknowledged"
+	default:
+		return n.claim(dataDir)
+	}
+	slog.Warn("in doubt until this node has caught up", "because", because)
+	// Its role may be as old as its data, or be for other data.
+	if err := errors.Join(n.doubt(), sealed.save(), n.halt(ctx, killed), n.note()); err != nil {
+		return err
+	}
+	if err := n.forgetMemory(); err != nil {
+		return err
 	}
 	return n.claim(dataDir)
 }

@@ -155,6 +155,27 @@ func TestAMonitorHookDoesNotOutliveItsLease(t *testing.T) {
 	})
 }
 
+// The stop hook that follows each three failures succeeds, and says nothing for the demote hook.
+func TestHoldWinsNoLeaseWhileItsDemoteHookAloneFails(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 9, "--demote", "false")
+	a.prints(`msg=leading|declining.*hook is failing`)
+	c.holding("b", 0)
+	eventually(t, "one to be promoted", func() bool { return slices.Contains(c.hooks(), "a promote") || slices.Contains(c.hooks(), "b promote") })
+	equal(t, c.hooks(), []string{"b promote"})
+}
+
+// The hook may have the kernel kill the database when it dies.
+func TestAMonitorHookOutlivesTheDemotion(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 0, "--monitor", fmt.Sprintf("echo $$ >%s/monitor; echo monitoring; exec sleep 600", c.dir),
+		"--demote", fmt.Sprintf(`if test -n "$TENURE_TOKEN" && test -e /proc/$(cat %s/monitor)/cwd; then echo still monitored; fi`, c.dir))
+	a.prints("monitoring")
+	a.signal(syscall.SIGTERM)
+	a.succeeds()
+	matches(t, a.stderr.String(), "still monitored")
+}
+
 func TestHoldDemotesThroughAnOutageAndThenResumes(t *testing.T) {
 	c := newCluster(t).founded()
 	a := c.holding("a", 0)

@@ -4,25 +4,23 @@ package e2e
 
 import (
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"tenure/verify/known"
 )
 
-// freezeOurs stops tenure-postgres, hold, the watchdog and the hooks, and leaves PostgreSQL running.
-func (d *database) freezeOurs(n *postgres) {
-	n.signal(syscall.SIGSTOP)
-	for pid, command := range descendants(n.cmd.Process.Pid) {
-		if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") {
-			syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
-		}
+func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
+	bug := known.Sometimes(t, "pg-cancelled-commit")
+	_, session := cancelledCommit(t)
+	if _, err := session.Exec(within(t, patience/6), insertOnce); err == nil {
+		bug.Errorf("a retry has confirmed a row that no standby has")
 	}
 }
 
-// The session begins after hold's last look.
-func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *testing.T) {
+// The session begins after hold's last look, and the debugger has asked to see the postmaster exit.
+func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatCannotDie(t *testing.T) {
 	bug := known.Sometimes(t, "pg-frozen-postmaster")
 	d, primary := idle(t, "TENURE_TTL=4s")
 	postmaster := int(primary.column(postmasterID)[0])
@@ -32,7 +30,7 @@ func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *tes
 		return // The fuse has been quicker.
 	}
 	defer session.Close(t.Context())
-	if trap(t, postmaster) != nil {
+	if trap(t, postmaster, unix.PTRACE_O_TRACEEXIT) != nil {
 		return
 	}
 	d.commit(d.others(primary)...)

@@ -3,7 +3,7 @@
 package e2e
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -142,26 +142,130 @@ func TestAcceptancePostgresDoesNotTakeDamageForTheEndOfTheWAL(t *testing.T) {
 
 // The last records go as if they had never been written, and no stamp has been made since before them.
 func TestAcceptancePostgresKnowsHowMuchWALItHasAcknowledged(t *testing.T) {
-	for _, who := range []string{"a standby", "the primary"} {
-		t.Run(who, func(t *testing.T) {
+	for name, test := range map[string]struct{ ofThePrimary, shutDown bool }{
+		"a standby":                 {},
+		"the primary":               {ofThePrimary: true},
+		"a standby that shuts down": {shutDown: true},
+		"a primary that shuts down": {ofThePrimary: true, shutDown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			d, primary := idle(t, "TENURE_TTL=4s")
 			short, whole, behind := d.others(primary)[0], primary, d.others(primary)[1]
-			if who == "the primary" {
+			if test.ofThePrimary {
 				short, whole = whole, short
 			}
 			d.crash(behind)
 			short.signal(syscall.SIGSTOP)
 			d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
-			at := primary.column("select (pg_current_wal_insert_lsn() - '0/0')::bigint")[0]
-			segment := fmt.Sprintf("data/pg_wal/%08X%016X", primary.column(currentTimeline)[0], at>>24)
+			loseTheRest := primary.walEraser()
 			d.commit(primary)
-			check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGKILL)) // Before any child, or it would remove its memory.
+			if test.shutDown { // At once, and so with no restartpoint. It tries to remove its memory.
+				check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGQUIT))
+				eventually(t, "it to shut down", func() bool { return !d.has(short, "data/postmaster.pid") })
+			}
 			d.crash(short)
 			d.crash(whole)
-			d.shell(short, fmt.Sprintf("truncate -s %d %s; truncate -s 16M %[2]s", at%(1<<24), segment))
+			d.shell(short, loseTheRest)
 			d.standbysAloneLoseNothing(whole)
 		})
 	}
+}
+
+// walEraser is a script that leaves a node as if it had never had the WAL that this primary writes next.
+func (n *postgres) walEraser() string {
+	at := n.column("select (pg_current_wal_insert_lsn() - '0/0')::bigint")[0]
+	segment := fmt.Sprintf("data/pg_wal/%08X%016X", n.column(currentTimeline)[0], at>>24)
+	return fmt.Sprintf("truncate -s %d %s; truncate -s 16M %[2]s", at%(1<<24), segment)
+}
+
+// With one node in doubt and one down, there would be no primary.
+func TestAcceptancePostgresDoesNotDoubtAServerThatHasShutDownUnwatched(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	unwatched := d.others(primary)[0]
+	unwatched.signal(syscall.SIGSTOP)
+	check(t, syscall.Kill(int(unwatched.column(postmasterID)[0]), syscall.SIGINT))
+	eventually(t, "it to shut down", func() bool { return !d.has(unwatched, "data/postmaster.pid") })
+	d.crash(unwatched)
+	d.crash(primary)
+	d.start(unwatched)
+	d.noRowIsLost(d.commit(d.others(primary)...).rows())
+}
+
+// ipcNamespace is a process that has one of its own, with that setting of kernel.shm_rmid_forced.
+func ipcNamespace(t *testing.T, forced int) *process {
+	p := start(t, exec.Command("unshare", "--ipc", "sh", "-ec", fmt.Sprintf("echo %d >/proc/sys/kernel/shm_rmid_forced; echo ready >&2; exec sleep infinity", forced)))
+	p.prints("ready")
+	return p
+}
+
+// The witness is left, and the memory that knew of the last commit is not.
+func TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory(t *testing.T) {
+	for name, forced := range map[string]int{"in a new IPC namespace": 0, "under shm_rmid_forced": 1} {
+		t.Run(name, func(t *testing.T) {
+			d := newCluster(t).founded().newDatabase("pg", 101, "TENURE_TTL=4s")
+			for _, n := range d.nodes {
+				n.ipc = ipcNamespace(t, forced)
+			}
+			d.startAll()
+			primary := d.settled()
+			short, behind := d.others(primary)[0], d.others(primary)[1]
+			d.crash(behind)
+			short.signal(syscall.SIGSTOP)
+			d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+			loseTheRest := primary.walEraser()
+			d.commit(primary)
+			check(t, syscall.Kill(int(short.column(postmasterID)[0]), syscall.SIGKILL)) // Before any child, so that it removes nothing itself.
+			d.crash(short)
+			d.crash(primary)
+			d.shell(short, loseTheRest)
+			if forced == 0 {
+				short.ipc = ipcNamespace(t, forced)
+			}
+			d.standbysAloneLoseNothing(primary)
+		})
+	}
+}
+
+// Each start makes a segment, and no server may remove one.
+func TestAcceptancePostgresLeavesNoMemoryBehind(t *testing.T) {
+	d, primary := idle(t)
+	n := d.others(primary)[0]
+	d.shell(n, "cp data/pg_hba.conf .; echo nonsense >data/pg_hba.conf")
+	check(t, syscall.Kill(int(n.column(postmasterID)[0]), syscall.SIGINT))
+	eventually(t, "three starts to fail", func() bool {
+		return strings.Count(string(must(os.ReadFile(d.path(n, "postgres.log")))), "could not load pg_hba.conf") >= 3
+	})
+	d.shell(n, "cp pg_hba.conf data")
+	d.settled()
+	n.signal(syscall.SIGTERM)
+	n.succeeds()
+	equal(t, len(n.segments()), 0)
+}
+
+// The clone cannot be stamped, as on a full disk, so the node is left with the data that it had.
+func TestAcceptancePostgresKnowsWhatItHasAcknowledgedAfterACloneHasFailed(t *testing.T) {
+	d, primary := idle(t, slowed(t, "pg_basebackup"), "TENURE_TTL=4s")
+	short, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(behind)
+	d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+	loseTheRest := primary.walEraser()
+	d.commit(primary)
+	committed := primary.column("select (pg_current_wal_flush_lsn() - '0/0')::bigint")[0]
+	eventually(t, "the witness to know of the commit", func() bool {
+		var witness struct{ Acknowledged int64 }
+		return json.Unmarshal(must(os.ReadFile(d.witness(short))), &witness) == nil && witness.Acknowledged >= committed
+	})
+	d.shell(short, "touch slow rewinding") // As when tenure-postgres dies at the end of a rewind.
+	eventually(t, "the copy to be made", func() bool { return d.has(short, "copied") })
+	hba := must(os.ReadFile(d.path(primary, "data/pg_hba.conf")))
+	d.refuseStandbys(primary)
+	d.shell(short, "rm spare/tenure.stamp; mkdir spare/tenure.stamp; rm rewinding slow")
+	short.prints("tenure.stamp: is a directory")
+	d.crash(short)
+	d.crash(primary)
+	check(t, os.WriteFile(d.path(primary, "data/pg_hba.conf"), hba, 0o600))
+	d.shell(short, loseTheRest)
+	d.standbysAloneLoseNothing(primary)
 }
 
 // The standbys have acknowledged the whole pages of a record that never ends, and the next reign writes less than that.
@@ -257,6 +361,83 @@ func TestAcceptancePostgresShowsNothingUntilAStandbyHasTheReign(t *testing.T) {
 	d.commit(d.nodes...)
 }
 
+const (
+	insertOnce = "insert into writes values (-1) on conflict do nothing"
+	waitingFor = "select pid from pg_stat_activity where wait_event = '%s'"
+)
+
+// A commit waits for a standby, and many retries wait for that. If its wait is ended, it shows them its row.
+func TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds(t *testing.T) {
+	for name, end := range map[string]func(d *database, n *postgres, postmaster int){
+		"it is demoted": func(d *database, n *postgres, _ int) {
+			d.tenure("lease", "move", "postgres", d.others(n)[0].name, "--no-wait").succeeds()
+		},
+		"its postmaster is killed": func(_ *database, _ *postgres, postmaster int) { syscall.Kill(postmaster, syscall.SIGKILL) },
+		"hold is killed":           func(_ *database, n *postgres, _ int) { n.signalBelow(syscall.SIGKILL, "tenure hold") },
+		"all of ours are frozen":   func(d *database, n *postgres, _ int) { d.freezeOurs(n) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, primary := idle(t)
+			var sessions []*pgx.Conn
+			for range 80 {
+				sessions = append(sessions, must(primary.connectApplication(t.Context())))
+				defer sessions[len(sessions)-1].Close(t.Context())
+			}
+			retries, first := sessions[:79], sessions[79:] // The postmaster signals the newest first.
+			d.refuseStandbys(primary)
+			sendAll := func(sessions []*pgx.Conn, waitEvent string) {
+				for _, session := range sessions {
+					send(session, insertOnce)
+				}
+				eventually(t, "them to wait for "+waitEvent, func() bool {
+					return len(primary.column(fmt.Sprintf(waitingFor+" and query like 'insert%%'", waitEvent))) == len(sessions)
+				})
+			}
+			sendAll(first, "SyncRep")
+			sendAll(retries, "transactionid")
+			end(d, primary, int(primary.column(postmasterID)[0]))
+			confirmed := 0
+			for _, session := range retries {
+				session.PgConn().Conn().SetReadDeadline(time.Now().Add(patience))
+				message, _ := session.PgConn().Frontend().Receive() // As a rule, the connection has been closed.
+				if _, complete := message.(*pgproto3.CommandComplete); complete {
+					confirmed++
+				}
+			}
+			if confirmed > 0 {
+				t.Errorf("%d retries have confirmed a row that no standby has", confirmed)
+			}
+		})
+	}
+}
+
+// cancelledCommit leaves a row on a primary alone, whose commit was cancelled as it waited for a standby.
+func cancelledCommit(t *testing.T) (primary *postgres, session *pgx.Conn) {
+	d, primary := idle(t)
+	session = must(primary.connectApplication(t.Context()))
+	t.Cleanup(func() { session.Close(t.Context()) })
+	d.refuseStandbys(primary)
+	answered := make(chan error)
+	go func() {
+		_, err := session.Exec(t.Context(), insertOnce)
+		answered <- err
+	}()
+	eventually(t, "the commit to be cancelled", func() bool {
+		return len(primary.column("select pg_cancel_backend(pid)::int from pg_stat_activity where wait_event = 'SyncRep' and query like 'insert%'")) == 1
+	})
+	check(t, <-answered)
+	return primary, session
+}
+
+// This is README.md's advice.
+func TestAcceptancePostgresHasARetryThatWritesWaitForAStandby(t *testing.T) {
+	primary, session := cancelledCommit(t)
+	send(session, "insert into writes values (-1) on conflict (id) do update set id = excluded.id")
+	eventually(t, "the retry to wait", func() bool {
+		return slices.Contains(primary.column(fmt.Sprintf(waitingFor, "SyncRep")), int64(session.PgConn().PID()))
+	})
+}
+
 func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
@@ -307,11 +488,15 @@ func (d *database) readsStale(session *pgx.Conn, release func()) bool {
 }
 
 // trap freezes a process as a debugger does, which no signal undoes. Nor does any thaw a cgroup.
-func trap(t *testing.T, pid int) error {
+func trap(t *testing.T, pid int, options uintptr) error {
 	trapped := make(chan error)
 	go func() {
 		runtime.LockOSThread() // It is never unlocked, so the thread ends with us, and lets its tracee go.
-		trapped <- errors.Join(unix.PtraceSeize(pid), unix.PtraceInterrupt(pid))
+		if _, _, errno := syscall.Syscall6(syscall.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(pid), 0, options, 0, 0); errno != 0 {
+			trapped <- errno
+			return
+		}
+		trapped <- unix.PtraceInterrupt(pid)
 		<-t.Context().Done()
 	}()
 	return <-trapped
@@ -339,20 +524,53 @@ func TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary(t *testing.T) {
 					free()
 					return slices.Contains(tied, int(busy.PgConn().PID()))
 				})
-				check(t, trap(t, postmaster))
+				check(t, trap(t, postmaster, 0))
 			}
 			d.freezeOurs(primary)
 			d.commit(d.others(primary)...)
-			if d.readsStale(awake, func() {}) {
-				t.Error("a session that was idle has read stale rows")
-			}
-			if d.readsStale(frozen, func() { syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGCONT) }) {
-				t.Error("a session that was frozen has read stale rows")
-			}
-			if d.readsStale(busy, func() { d.shell(primary, ": <>pipe") }) {
-				t.Error("a session that was busy has read stale rows")
-			}
+			d.noneReadsStale(primary, awake, frozen, busy)
 		})
+	}
+}
+
+// freezeOurs stops tenure-postgres, hold, the watchdog and the hooks, and leaves PostgreSQL running.
+func (d *database) freezeOurs(n *postgres) {
+	n.signal(syscall.SIGSTOP)
+	for pid, command := range descendants(n.cmd.Process.Pid) {
+		if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") {
+			syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
+		}
+	}
+}
+
+// The sessions begin after hold's last look. The ttl is long, so that they do before the fuse blows.
+func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s")
+	d.shell(primary, "mkfifo -m 666 pipe")
+	postmaster := int(primary.column(postmasterID)[0])
+	d.freezeOurs(primary)
+	var sessions [3]*pgx.Conn
+	for i := range sessions {
+		sessions[i] = must(primary.connectApplication(t.Context()))
+		defer sessions[i].Close(t.Context())
+	}
+	awake, frozen, busy := sessions[0], sessions[1], sessions[2]
+	send(busy, "select where pg_read_file('../pipe') is null")
+	check(t, syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGSTOP))
+	check(t, trap(t, postmaster, 0))
+	d.commit(d.others(primary)...)
+	d.noneReadsStale(primary, awake, frozen, busy)
+}
+
+func (d *database) noneReadsStale(n *postgres, awake, frozen, busy *pgx.Conn) {
+	if d.readsStale(awake, func() {}) {
+		d.t.Error("a session that was idle has read stale rows")
+	}
+	if d.readsStale(frozen, func() { syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGCONT) }) {
+		d.t.Error("a session that was frozen has read stale rows")
+	}
+	if d.readsStale(busy, func() { d.shell(n, ": <>pipe") }) {
+		d.t.Error("a session that was busy has read stale rows")
 	}
 }
 

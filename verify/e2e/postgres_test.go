@@ -50,6 +50,8 @@ type postgres struct {
 	name, address string
 	// Each node runs as a group of its own, by which the firewall knows its packets.
 	group uint32
+	// ipc is a process in whose IPC namespace the node is started, if not in ours.
+	ipc *process
 }
 
 type write struct {
@@ -129,6 +131,10 @@ func (d *database) script(n *postgres, args ...string) *exec.Cmd {
 	cmd.Env = append(cmd.Env, d.env...)
 	uid := must(strconv.Atoi(must(user.Lookup("postgres")).Uid))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(uid), Gid: n.group}}
+	if n.ipc != nil {
+		cmd.Path, cmd.SysProcAttr = must(exec.LookPath("nsenter")), &syscall.SysProcAttr{}
+		cmd.Args = append([]string{"nsenter", "--ipc", fmt.Sprint("--target=", n.ipc.cmd.Process.Pid), fmt.Sprint("--setuid=", uid), fmt.Sprint("--setgid=", n.group)}, cmd.Args...)
+	}
 	return cmd
 }
 
@@ -155,12 +161,20 @@ func (d *database) witness(n *postgres) string {
 
 // freeMemory removes the System V segments that a node's killed servers have left.
 func (n *postgres) freeMemory() {
+	for _, id := range n.segments() {
+		unix.SysvShmCtl(id, unix.IPC_RMID, nil)
+	}
+}
+
+// segments are those of the node's that nothing has attached.
+func (n *postgres) segments() (ids []int) {
 	for line := range strings.Lines(string(must(os.ReadFile("/proc/sysvipc/shm")))) {
 		const id, attached, group = 1, 6, 8
 		if fields := strings.Fields(line); fields[group] == fmt.Sprint(n.group) && fields[attached] == "0" {
-			unix.SysvShmCtl(must(strconv.Atoi(fields[id])), unix.IPC_RMID, nil)
+			ids = append(ids, must(strconv.Atoi(fields[id])))
 		}
 	}
+	return ids
 }
 
 // crash kills every process of a node. They are those that work in its directory.

@@ -153,6 +153,19 @@ func (db database) monitor(ctx context.Context, lease *client.Lease) error {
 	return errors.New("the monitor hook has ended")
 }
 
+// startMonitor returns a context that ends with the hook or with the lease. kill returns once the hook has been killed,
+// which it would not be if we exited first.
+func (db database) startMonitor(lease *client.Lease) (monitored context.Context, kill func()) {
+	monitored, ended := context.WithCancelCause(lease.Context())
+	wanted, enough := context.WithCancel(context.Background())
+	var monitoring sync.WaitGroup
+	monitoring.Go(func() { ended(db.monitor(wanted, lease)) })
+	return monitored, func() {
+		enough()
+		monitoring.Wait()
+	}
+}
+
 // tellDeadlines lets the monitor hook have the kernel stop the database, should we and the watchdog both be frozen. Each
 // line is a client.Instant: after the stop hook is due, and before the lease can end. A hook need not read them.
 func (db database) tellDeadlines(hook *os.File, lease *client.Lease) {
@@ -216,7 +229,10 @@ func (db database) attempt(name, hook string, patience time.Duration) error {
 	cmd := db.shell(`/bin/sh -c "$1"; exit`) // This shell keeps the mark in its command line, even if the hook execs.
 	cmd.Args = append(cmd.Args, db.mark(demoter), hook)
 	err := db.run(ctx, name, cmd, db.demotions.abandon)
-	db.demotions.record(err)
+	// At the end of a reign there may be no time to demote, which says nothing against the hook. It is soon run with no lease.
+	if name == "stop" || db.Token == 0 {
+		db.demotions.record(name, err)
+	}
 	return err
 }
 

@@ -26,19 +26,19 @@ type process struct{ pid, session int }
 // So a promotion is trusted for as long as no stray has stirred since it began.
 type demotions struct {
 	mu      sync.Mutex
-	failing bool         // The latest hook did not succeed.
-	strays  map[int]bool // By session.
+	failing map[string]bool // By hook, whether it did not succeed when it was last run.
+	strays  map[int]bool    // By session.
 
 	runs    map[process]uint64 // How much each of their processes had run when we last looked.
 	stirred client.Instant     // When that was last seen to change.
 }
 
-func newDemotions() *demotions { return &demotions{strays: map[int]bool{}} }
+func newDemotions() *demotions { return &demotions{failing: map[string]bool{}, strays: map[int]bool{}} }
 
-func (d *demotions) record(result error) {
+func (d *demotions) record(hook string, result error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failing = result != nil
+	d.failing[hook] = result != nil
 }
 
 func (d *demotions) addStrays(sessions ...int) {
@@ -75,7 +75,7 @@ func (d *demotions) obstacle() error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.failing {
+	if d.failing["demote"] || d.failing["stop"] {
 		return errors.New("the demote or stop hook is failing")
 	}
 	return nil

@@ -224,7 +224,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		settling, enough := context.WithCancel(lease.Context())
 		var withdrawing sync.WaitGroup
 		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
-		why = serve(ctx, db, lease, dog, stirred)
+		monitored, killMonitor := db.startMonitor(lease)
+		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
+		why = serve(ctx, monitored, db, lease, dog, stirred)
 		enough()
 		withdrawing.Wait()
 	}
@@ -262,12 +264,9 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 }
 
 // serve returns when the database has to be demoted, with the reason. It is told when a stray last stirred before the promotion.
-func serve(ctx context.Context, db database, lease *client.Lease, dog *watchdog, stirred client.Instant) error {
-	leading, cancel := context.WithCancelCause(lease.Context())
-	var monitoring sync.WaitGroup
-	defer monitoring.Wait() // Until the hook has been killed, which it would not be if we exited first.
+func serve(ctx, monitored context.Context, db database, lease *client.Lease, dog *watchdog, stirred client.Instant) error {
+	leading, cancel := context.WithCancelCause(monitored)
 	defer cancel(nil)
-	monitoring.Go(func() { cancel(db.monitor(leading, lease)) })
 	go func() {
 		select {
 		case <-lease.Yield():

@@ -121,7 +121,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | open |
+| [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | partly fixed |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
@@ -248,3 +248,5 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-demotion-confirms](bug-pg-demotion-confirms.md) | the end of a reign showed commits that no standby had | fixed |
 | [pg-failed-clone](bug-pg-failed-clone.md) | a clone that could not be stamped made the node forget what it had acknowledged | fixed |
 | [pg-memory-taken](bug-pg-memory-taken.md) | a node whose server's memory had been taken vouched for WAL that it had lost | fixed |
+| [held-open-beside-a-frozen-voter](bug-held-open-beside-a-frozen-voter.md) | a server that ran kept calls open for another's pauses | fixed |
+| [own-pause-taken-for-slowness](bug-own-pause-taken-for-slowness.md) | a node that had been paused waited for a dead server for up to 10 s | fixed |

@@ -20,10 +20,11 @@ type Machine struct {
 	origin mono.Instant
 	links  []Link // By the receiver's index.
 
-	paused       bool     // For any of these reasons:
-	held, sliced bool     // by Pause, by Throttle,
-	busyUntil    Time     // or by Server.Busy.
-	inbox        []func() // What has happened to it while paused.
+	paused       bool          // For any of these reasons:
+	held, sliced bool          // by Pause, by Throttle,
+	busyUntil    Time          // or by Server.Busy.
+	frozen       time.Duration // How long each pause of Throttle's lasts.
+	inbox        []func()      // What has happened to it while paused.
 }
 
 func (w *World) newMachine(name string) Machine {
@@ -71,7 +72,7 @@ func (m *Machine) Resume() {
 // Throttle makes the machine run in slices from now on, as under a CPU quota.
 func (m *Machine) Throttle(running, frozen time.Duration) {
 	m.logf("runs for %v in every %v", running, running+frozen)
-	m.w.frozen = max(m.w.frozen, frozen)
+	m.frozen, m.w.frozen = max(m.frozen, frozen), max(m.w.frozen, frozen)
 	var freeze func()
 	freeze = func() {
 		m.sliced, m.paused = true, true

@@ -62,8 +62,8 @@ func (h *host) checkCalls() {
 	if h.loop != nil {
 		return // Its time is not its own. Package squeeze times each call at its node instead.
 	}
-	// A call that is to be served at all waits for the servers that it needs to run. No disk is an excuse.
-	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+3*h.w.frozen {
+	// A call that is to be served at all waits for its own server to run. No disk is an excuse, nor any other server.
+	if len(h.calls) > 0 && h.runningTime()-h.calls[0].since > Promptly+3*h.frozen {
 		h.w.Violate(answered, "%s has left %v unanswered for %v", h, h.calls[0].call, Promptly)
 	}
 }

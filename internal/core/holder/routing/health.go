@@ -26,6 +26,9 @@ const (
 	// That leaves more than half of the promised 2 s for a third server.
 	electionAllowance = 600 * time.Millisecond
 
+	// A node that runs this late was paused. A quota's slices are shorter, and are part of every round trip.
+	ownPause = 250 * time.Millisecond
+
 	// A server answers within 2 s. After that TCP is backing off, and a new connection is quicker.
 	// If answers have been slow, it is more likely saturated, and gets this many round trips on top.
 	deadSilence    = 2500 * time.Millisecond
@@ -60,6 +63,14 @@ func (t *roundTrips) add(took time.Duration) {
 	t.average += (min(took, maxRoundTrip) - t.average) / 8
 	t.last, t.beforeLast = took, t.last
 	t.answers++
+}
+
+// noticePause keeps the node's own pause out of its round trips. The answers that have waited for it all look as slow as that was long,
+// and if their server has died meanwhile, it would be waited for twelve times as long.
+func (r *Router) noticePause(now mono.Instant) {
+	if r.wakeAt < now.Add(-ownPause) {
+		r.thawedAt = now
+	}
 }
 
 func (s *session) roundTrip() time.Duration {
@@ -199,7 +210,11 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	}
 	r.ledAt = now
 	took := now.Sub(c.Sent)
-	s.roundTrips.add(took)
+	r.noticePause(now)
+	timed := c.Sent >= r.thawedAt
+	if timed {
+		s.roundTrips.add(took)
+	}
 	s.place.failures = 0
 	s.slow = s.suspected
 	if s.suspected && r.acquits(took) {
@@ -208,7 +223,7 @@ func (r *Router) judge(now mono.Instant, s *session, c calls.Copy, refusal *pb.R
 	if refusal != nil { // A follower can refuse without asking the leader.
 		return
 	}
-	if c.Op.Call.GetHeartbeat() != nil {
+	if timed && c.Op.Call.GetHeartbeat() != nil {
 		r.heartbeats.add(took)
 	}
 	for _, other := range r.open {

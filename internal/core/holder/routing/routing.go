@@ -78,6 +78,8 @@ type Router struct {
 	follower     uint64 // The one that should relay for this node, or zero.
 	basePatience time.Duration
 	ledAt        mono.Instant // When an answer last showed that there is a leader.
+	wakeAt       mono.Instant // When the node should next run, at the latest...
+	thawedAt     mono.Instant // ...and when it last ran well after that.
 	detour       detour
 	rescuing     bool       // See rescue.go.
 	heartbeats   roundTrips // Of those that were served, by any session. A relay's own refusal says nothing of the way.
@@ -97,7 +99,7 @@ type Router struct {
 
 // New returns a Router that is about to find the cluster, and notes in out what it wants done.
 func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table *calls.Table, heart Heart, leases Leases, out *Orders) *Router {
-	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, leases: leases, out: out, clusterID: cfg.ClusterID}
+	r := &Router{cfg: cfg, rng: rng, alarm: alarm, calls: table, heart: heart, leases: leases, out: out, wakeAt: now, clusterID: cfg.ClusterID}
 	r.basePatience = min(r.between(minPatience, maxPatience), cfg.TTL/patiencesPerTTL)
 	if known := cfg.Known; known != nil && (r.clusterID == "" || r.clusterID == known.ClusterId) {
 		r.clusterID = known.ClusterId
@@ -109,6 +111,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand, alarm *mono.Alarm, table 
 
 // Route judges the sessions, opens any that is needed, and sends the calls that are ready.
 func (r *Router) Route(now mono.Instant) {
+	r.noticePause(now)
 	r.judgeWaits(now)
 	r.tendDetour(now)
 	r.chooseCarriers(now)
@@ -120,6 +123,7 @@ func (r *Router) Route(now mono.Instant) {
 	for _, s := range r.open {
 		r.alarm.Set(min(r.tryAt(s), r.suspectAt(s), s.deadAt()))
 	}
+	r.wakeAt = r.alarm.At()
 }
 
 // rank says how well a session would carry a route's calls. Zero means not at all.

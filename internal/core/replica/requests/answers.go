@@ -36,15 +36,20 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	if refusal != nil && c.resent || t.mayBeOldNews(c) {
 		a = t.outcomeUnknown().Answer()
 	}
-	switch {
-	case c.unattended != nil:
+	if c.unattended != nil {
 		t.keep(c, a)
-	case c.from.via != 0:
-		t.relayBack(c, a)
-	default:
-		t.reply(c, a)
+	} else {
+		t.send(c, a)
 	}
 	t.close(c)
+}
+
+func (t *Table) send(c *Call, a *pb.Answer) {
+	if c.from.via != 0 {
+		t.relayBack(c, a)
+	} else {
+		t.reply(c, a)
+	}
 }
 
 func (t *Table) reply(c *Call, a *pb.Answer) {

@@ -22,9 +22,10 @@ type overtime struct {
 	retries []*Call // Those that a retry attends, in the order of attendedAt.
 
 	unattended map[fingerprint]*Call
-	latest     map[subject]*Call // Of the open calls in overtime.
-	unclaimed  map[fingerprint]*pb.Answer
-	expiries   []expiry // Of those.
+	latest     map[subject]*Call          // Of the open calls in overtime.
+	unclaimed  map[fingerprint]*pb.Answer // Nil for a request with no id, whose answer is no other's.
+	expiries   []expiry                   // Of those.
+	staggered  []staggered
 
 	confirmedAsOf mono.Instant // When the last ReadIndex to be confirmed began.
 }
@@ -34,6 +35,15 @@ const GoesOn = "the call is waiting for slow disks; send it here again, with its
 
 // An answer waits this long for a retry. That is several times the longest hint, which HTTP rounds up to a second.
 const unclaimedFor = 10 * time.Second
+
+// A request with no id is confirmed only if an equal one is waiting when it commits. Disks and callers are both regular, so a commit that
+// has once fallen in the caller's pause would do so every time. The next is therefore put off by a random time, of up to more than that pause.
+const maxStagger = 1400 * time.Millisecond
+
+type staggered struct {
+	call  *Call
+	until mono.Instant
+}
 
 type expiry struct {
 	of fingerprint
@@ -98,11 +108,11 @@ func (c *Call) identified() bool {
 
 // PausedTimeout is how long a call may stay open for reasons other than disks.
 func (t *Table) PausedTimeout() time.Duration {
-	return min(t.Timeout(), timing.CallTimeout+3*t.disks.LongestPause())
+	return min(t.Timeout(), timing.CallTimeout+3*t.disks.OwnPause())
 }
 
-// outOfPatience reports whether a caller has waited for as long as it may. That stretches only for servers that run in slices: they
-// delay renewals and reads too, which no retry can take up.
+// outOfPatience reports whether a caller has waited for as long as it may. That stretches only if we run in slices ourselves: every
+// renewal and read then waits for our next, and no retry can take those up. Another server's pause delays only the calls that meet it.
 func (t *Table) outOfPatience(since mono.Instant) bool {
 	waited := t.env.Since(since)
 	return waited >= timing.SlowCallTimeout && waited >= t.PausedTimeout()
@@ -111,20 +121,32 @@ func (t *Table) outOfPatience(since mono.Instant) bool {
 // dismiss answers a caller that has waited for long enough, though its call has time left.
 func (t *Table) dismiss(c *Call) {
 	switch {
-	case c.Answered(), c.from.via != 0: // The relay has the caller.
-	case c.mayGoOn() && (c.identified() || c.InDoubt && t.local != nil && !c.applied):
-		t.reply(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
+	case c.Answered():
+	case t.keeps(c) && (c.identified() || c.InDoubt && !c.applied):
+		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
 		c.unattended = new(fingerprintOf(c))
 		t.overtime.unattended[*c.unattended] = c
-	default:
+	case c.from.via == 0: // Otherwise the relay has the caller.
 		t.expire(c)
 	}
+}
+
+// keeps reports whether this is the server at which a retry takes up the call. Copies are told apart where the caller is. But only
+// the leader knows whether a request with no id has been applied, and so whether it stands for an equal one.
+func (t *Table) keeps(c *Call) bool {
+	switch {
+	case !c.mayGoOn():
+		return false
+	case c.identified():
+		return c.from.via == 0
+	}
+	return t.local != nil
 }
 
 // resume gives a retry the place of the call that it repeats, and reports whether there was one.
 func (t *Table) resume(retry *Call) bool {
 	o := &t.overtime
-	if len(o.unattended)+len(o.unclaimed) == 0 || retry.from.via != 0 || !retry.mayGoOn() {
+	if len(o.unattended)+len(o.unclaimed) == 0 || !t.keeps(retry) {
 		return false
 	}
 	key := fingerprintOf(retry)
@@ -143,8 +165,24 @@ func (t *Table) resume(retry *Call) bool {
 	c.from, c.id = retry.from, retry.id
 	c.unattended = nil
 	c.attendedAt = retry.Arrived
+	if retry.from.via != 0 {
+		c.attendedAt = t.env.Now // The relay's word may be early, and mayBeOldNews goes by this.
+	}
 	o.retries = append(o.retries, c)
 	return true
+}
+
+// stagger puts a call off if an equal one has lately committed while nobody waited, and reports whether it did.
+func (t *Table) stagger(c *Call) bool {
+	o := &t.overtime
+	if len(o.unclaimed) == 0 || !t.keeps(c) || t.Timeout() <= timing.SlowCallTimeout {
+		return false
+	}
+	_, missed := o.unclaimed[fingerprintOf(c)]
+	if missed {
+		o.staggered = append(o.staggered, staggered{c, t.env.Now.Add(time.Duration(t.env.Rand.Int64N(int64(maxStagger))))})
+	}
+	return missed
 }
 
 // mayBeOldNews reports whether a call's outcome could have been seen before the equal request that attends it arrived. We had
@@ -159,14 +197,21 @@ func (t *Table) keep(c *Call, a *pb.Answer) {
 	if o.unattended[key] == c {
 		delete(o.unattended, key)
 	}
-	if c.identified() && !a.GetRefusal().GetReason().Transient() {
-		o.unclaimed[key] = a
-		o.expiries = append(o.expiries, expiry{key, t.env.Now.Add(unclaimedFor)})
+	if c.identified() && a.GetRefusal().GetReason().Transient() {
+		return
 	}
+	if !c.identified() {
+		a = nil
+	}
+	o.unclaimed[key] = a
+	o.expiries = append(o.expiries, expiry{key, t.env.Now.Add(unclaimedFor)})
 }
 
 func (t *Table) tickOvertime() {
 	o := &t.overtime
+	for len(o.staggered) > 0 && t.env.Now >= o.staggered[0].until { // In order, which puts none off by more than the most.
+		t.route(queue.Shift(&o.staggered).call)
+	}
 	t.expireOverdue(&o.byAge)
 	for len(t.byAge) > 0 && (t.byAge[0].Answered() || t.outOfPatience(t.byAge[0].Arrived)) {
 		c := queue.Shift(&t.byAge)

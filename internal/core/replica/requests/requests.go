@@ -145,7 +145,9 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 		return
 	}
 	t.byAge = append(t.byAge, c)
-	t.route(c)
+	if putOff := t.stagger(c); !putOff {
+		t.route(c)
+	}
 }
 
 // refuseEntry gives the reasons for which a call is turned away whoever leads.

@@ -6,7 +6,7 @@
 //
 // A renewal is sent, confirmed and answered in one step. That is the worst case: the holder counts from the sending, and
 // servers that confirm a leader later would have done so then. An answer that withholds the lease is one that the holder does not count.
-// Nothing crashes, since a server may do nothing for as long as it likes.
+// Nothing crashes, since a server may do nothing for as long as it likes. A restart only changes where a server's count begins.
 package models
 
 import (
@@ -40,6 +40,7 @@ const (
 	ProposedRevocationNotWithheld
 	LoggedRevocationNotWithheld
 	ReminderFollowsAnything
+	StoredReminderStands
 )
 
 // A Model is the bounds of one search.
@@ -49,7 +50,9 @@ type Model struct {
 	// Joint starts on the way from the voters A, B and C to D alone, so that the two majorities need not meet.
 	// Otherwise there is no D.
 	Joint bool
-	Flaw  Flaw
+	// Restarts lets a server go back to the count that it has stored.
+	Restarts bool
+	Flaw     Flaw
 }
 
 type kind int8
@@ -104,6 +107,7 @@ type server struct {
 	// What it has applied, and how long the lease has left by its count.
 	warned, suspected, revoked, expired, left bool
 	remaining                                 int8
+	forgiven                                  int8 // How much less than a ttl its stored reminder leaves.
 }
 
 func (s *server) pending(kinds ...kind) bool {
@@ -200,6 +204,7 @@ func (m Model) next(w world, out emit) {
 	m.tick(w, out)
 	for i := range m.size() {
 		m.apply(w, i, out)
+		m.restart(w, i, out)
 		for voters := range set(1 << m.size()) {
 			if m.justEnough(&w.servers[i], i, voters) {
 				m.elect(w, i, voters, out)
@@ -319,16 +324,19 @@ func (m Model) apply(w world, i int, out emit) {
 	case warn:
 		s.warned = true
 	case suspect:
-		s.countDown(e.left)
+		m.countDown(s, e.left)
 		s.suspected = true
 	case lift:
 		s.warned, s.suspected = false, false
 	case revoke:
-		s.countDown(m.revocationLeaves())
+		m.countDown(s, m.revocationLeaves())
 		s.revoked = true
 	case expire:
 		s.expired = true
 	case remind:
+		if m.Restarts {
+			s.forgiven = ttl - e.left
+		}
 		if s.unrenewable() {
 			s.remaining = min(s.remaining, e.left)
 		}
@@ -352,9 +360,20 @@ func (m Model) takeOffice(s *server, e entry) {
 }
 
 // countDown leaves a leader in office its own count, which is exact.
-func (s *server) countDown(from int8) {
+func (m Model) countDown(s *server, from int8) {
 	if !s.unrenewable() && !s.office {
 		s.remaining = from
+	}
+	if !s.unrenewable() && m.Flaw != StoredReminderStands {
+		s.forgiven = 0
+	}
+}
+
+func (m Model) restart(w world, i int, out emit) {
+	if s := &w.servers[i]; m.Restarts && s.unrenewable() {
+		s.stepDown()
+		s.remaining = ttl - s.forgiven
+		out(w, step{who: i, does: "restarts"})
 	}
 }
 
@@ -475,6 +494,9 @@ func (m Model) essence(w world) world {
 	for i := range w.servers {
 		if s := &w.servers[i]; !s.office && !s.unrenewable() && m.Flaw != CountBeginsAtElection {
 			s.remaining = 0
+		}
+		if s := &w.servers[i]; !s.unrenewable() && m.Flaw != StoredReminderStands {
+			s.forgiven = 0
 		}
 	}
 	slices.SortFunc(w.servers[:3], func(a, b server) int {

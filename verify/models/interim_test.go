@@ -20,8 +20,8 @@ func TestNoInterleavingGivesTwoHolders(t *testing.T) {
 		"every command":              {Terms: last, Entries: longest, Commands: []kind{warn, suspect, lift, revoke, expire}},
 		"a joint configuration":      {Terms: last, Entries: longest, Commands: []kind{warn, expire, leave}, Joint: true},
 		"a revocation":               {Terms: last + 1, Entries: longest, Commands: []kind{revoke, expire}},
-		"a reminder of a revocation": {Terms: last, Entries: longest, Commands: []kind{revoke, remind, expire}},
-		"a reminder of a suspicion":  {Terms: last - 1, Entries: longest + 1, Commands: []kind{warn, suspect, lift, remind, expire}},
+		"a reminder of a revocation": {Terms: last, Entries: longest, Commands: []kind{revoke, remind, expire}, Restarts: true},
+		"a reminder of a suspicion":  {Terms: last - 1, Entries: longest + 1, Commands: []kind{warn, suspect, lift, remind, expire}, Restarts: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +38,7 @@ func TestNoInterleavingGivesTwoHolders(t *testing.T) {
 func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 	t.Parallel()
 	flawed := func(flaw Flaw, commands ...kind) Model {
-		return Model{Terms: 3, Entries: 4, Commands: commands, Joint: flaw == PollOfTheOldVoters, Flaw: flaw}
+		return Model{Terms: 3, Entries: 4, Commands: commands, Joint: flaw == PollOfTheOldVoters, Restarts: flaw == StoredReminderStands, Flaw: flaw}
 	}
 	for name, m := range map[string]Model{
 		"an expiry needs a warning":                  flawed(ExpiryWithoutWarning, warn, expire),
@@ -51,6 +51,7 @@ func TestEachPartOfTheRuleIsNeeded(t *testing.T) {
 		"counts begin on taking office":              flawed(CountBeginsAtElection, warn, expire),
 		"a revocation leaves a whole ttl":            flawed(RevocationHasNoTime, revoke, expire),
 		"a reminder waits for what is proposed":      flawed(ReminderFollowsAnything, revoke, remind, expire),
+		"a stored reminder is for no later lease":    flawed(StoredReminderStands, revoke, remind, expire),
 		"a leader withholds what it may revoke":      flawed(ProposedRevocationNotWithheld, revoke, expire),
 		"the interim withholds what its log revokes": flawed(LoggedRevocationNotWithheld, revoke, expire),
 	} {

@@ -44,11 +44,13 @@ func (t *Table) startCountdown(now mono.Instant, n *Node, remaining time.Duratio
 }
 
 func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
-	switch {
-	case t.unrenewable(s):
-	case t.office != nil:
+	if t.unrenewable(s) {
+		return
+	}
+	t.outdateReminder(t.nodes[s.Holder])
+	if t.office != nil {
 		s.ownDeadline = t.deadline(s)
-	default:
+	} else {
 		s.ownDeadline = now.Add(s.timeLeft(remaining))
 	}
 }
@@ -56,6 +58,18 @@ func (t *Table) countDown(now mono.Instant, s *Shard, remaining time.Duration) {
 // timeLeft is how long a lease can last that will not be renewed, given how long the longest of its node's can.
 func (s *Shard) timeLeft(longest time.Duration) time.Duration {
 	return min(longest, mono.AtLeast(s.ttl))
+}
+
+// storedTimeLeft is how long a lease can last unless it is renewed, by what the log has last said.
+func (t *Table) storedTimeLeft(s *Shard) time.Duration {
+	n, left := t.nodes[s.Holder], mono.AtLeast(s.ttl)
+	if n.suspected() && s.heldBy(n) {
+		left = min(left, time.Duration(n.SuspectRemainingNs))
+	}
+	if n.RemindedRemainingNs != 0 && t.unrenewable(s) {
+		left = min(left, time.Duration(n.RemindedRemainingNs))
+	}
+	return left
 }
 
 func (t *Table) warn(m *wire.Warn) {

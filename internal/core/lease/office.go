@@ -36,8 +36,10 @@ type Office struct {
 	lifting   bool
 	backlog   backlog
 	lateness  lateness
-	unheard   []unheard
 	evictions evictions
+
+	unheard      []unheard
+	nodesAtFirst int
 
 	agenda agenda
 	// The expiries that are not yet applied, by node, and how many leases they name.

@@ -8,17 +8,22 @@ import (
 )
 
 // Every server counts down the leases that cannot be renewed, but one that has restarted or been away has lost count, and
-// would end them late if it came to lead. So when a server returns, the leader logs how long they have left.
+// would end them late if it came to lead. So the leader logs how long they have left: when a server returns, and also now and then,
+// since there may be no leader by that time. The last reminder is stored, and a server that restarts counts on from there.
 //
 // That is the count by which the leader would itself expire them, and it needs no warning of its own. The leader has applied
 // what made them unrenewable, so every later leader has that in its log, and renews none of them in its interim. Only a
 // Clear could let them be renewed, and a reminder that follows one leaves them alone.
 
-// Remind has the sweep propose a reminder for each node that has such leases.
-func (o *Office) Remind() {
+// A reminder that no server is waiting for is worth its entry once it takes this much off the stored count.
+const worthStoring = 750 * time.Millisecond
+
+// Remind has the sweep look at each node that has such leases. If a server has returned, each gets a reminder.
+func (o *Office) Remind(returned bool) {
 	for _, n := range o.Nodes() {
 		if len(n.Held) > n.usable || n.suspected() && n.usable > 0 {
 			n.visit.remind = true
+			n.visit.awaited = n.visit.awaited || returned
 			o.reschedule(n)
 		}
 	}
@@ -29,27 +34,37 @@ func (o *Office) proposeReminder(now mono.Instant, n *Node) {
 	if o.inFlux(n.Name, n.Incarnation) || len(o.revoking[n.Name]) > 0 {
 		return
 	}
-	var remaining time.Duration
+	var remaining, stored time.Duration
 	for _, id := range n.Held {
 		if s := o.Shard(id); o.unrenewable(s) {
 			remaining = max(remaining, o.deadline(s).Sub(now))
+			stored = max(stored, o.storedTimeLeft(s))
 		}
 	}
-	if remaining > 0 { // Otherwise they are about to expire.
+	if remaining > 0 && (n.visit.awaited || stored-remaining >= worthStoring) { // With none left, they are about to expire.
 		o.Propose(&wire.Command{Kind: &wire.Command_Remind{Remind: &wire.Remind{Node: n.Name, RemainingNs: int64(remaining)}}})
 	}
 }
 
-// remind applies the command. It changes nothing that is stored.
+// remind applies the command.
 func (t *Table) remind(now mono.Instant, m *wire.Remind) {
 	n := t.NodeNamed(m.Node)
 	if n == nil {
 		return
 	}
+	t.editNode(n).RemindedRemainingNs = m.RemainingNs
 	for _, id := range n.Held {
 		if s := t.Shard(id); t.unrenewable(s) {
 			s.ownDeadline = min(s.ownDeadline, now.Add(time.Duration(m.RemainingNs)))
 		}
 	}
 	t.survey(n)
+}
+
+// outdateReminder is for when another of the node's leases becomes unrenewable. The stored reminder does not speak for that one,
+// and a server that restarted would cut it short.
+func (t *Table) outdateReminder(n *Node) {
+	if n.RemindedRemainingNs != 0 {
+		t.editNode(n).RemindedRemainingNs = 0
+	}
 }

@@ -84,11 +84,11 @@ func (s *story) play() {
 	case "elect": // The two change places, and what was proposed is lost.
 		s.elect()
 	case "hand-over": // As elect, but the leader has told of silent nodes.
-		silences := s.office.Silences(now)
+		silences, crowd := s.office.Silences(now)
 		s.elect()
-		s.office.Inherit(s.clock(s.leader), silences)
+		s.office.Inherit(s.clock(s.leader), silences, crowd)
 	case "remind": // As when a server has returned.
-		s.office.Remind()
+		s.office.Remind(true)
 	case "restart": // The follower does, from its disk.
 		s.follower = &server{s.disk.load(s.t, s.leader.Table), s.now}
 	case "renew": // NODE [token=N] [in_part=yes], or NODE SHARD token=N.

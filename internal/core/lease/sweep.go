@@ -101,7 +101,7 @@ func (o *Office) Sweep(now mono.Instant, slowLog bool) {
 			o.proposeReminder(now, n)
 			swept += len(n.Held)
 		}
-		n.visit.remind = false
+		n.visit.remind, n.visit.awaited = false, false
 		switch {
 		case !n.expected(), o.inFlux(n.Name, n.Incarnation):
 		case !n.silent(now):
@@ -152,10 +152,10 @@ func (o *Office) proposeSuspect(now mono.Instant, n *Node) {
 
 // A visit is a node's place in the agenda of the present Office.
 type visit struct {
-	at, lookedAt mono.Instant
-	index        int
-	booked       bool
-	remind       bool // See Office.Remind.
+	at, lookedAt    mono.Instant
+	index           int
+	booked          bool
+	remind, awaited bool // See Office.Remind.
 }
 
 // An agenda is a heap of all the nodes, the next to be visited first.

@@ -195,11 +195,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	if record.Revoked {
 		t.markRevoked(n, s)
 	}
-	// How long we were down is unknown, so an unrenewable lease's count starts again.
-	s.extend(0)
-	if n.suspected() && s.heldBy(n) {
-		s.ownDeadline = mono.Instant(s.timeLeft(time.Duration(n.SuspectRemainingNs)))
-	}
+	s.ownDeadline = mono.Instant(t.storedTimeLeft(s)) // How long we were down is unknown, so none of that counts.
 	t.enrol(n, s)
 	return true
 }

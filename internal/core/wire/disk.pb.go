@@ -1222,8 +1222,10 @@ type Node struct {
 	// The revision of the last drain, or of its undoing.
 	DrainedAt uint64 `protobuf:"varint,21,opt,name=drained_at,json=drainedAt,proto3" json:"drained_at,omitempty"`
 	// Non-zero while the incarnation is suspected: the remaining_ns of that command.
-	SuspectRemainingNs int64                `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
-	Registrations      []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	SuspectRemainingNs int64 `protobuf:"varint,7,opt,name=suspect_remaining_ns,json=suspectRemainingNs,proto3" json:"suspect_remaining_ns,omitempty"`
+	// That of the last Remind, unless a lease of the node's has since become one that cannot be renewed. Otherwise zero.
+	RemindedRemainingNs int64                `protobuf:"varint,22,opt,name=reminded_remaining_ns,json=remindedRemainingNs,proto3" json:"reminded_remaining_ns,omitempty"`
+	Registrations       []*Node_Registration `protobuf:"bytes,8,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	// The request ids of registrations before those, oldest first, unless they were dated.
 	RetiredRequestIds []uint64 `protobuf:"fixed64,20,rep,packed,name=retired_request_ids,json=retiredRequestIds,proto3" json:"retired_request_ids,omitempty"`
 	// The highest request id behind a lease that has ended, and the last one of a Stand.
@@ -1319,6 +1321,13 @@ func (x *Node) GetDrainedAt() uint64 {
 func (x *Node) GetSuspectRemainingNs() int64 {
 	if x != nil {
 		return x.SuspectRemainingNs
+	}
+	return 0
+}
+
+func (x *Node) GetRemindedRemainingNs() int64 {
+	if x != nil {
+		return x.RemindedRemainingNs
 	}
 	return 0
 }
@@ -1884,7 +1893,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xe6\x04\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\x9a\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1894,7 +1903,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x1d\n" +
 	"\n" +
 	"drained_at\x18\x15 \x01(\x04R\tdrainedAt\x120\n" +
-	"\x14suspect_remaining_ns\x18\a \x01(\x03R\x12suspectRemainingNs\x12D\n" +
+	"\x14suspect_remaining_ns\x18\a \x01(\x03R\x12suspectRemainingNs\x122\n" +
+	"\x15reminded_remaining_ns\x18\x16 \x01(\x03R\x13remindedRemainingNs\x12D\n" +
 	"\rregistrations\x18\b \x03(\v2\x1e.tenure.wire.Node.RegistrationR\rregistrations\x12.\n" +
 	"\x13retired_request_ids\x18\x14 \x03(\x06R\x11retiredRequestIds\x12#\n" +
 	"\rspent_acquire\x18\t \x01(\x04R\fspentAcquire\x12\x1d\n" +

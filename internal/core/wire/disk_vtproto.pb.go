@@ -1273,6 +1273,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemindedRemainingNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemindedRemainingNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.DrainedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainedAt))
 		i--
@@ -2306,6 +2313,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.DrainedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainedAt))
+	}
+	if m.RemindedRemainingNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemindedRemainingNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5320,6 +5330,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemindedRemainingNs", wireType)
+			}
+			m.RemindedRemainingNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemindedRemainingNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

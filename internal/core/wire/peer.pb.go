@@ -310,7 +310,9 @@ type Gossip struct {
 	// The last entry cut from the leader's log, if the receiver seems to need it.
 	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// Some of the nodes that it has not heard from in its term, and that have missed a heartbeat.
-	Silences      []*Silence `protobuf:"bytes,61,rep,name=silences,proto3" json:"silences,omitempty"`
+	Silences []*Silence `protobuf:"bytes,61,rep,name=silences,proto3" json:"silences,omitempty"`
+	// Many more that it has not heard from, and that have missed none yet.
+	Unheard       *Unheard `protobuf:"bytes,70,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *Gossip) GetSilences() []*Silence {
 	return nil
 }
 
+func (x *Gossip) GetUnheard() *Unheard {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 // For how long a node has been silent while the cluster served, under this leader and those just before it.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -692,6 +701,68 @@ func (x *Silence) GetNanos() int64 {
 	return 0
 }
 
+// The nodes that have been silent for as long as each other.
+type Unheard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many nodes there are, and a bit for each in the order of their names. The lowest bit of a byte comes first.
+	Nodes         uint64 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Places        []byte `protobuf:"bytes,2,opt,name=places,proto3" json:"places,omitempty"`
+	Nanos         int64  `protobuf:"varint,3,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unheard) Reset() {
+	*x = Unheard{}
+	mi := &file_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unheard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unheard) ProtoMessage() {}
+
+func (x *Unheard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
+func (*Unheard) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unheard) GetNodes() uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Unheard) GetPlaces() []byte {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Unheard) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 // The word of a term's leader that it committed nothing after an entry, and never will. That entry may be of an earlier term.
 type Abandoned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -703,7 +774,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +786,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +799,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -761,7 +832,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +844,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +857,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -838,7 +909,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +921,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +934,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -917,7 +988,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1000,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1013,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -999,7 +1070,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1082,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1095,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1062,7 +1133,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xd9\r\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\x89\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1117,7 +1188,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +
 	"\avouches\x18\x1e \x01(\bR\avouches\x12\x18\n" +
 	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x120\n" +
-	"\bsilences\x18= \x03(\v2\x14.tenure.wire.SilenceR\bsilences\x1a8\n" +
+	"\bsilences\x18= \x03(\v2\x14.tenure.wire.SilenceR\bsilences\x12.\n" +
+	"\aunheard\x18F \x01(\v2\x14.tenure.wire.UnheardR\aunheard\x1a8\n" +
 	"\n" +
 	"TurnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -1133,7 +1205,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"A\n" +
 	"\aSilence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"K\n" +
+	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"M\n" +
+	"\aUnheard\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\x04R\x05nodes\x12\x16\n" +
+	"\x06places\x18\x02 \x01(\fR\x06places\x12\x14\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"K\n" +
 	"\tAbandoned\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12*\n" +
 	"\x05after\x18\x02 \x01(\v2\x14.tenure.wire.EntryIDR\x05after\"\x92\x01\n" +
@@ -1174,57 +1250,59 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
 	(*Gossip)(nil),            // 2: tenure.wire.Gossip
 	(*Silence)(nil),           // 3: tenure.wire.Silence
-	(*Abandoned)(nil),         // 4: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 5: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 6: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 7: tenure.wire.Greeting
-	(*Welcome)(nil),           // 8: tenure.wire.Welcome
-	nil,                       // 9: tenure.wire.Gossip.TurnsEntry
-	(*v1.Configuration)(nil),  // 10: tenure.v1.Configuration
-	(*EntryID)(nil),           // 11: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 12: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 13: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 14: tenure.v1.Download
-	(*v1.Server)(nil),         // 15: tenure.v1.Server
-	(*v1.Call)(nil),           // 16: tenure.v1.Call
-	(*v1.Answer)(nil),         // 17: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 18: tenure.v1.Notice
-	(*v1.Description)(nil),    // 19: tenure.v1.Description
+	(*Unheard)(nil),           // 4: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 5: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 6: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 7: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 8: tenure.wire.Greeting
+	(*Welcome)(nil),           // 9: tenure.wire.Welcome
+	nil,                       // 10: tenure.wire.Gossip.TurnsEntry
+	(*v1.Configuration)(nil),  // 11: tenure.v1.Configuration
+	(*EntryID)(nil),           // 12: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 13: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 14: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 15: tenure.v1.Download
+	(*v1.Server)(nil),         // 16: tenure.v1.Server
+	(*v1.Call)(nil),           // 17: tenure.v1.Call
+	(*v1.Answer)(nil),         // 18: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 19: tenure.v1.Notice
+	(*v1.Description)(nil),    // 20: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	5,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	6,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	10, // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	11, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	12, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	13, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	11, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	14, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	13, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	11, // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	15, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
-	4,  // 12: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	6,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	7,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	11, // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	12, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	13, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	14, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	12, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	15, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	14, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	12, // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	16, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
+	5,  // 12: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
 	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	9,  // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	11, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	10, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	12, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
 	3,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	11, // 17: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	16, // 18: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	17, // 19: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	18, // 20: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	19, // 21: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	12, // 18: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	17, // 19: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	18, // 20: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	19, // 21: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	20, // 22: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1240,7 +1318,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -150,9 +151,58 @@ func TestARunOfLeadersKeepsNoDeadNodesLease(t *testing.T) {
 // No leader lasts for long enough to miss one heartbeat.
 func TestARunOfVeryShortTermsKeepsNoDeadNodesLease(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "rolling-restart-keeps-a-lease")
 	if newStory(t).deadNodeOutlastsTermsOf(300 * time.Millisecond) {
-		bug.Errorf("it has its lease three ttls after its death")
+		t.Errorf("it has its lease three ttls after its death")
+	}
+}
+
+// Far more of the fleet are unheard at the end of each term than gossip could name.
+func TestARunOfVeryShortTermsFindsTheDeadNodeInAFleet(t *testing.T) {
+	t.Parallel()
+	for _, term := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond} {
+		s := newStory(t)
+		for i := range 300 { // These poll, so a change of leader does not hasten their heartbeats.
+			beat := &pb.HeartbeatRequest{Node: fmt.Sprint("healthy", i)}
+			beat.Incarnation = s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: beat.Node})).GetRegister().GetIncarnation()
+			var send func()
+			send = func() {
+				s.Servers[0].Relay(pb.CallOf(beat), func(*pb.Answer) {})
+				s.After(500*time.Millisecond, send)
+			}
+			s.After(s.Draw(Range{0, 500 * time.Millisecond}), send)
+		}
+		if s.deadNodeOutlastsTermsOf(term) {
+			t.Errorf("with terms of %v, it has its lease three ttls after its death", term)
+		}
+	}
+}
+
+// No leader is left to say how far the count had got.
+func TestARestartOfEveryServerDoesNotBeginACountAgain(t *testing.T) {
+	t.Parallel()
+	const ttl = 10 * time.Second
+	for _, how := range []string{"silent", "revoked", "superseded"} {
+		s := newStory(t)
+		n, tokens := s.holding(holder.Config{TTL: ttl}, "orders")
+		switch how {
+		case "silent":
+			n.Kill()
+		case "revoked":
+			s.ask(s.Leader(), pb.CallOf(&pb.RevokeRequest{Shard: "orders", Token: tokens[0]}))
+		case "superseded":
+			s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"}))
+		}
+		s.Run(8 * time.Second)
+		for _, server := range s.Servers {
+			server.Kill()
+		}
+		for _, server := range s.Servers {
+			server.Start()
+		}
+		s.await("a leader", Promptly, func() bool { return s.Leader() != nil })
+		if !s.RunUntil(3500*time.Millisecond, func() bool { return s.live["orders"] == 0 }) {
+			t.Errorf("%s: a lease that had 2 s left has lasted for 3.5", how)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A server that comes and goes costs an entry for each dead node no more often than this.
+// A dead node that still has leases costs a command no more often than this.
 const remindEvery = 500 * time.Millisecond
 
 // A desk is where a leader in office decides calls.
@@ -65,11 +65,11 @@ func (d *desk) tick(slowLog bool) {
 	d.unblock = true
 }
 
-// remind is for a server that has come back, and has lost count of the leases that are running out.
+// remind is for servers that have lost count of the leases that are running out, or may yet.
 func (d *desk) remind() {
-	if d.Env.Since(d.remindedAt) >= remindEvery && d.followers.returnedAt > d.remindedAt {
+	if d.Env.Since(d.remindedAt) >= remindEvery {
+		d.office.Remind(d.followers.returnedAt > d.remindedAt)
 		d.remindedAt = d.Env.Now
-		d.office.Remind()
 	}
 }
 

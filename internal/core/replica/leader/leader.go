@@ -55,13 +55,14 @@ type Post struct {
 
 	// What the latest leader in office has told of silent nodes, and its term.
 	silences   []*wire.Silence
+	unheard    *wire.Unheard
 	silencesOf uint64
 }
 
 // Hear takes from gossip what the next leader should know.
 func (p *Post) Hear(g *wire.Gossip) {
 	if g.GetLeaderTerm() >= max(p.silencesOf, 1) {
-		p.silences = g.Silences
+		p.silences, p.unheard = g.Silences, g.Unheard
 		p.silencesOf = g.LeaderTerm
 	}
 }
@@ -121,8 +122,8 @@ func (t *Term) Wait() time.Duration {
 func (t *Term) takeOffice() {
 	t.State.Served()
 	t.desk = newDesk(t)
-	t.desk.office.Inherit(t.desk.now(), t.silences)
-	t.silences = nil
+	t.desk.office.Inherit(t.desk.now(), t.silences, t.unheard)
+	t.silences, t.unheard = nil, nil
 	t.silencesOf = t.number
 	t.desk.inheritRoutes(t.interim.routes)
 	t.interim.end()
@@ -236,7 +237,7 @@ func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	progress := t.Raft.Progress(p.ID)
 	if t.InOffice() {
 		g.LeaderTerm = t.number
-		g.Silences = t.desk.office.Silences(t.desk.now())
+		g.Silences, g.Unheard = t.desk.office.Silences(t.desk.now())
 		g.Vouches = t.readIndex.confirmedAsOf > p.MetAt
 		g.Matched = t.Raft.IDAt(progress.Match)
 	}

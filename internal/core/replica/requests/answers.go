@@ -29,6 +29,9 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 		}
 		return
 	}
+	if t.mayBeOldNews(c) && t.awaitConfirmation(c, a) {
+		return
+	}
 	if refusal == nil {
 		t.load.servedAt = t.env.Now
 		t.took(c)

@@ -36,6 +36,7 @@ func (t *Table) Lagging(by time.Duration) { t.load.governor.Lagging(by) }
 func (t *Table) Confirmed(roundTrip time.Duration) {
 	t.load.governor.Confirmed(t.env.Now, roundTrip)
 	t.overtime.confirmedAsOf = t.env.Now.Add(-roundTrip)
+	t.answerUnconfirmed()
 }
 
 // took notes the wait of a call that has been served, or has waited in vain. A relay leaves that to the leader, which knows

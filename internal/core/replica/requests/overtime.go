@@ -28,6 +28,12 @@ type overtime struct {
 	staggered  []staggered
 
 	confirmedAsOf mono.Instant // When the last ReadIndex to be confirmed began.
+	unconfirmed   []outcome    // Those that may be old news until the next is. They are of this term alone.
+}
+
+type outcome struct {
+	call   *Call
+	answer *pb.Answer
 }
 
 // GoesOn is the message for a caller whose call is left unattended.
@@ -189,6 +195,25 @@ func (t *Table) stagger(c *Call) bool {
 // not applied it then, but a later leader might have, unless a majority has since confirmed that there was none.
 func (t *Table) mayBeOldNews(c *Call) bool {
 	return c.attendedAt != 0 && !c.identified() && t.overtime.confirmedAsOf <= c.attendedAt
+}
+
+// awaitConfirmation holds such an outcome back, and reports whether it did. A voter that has been frozen acknowledges the entry first.
+func (t *Table) awaitConfirmation(c *Call, a *pb.Answer) bool {
+	if c.unattended != nil || t.local == nil || a.GetRefusal().GetReason().Transient() {
+		return false
+	}
+	c.applied = true
+	t.overtime.unconfirmed = append(t.overtime.unconfirmed, outcome{c, a})
+	return true
+}
+
+// answerUnconfirmed is for when a ReadIndex has been confirmed, or the term has ended.
+func (t *Table) answerUnconfirmed() {
+	outcomes := t.overtime.unconfirmed
+	t.overtime.unconfirmed = nil
+	for _, o := range outcomes {
+		t.AnswerAsItIs(o.call, o.answer)
+	}
 }
 
 // keep has the answer to an unattended call wait for its retry.

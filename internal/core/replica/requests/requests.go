@@ -56,7 +56,7 @@ type Call struct {
 	// See overtime.go.
 	unattended *fingerprint // Nil while a caller waits for the answer.
 	attendedAt mono.Instant // When the last retry to take it up arrived.
-	applied    bool         // It is a write, and only the store is left to answer it.
+	applied    bool         // Only its answer is left, which waits for the store or for a ReadIndex.
 }
 
 // An Origin is a session on this server or, with via, on one that relays.
@@ -195,6 +195,7 @@ func (t *Table) route(c *Call) {
 func (t *Table) Follow(role consensus.Role, unserved []*Call) {
 	t.role = role
 	t.local = nil
+	t.answerUnconfirmed()
 	for _, c := range unserved {
 		if c != nil {
 			t.route(c)

@@ -20,7 +20,7 @@ type Config struct {
 	Address, Zone string
 
 	// TTL is how long the node's shards go unled if its machine dies, and about how long an outage of the
-	// cluster its leases survive. It is from 500 ms to 60 s; the default is 10 s.
+	// cluster its leases survive. It is from 1 s to 60 s; the default is 10 s.
 	TTL time.Duration
 	// Margin is how long the node needs to stop leading a shard. A [Lease] that is not renewed in
 	// time ends this long before its deadline, and one that Close ends is kept this long before it

@@ -9,8 +9,8 @@ import (
 )
 
 // An overrun is logged before OnOverrun is called, which may end the process. But a log can block, and from a lease's
-// deadline to the next grant there is only 2% of the ttl. The log gets a quarter of the least that this can be.
-const overrunLogTime = pb.MinTTL / 200
+// deadline to the next grant there is only 2% of the ttl. The log gets an eighth of the least that this can be.
+const overrunLogTime = pb.MinTTL / 400
 
 // Die is a [Config.OnOverrun] that kills the process, with no deferred call or signal handler to delay it.
 func Die(*Lease) {

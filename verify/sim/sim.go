@@ -15,7 +15,6 @@ import (
 	"io"
 	"time"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/verify/sim/world"
 )
 
@@ -88,7 +87,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.drawKnobs()
 	r.Replica.Crowded = v == crowded
 	if v == brief || v == crowded {
-		r.shortestTTL = pb.MinTTL
+		r.shortestTTL = world.MinTTL
 	}
 	if v == slow {
 		r.drawSlowness()

@@ -19,7 +19,7 @@ func (r *run) drawStranding() {
 	r.faultEvery = 500 * ms
 	r.aiming = [world.Phases]float64{}
 	r.turmoil = 10_000 * ms
-	r.shortestTTL = pick(r, pb.MinTTL, 1000*ms, 2000*ms)
+	r.shortestTTL = pick(r, world.MinTTL, 1000*ms, 2000*ms)
 	r.sizes = []int{3, 3, 3, 5}
 }
 

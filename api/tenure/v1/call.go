@@ -12,7 +12,8 @@ import (
 
 // The limits on a call.
 const (
-	MinTTL = 500 * time.Millisecond
+	// MinTTL outlasts a heartbeat interval and the replacement of a leader that is stuck, which alone takes half a second.
+	MinTTL = time.Second
 	MaxTTL = 60 * time.Second
 
 	MinVoters = 3
@@ -73,7 +74,10 @@ func (c *Call) Actor() (node string, incarnation uint64) {
 
 // Validate refuses a call that is wrong whatever the state. Nothing enters the log without it, and nothing leaves a
 // Go node: a server that cannot decode one call ends the session, and with it the renewals that share it.
-func (c *Call) Validate() *Refusal {
+func (c *Call) Validate() *Refusal { return c.ValidateDownTo(MinTTL) }
+
+// ValidateDownTo is Validate with another least ttl. A simulator sees more leases end if they are too short to be kept.
+func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	switch r := c.GetRequest().(type) {
 	case *Call_Heartbeat:
 		return cmp.Or(ValidName("node", r.Heartbeat.GetNode()), atMost("tokens", len(r.Heartbeat.GetTokens()), MaxRenewals))
@@ -88,9 +92,9 @@ func (c *Call) Validate() *Refusal {
 	case *Call_Bid:
 		return r.Bid.validate()
 	case *Call_Acquire:
-		return cmp.Or(validPair(r.Acquire), within("ttl", r.Acquire.GetTtl(), MinTTL, MaxTTL))
+		return cmp.Or(validPair(r.Acquire), within("ttl", r.Acquire.GetTtl(), minTTL, MaxTTL))
 	case *Call_Accept:
-		return r.Accept.validate()
+		return r.Accept.validate(minTTL)
 	case *Call_Renew:
 		return cmp.Or(ValidName("node", r.Renew.GetNode()), validShards(r.Renew.GetLeases(), (*RenewRequest_Held).GetShard, MaxRenewals))
 	case *Call_Release:
@@ -168,11 +172,11 @@ func (r *BidRequest) validate() *Refusal {
 	return nil
 }
 
-func (r *AcceptRequest) validate() *Refusal {
+func (r *AcceptRequest) validate(minTTL time.Duration) *Refusal {
 	if r.GetRequestId() == 0 {
 		return Refuse(Reason_INVALID, "an accept needs a request id")
 	}
-	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, MinTTL, MaxTTL))
+	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, minTTL, MaxTTL))
 }
 
 func itself(shard string) string { return shard }

@@ -123,7 +123,7 @@ type AcquireRequest struct {
 	Shard       string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Node        string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// From 500 ms to 60 s.
+	// From 1 s to 60 s.
 	Ttl *durationpb.Duration `protobuf:"bytes,4,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	// Optional; rises within an incarnation and is the same in every copy of a request. Once a lease
 	// has ended, no request wins the shard whose id is at or below one that won or renewed it (TOO_OLD:

@@ -33,6 +33,7 @@ type Config struct {
 	Positions bool
 
 	TTL, Margin       time.Duration
+	MinTTL            time.Duration // As in replica.Options.
 	HeartbeatInterval time.Duration
 	RenewInterval     time.Duration
 	CallTimeout       time.Duration
@@ -42,6 +43,7 @@ type Config struct {
 
 func (c *Config) complete() error {
 	c.TTL = cmp.Or(c.TTL, DefaultTTL)
+	c.MinTTL = cmp.Or(c.MinTTL, pb.MinTTL)
 	c.CallTimeout = cmp.Or(c.CallTimeout, max(c.TTL, DefaultTTL))
 	c.RenewInterval = cmp.Or(c.RenewInterval, (c.TTL-c.Margin)/3)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, min(defaultHeartbeat, (c.TTL-c.Margin)/heartbeatsPerTTL))
@@ -49,8 +51,8 @@ func (c *Config) complete() error {
 		c.RenewInterval = c.HeartbeatInterval
 	}
 	switch {
-	case c.TTL < pb.MinTTL || c.TTL > pb.MaxTTL:
-		return fmt.Errorf("the ttl is %v; it must be from %v to %v", c.TTL, pb.MinTTL, pb.MaxTTL)
+	case c.TTL < c.MinTTL || c.TTL > pb.MaxTTL:
+		return fmt.Errorf("the ttl is %v; it must be from %v to %v", c.TTL, c.MinTTL, pb.MaxTTL)
 	case c.Margin < 0 || c.RenewInterval <= 0 || c.Margin+c.RenewInterval >= mono.AtMost(c.TTL):
 		return fmt.Errorf("a margin of %v and a renewal every %v do not fit in a ttl of %v", c.Margin, c.RenewInterval, c.TTL)
 	case c.HeartbeatInterval <= 0:

@@ -198,7 +198,7 @@ func TestShortLeasesOutliveAnyOneServer(t *testing.T) {
 	const ttl = 500 * time.Millisecond
 	for name, strike := range faults {
 		for seed := range uint64(50) {
-			w := warmedUp(t, seed, Config{TTL: ttl})
+			w := warmedUp(t, seed, Config{TTL: ttl, MinTTL: ttl})
 			w.advance(time.Duration(seed) * 2 * time.Millisecond)
 			renewed := w.now
 			w.tap = func(out *Effects) {
@@ -223,7 +223,7 @@ func TestShortLeasesOutliveAnyOneServer(t *testing.T) {
 }
 
 func TestASlowClusterIsSentNoMoreHeartbeatsThanAQuickOne(t *testing.T) {
-	w := warmedUp(t, 1, Config{TTL: 500 * time.Millisecond})
+	w := warmedUp(t, 1, Config{TTL: 500 * time.Millisecond, MinTTL: 500 * time.Millisecond})
 	w.states["s1"], w.states["s2"], w.states["s3"] = holding, holding, holding
 	arrived := map[*pb.Call]mono.Instant{}
 	sent := 0

@@ -34,6 +34,8 @@ type Options struct {
 	// It gains evictions in a small simulated fleet, which was not measured. It is off because a node that was only cut off would lose its
 	// drain and have to register again. Turn it on in tests alone. See journal/bug-dead-nodes-use-the-limits.md.
 	Crowded bool
+	// The shortest ttl that is granted, so that a test can have leases end sooner than pb.MinTTL. Zero means that.
+	MinTTL time.Duration
 	// How many bytes of applied entries stay in memory for followers. Zero means the default.
 	LogCache int
 	// When calls are refused for load. Nil means the default.

@@ -9,7 +9,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/mono"
-	"tenure/verify/known"
 )
 
 // holding starts a node, and returns it with the token of each shard.
@@ -219,16 +218,17 @@ func (s story) deadNodeOutlastsTermsOf(term time.Duration) bool {
 	return s.Leader().Status().Cluster.Leases > 0
 }
 
-// The shortest ttl that is accepted does not outlast the replacement of a leader that is stuck.
+// The leader sticks at each point between two heartbeats.
 func TestTheShortestLeaseOutlastsAStuckLeader(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "full-size-waits")
-	s := newStory(t)
-	n, _ := s.holding(holder.Config{TTL: pb.MinTTL}, "orders")
-	if s.lapses(n, "orders", 2*time.Second) {
-		t.Fatal("it lapses with no fault")
-	}
-	if s.Leader().Busy(time.Minute); s.lapses(n, "orders", 2*time.Second) {
-		bug.Errorf("a lease of %v has lapsed", pb.MinTTL)
+	for phase := time.Duration(0); phase < pb.MinTTL/5; phase += 20 * time.Millisecond {
+		s := newStory(t)
+		n, _ := s.holding(holder.Config{TTL: pb.MinTTL}, "orders")
+		if s.lapses(n, "orders", 2*time.Second+phase) {
+			t.Fatal("it lapses with no fault")
+		}
+		if s.Leader().Busy(time.Minute); s.lapses(n, "orders", 2*time.Second) {
+			t.Errorf("a lease of %v has lapsed", pb.MinTTL)
+		}
 	}
 }

@@ -36,6 +36,7 @@ type Node struct {
 // name is left running.
 func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
 	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known}
+	cfg.MinTTL = MinTTL
 	n.SetDrift(drift)
 	n.logf("starts")
 	n.holder, w.Nodes = must(holder.New(n.Clock(), cfg, w.newRand())), append(w.Nodes, n)

@@ -146,11 +146,15 @@ func (e *event) before(other *event) bool {
 // New returns a calm world with nothing in it.
 func New(seed uint64) *World {
 	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}, excuses: map[act]bool{}}
+	w.Replica.MinTTL = MinTTL
 	w.Ledger = newLedger(w)
 	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]grant{}, actors: map[string][]*Node{}}
 	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}
 	return w
 }
+
+// MinTTL is shorter than a real server grants, so that more leases end in the midst of a fault.
+const MinTTL = 500 * time.Millisecond
 
 func (w *World) Now() Time { return w.now }
 

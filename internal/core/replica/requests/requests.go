@@ -93,6 +93,7 @@ type Table struct {
 	state  *applier.Applier // Nil until a state is installed.
 	name   string
 	Policy backpressure.Policy
+	MinTTL time.Duration
 
 	role  consensus.Role
 	local Leader // Nil unless this server leads.
@@ -152,7 +153,7 @@ func (t *Table) admit(c *Call, arrived mono.Instant) {
 
 // refuseEntry gives the reasons for which a call is turned away whoever leads.
 func (t *Table) refuseEntry(c *Call) *pb.Refusal {
-	switch refusal := c.Validate(); {
+	switch refusal := c.ValidateDownTo(t.MinTTL); {
 	case refusal != nil:
 		return refusal
 	case !c.Unary && c.Kind.Is(pb.AboutCluster):

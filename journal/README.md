@@ -123,14 +123,14 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
-| [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | partly fixed |
+| [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
-| [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s, and the shortest ttl lapses | open |
+| [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
 | [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
 
@@ -138,6 +138,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | fixed |
 | [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | fixed |
 | [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | fixed |
 | [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link lost large packets stayed, if only small writes reached it | fixed |
@@ -250,3 +251,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-memory-taken](bug-pg-memory-taken.md) | a node whose server's memory had been taken vouched for WAL that it had lost | fixed |
 | [held-open-beside-a-frozen-voter](bug-held-open-beside-a-frozen-voter.md) | a server that ran kept calls open for another's pauses | fixed |
 | [own-pause-taken-for-slowness](bug-own-pause-taken-for-slowness.md) | a node that had been paused waited for a dead server for up to 10 s | fixed |
+| [ttl-too-short](bug-ttl-too-short.md) | a ttl of 500 ms was accepted, and could not be kept | fixed |

@@ -1,17 +1,17 @@
-# full-size-waits: at full size some workloads have waits of over 2 s, and the shortest ttl lapses
+# full-size-waits: at full size some workloads have waits of over 2 s
 
-**Open.** `squeeze.yaml`, `storm-many-shards.yaml` and `lossy-leader.yaml` have waits of over 2 s, and so can a whole fleet's restart. A ttl of 500 ms is accepted, and lapsed in six storms of seven.
+**Open.** `squeeze.yaml`, `storm-many-shards.yaml` and `lossy-leader.yaml` have waits of over 2 s, and so can a whole fleet's restart. [The ttl that could not be kept](bug-ttl-too-short.md) is now refused.
 On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.md), the servers' links dropped packets, leaders changed with no fault, and writes were given up. No lease was lost there.
 
 Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s: `throttled-leader-lost.yaml` (2.2 s in its last run), `slow-follower-leader-lost.yaml` (5.9 s), `slow-syncs.yaml` (7.0 s) and
 `machines/slow-servers.yaml`. The last three time handovers while every commit takes a second or more, and a timed request is retried until it succeeds, so a refusal in time does not pass them.
 
-**Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm. A stuck leader is replaced only after half a second, which is the whole of the shortest ttl.
+**Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm.
 Credit follows what waits in a server, and nothing waits there when packets are dropped before they reach it. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
 
 **What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 
-**Tests.** `TestTheShortestLeaseOutlastsAStuckLeader` in `verify/sim/world`. `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays the six workloads of one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
+**Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays the six workloads of one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
 
 **The fixes have made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone. Writes
 and reads wait while the lost zone's shards are granted again, and again while its nodes return. `bae732d` fails it too, so at least part of the cause is in the fixes before that. It has not been traced.

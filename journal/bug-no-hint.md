@@ -8,7 +8,7 @@
 The error is still `ErrNoAnswer`, and carries `NO_QUORUM` and a hint, or `OUTCOME_UNKNOWN` and a hint if any copy is in doubt. Releases and changes of candidacies go on, and a caller that asks again
 waits for the same call, so an outage queues nothing. `Close` begins that wait only once every holder has stopped. `tenure hold` asks again by itself.
 
-`Join` still waits for as long as its context, as it says: a database that starts before its coordinator should not fail. Its error now has a hint.
+`Join` [still waits](bug-join-waits.md) for as long as its context, as it says: a database that starts before its coordinator should not fail. Its error now has a hint.
 
 **Tests.** `TestANodePassesOnTheHintWhenThereIsNoMajority` and `TestWhatWasRefusedInAnOutageGoesOnAndCanBeWaitedFor` in `client`.
 

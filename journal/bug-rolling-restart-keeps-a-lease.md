@@ -1,6 +1,6 @@
 # rolling-restart-keeps-a-lease: a quick run of leaders keeps a dead node's lease
 
-**Partly fixed.** In a rolling restart in which the leader changed every 0.7 s, a silent node kept a lease of 2 s for 6.1 s. Its shard is unled meanwhile. The guarantees say that changes of leader do not prolong such a lease.
+**Fixed.** In a rolling restart in which the leader changed every 0.7 s, a silent node kept a lease of 2 s for 6.1 s. Its shard is unled meanwhile. The guarantees say that changes of leader do not prolong such a lease. Found by a tester who had not written the code.
 
 **Causes.** There were two.
 
@@ -22,5 +22,13 @@ whose leases must outlast an outage. To let a follower's clock catch up with the
 
 **Cost.** A field in gossip, and a command in the log: one for each dead node that still has leases, at each election and each return of a server, at most twice a second. A node that misses two leaders in a row is suspected up to half a second sooner.
 
-**What is left.** A leader that does not last for one heartbeat interval has missed nobody. It could only pass on the whole fleet's silences, which do not fit in gossip. `TestARunOfVeryShortTermsKeepsNoDeadNodesLease` shows it.
-And a server that has lost count keeps its own if no leader lives to remind it, which costs at most one ttl more.
+## What that left
+
+**A leader that did not last for one heartbeat interval had missed nobody.** It now passes on all the nodes that it has yet to hear, in a bit for each by the order of their names, with one duration for all (`Office.crowd`). Each term takes away those
+that it hears, and within half a second only the dead are left, and are named as before. The 250 ms that a node is given to reach a new leader are given once in a run, and not by each leader.
+`TestARunOfVeryShortTermsKeepsNoDeadNodesLease` and `TestARunOfVeryShortTermsFindsTheDeadNodeInAFleet` have terms down to 100 ms. It costs 500 bytes in each gossip for the first half second of a term, with 4,000 nodes.
+The bits are not sent for more than 16,384 nodes, and are ignored for a term in which a new name has registered.
+
+**A server that had lost count began it again if no leader lived to remind it**, as when all restart together. That could add a whole ttl, and did so each time. The leader now logs a reminder whenever that takes 750 ms off what is stored, and the last one is kept in the node's record.
+It is dropped when another of the node's leases becomes unrenewable, since it does not speak for that one. `verify/models` has searched this with restarts, and finds two holders without that rule; the planted bug is `stored-reminder-stands`.
+`TestARestartOfEveryServerDoesNotBeginACountAgain` shows the fix. A restart now loses about a second of the count, and the time in which nobody served. It costs a command a second for each dead node that still has leases, and a field in the node's record.

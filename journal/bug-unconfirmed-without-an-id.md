@@ -4,14 +4,15 @@
 Found by the hostile search.
 
 **Cause.** It is the price of [held-open-on-slow-disks](bug-held-open-on-slow-disks.md), before which the caller was kept waiting until the commit. An answer is due in 2 s, so the outcome can reach only a later request, and without an id that may be a new wish.
-It takes the first one's place only until that is applied, so it must be waiting when the commit comes. Two things kept a caller that retried as it was told from ever being there.
+It takes the first one's place only until that is applied, so it must be waiting when the commit comes. Three things kept a caller that retried as it was told from ever being there.
 
 1. Only the leader's own callers could take a place. A session at a follower was never confirmed.
 2. Disks and scripts are both regular. With syncs of 2.5 s and HTTP's hint of a second, every commit fell in the caller's pause.
+3. A voter that had been frozen acknowledged the entry before it confirmed the leader, and an outcome that came without that confirmation was thrown away.
 
-**Fix.** The leader keeps the places of relayed calls that have no id too (`Table.keeps`). And once a commit has found nobody waiting, it puts the next equal request off by a random time of up to 1.4 s (`Table.stagger`), so each round has a fair chance.
+**Fix.** The leader keeps the places of relayed calls that have no id too (`Table.keeps`). And once a commit has found nobody waiting, it puts the next equal request off by a random time of up to 1.4 s (`Table.stagger`), so each round has a fair chance. An outcome waits for its confirmation (`Table.awaitConfirmation`).
 
-**Test.** `TestACallWithNoRequestIDIsConfirmedIfItsCallerKeepsToTheHint` in `verify/sim/hostile`.
+**Test.** `TestACallWithNoRequestIDIsConfirmedIfItsCallerKeepsToTheHint` in `verify/sim/hostile`, and the story `frozen_voter_beside_a_hung_disk`.
 
 **Cost.** Up to 1.4 s more for such a request, only on such disks. It may still take effect several times before it is confirmed.
 

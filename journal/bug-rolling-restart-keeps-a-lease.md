@@ -29,6 +29,6 @@ that it hears, and within half a second only the dead are left, and are named as
 `TestARunOfVeryShortTermsKeepsNoDeadNodesLease` and `TestARunOfVeryShortTermsFindsTheDeadNodeInAFleet` have terms down to 100 ms. It costs 500 bytes in each gossip for the first half second of a term, with 4,000 nodes.
 The bits are not sent for more than 16,384 nodes, and are ignored for a term in which a new name has registered.
 
-**A server that had lost count began it again if no leader lived to remind it**, as when all restart together. That could add a whole ttl, and did so each time. The leader now logs a reminder whenever that takes 750 ms off what is stored, and the last one is kept in the node's record.
+**A server that had lost count began it again if no leader lived to remind it**, as when all restart together. That could add a whole ttl, and did so each time. The leader now logs a reminder whenever that takes a tenth, and at least 750 ms, off what is stored, and the last one is kept in the node's record.
 It is dropped when another of the node's leases becomes unrenewable, since it does not speak for that one. `verify/models` has searched this with restarts, and finds two holders without that rule; the planted bug is `stored-reminder-stands`.
-`TestARestartOfEveryServerDoesNotBeginACountAgain` shows the fix. A restart now loses about a second of the count, and the time in which nobody served. It costs a command a second for each dead node that still has leases, and a field in the node's record.
+`TestARestartOfEveryServerDoesNotBeginACountAgain` shows the fix. A restart now loses about a second of the count, or a tenth of a long one, and the time in which nobody served. It costs at most a command a second for each dead node that still has leases, and a field in the node's record.

@@ -15,8 +15,10 @@ import (
 // what made them unrenewable, so every later leader has that in its log, and renews none of them in its interim. Only a
 // Clear could let them be renewed, and a reminder that follows one leaves them alone.
 
-// A reminder that no server is waiting for is worth its entry once it takes this much off the stored count.
-const worthStoring = 750 * time.Millisecond
+// worthStoring reports whether a reminder that no server is waiting for would take enough off the stored count to be worth a command.
+func worthStoring(remaining, stored time.Duration) bool {
+	return stored-remaining >= max(750*time.Millisecond, stored/10)
+}
 
 // Remind has the sweep look at each node that has such leases. If a server has returned, each gets a reminder.
 func (o *Office) Remind(returned bool) {
@@ -41,7 +43,7 @@ func (o *Office) proposeReminder(now mono.Instant, n *Node) {
 			stored = max(stored, o.storedTimeLeft(s))
 		}
 	}
-	if remaining > 0 && (n.visit.awaited || stored-remaining >= worthStoring) { // With none left, they are about to expire.
+	if remaining > 0 && (n.visit.awaited || worthStoring(remaining, stored)) { // With none left, they are about to expire.
 		o.Propose(&wire.Command{Kind: &wire.Command_Remind{Remind: &wire.Remind{Node: n.Name, RemainingNs: int64(remaining)}}})
 	}
 }

@@ -99,6 +99,9 @@ func (o *overtime) leave(c *Call) {
 // ahead of another that its caller has given up and would expect to be undone.
 func (o *overtime) standsFor(c *Call) bool { return !c.applied && o.latest[subjectOf(c)] == c }
 
+// retried reports whether a retry is waiting for the call. It is given all of its patience, even if the call's own time runs out.
+func (c *Call) retried() bool { return c.attendedAt != 0 && c.unattended == nil }
+
 // mayGoOn reports whether a retry could use the call's answer. A grant's time counts from when it was asked for, and its
 // retry is answered from the state, with no commit.
 func (c *Call) mayGoOn() bool {
@@ -128,6 +131,8 @@ func (t *Table) outOfPatience(since mono.Instant) bool {
 func (t *Table) dismiss(c *Call) {
 	switch {
 	case c.Answered():
+	case t.overdue(t.env.Since(c.Arrived)):
+		t.expire(c)
 	case t.keeps(c) && (c.identified() || c.InDoubt && !c.applied):
 		t.send(c, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, GoesOn).After(t.Policy.RetryHint()).Answer())
 		c.unattended = new(fingerprintOf(c))

@@ -264,7 +264,8 @@ func (t *Table) Tick() {
 }
 
 func (t *Table) expireOverdue(byAge *[]*Call) {
-	for len(*byAge) > 0 && ((*byAge)[0].Answered() || t.overdue(t.env.Since((*byAge)[0].Arrived))) {
+	overdue := func(c *Call) bool { return !c.retried() && t.overdue(t.env.Since(c.Arrived)) }
+	for len(*byAge) > 0 && ((*byAge)[0].Answered() || overdue((*byAge)[0])) {
 		if c := queue.Shift(byAge); !c.Answered() {
 			t.expire(c)
 		}

@@ -4,6 +4,9 @@
 
 **Cause.** A new leader takes office only when it has committed an entry, and that needs the voter to have the whole log ([interim.md](interim.md)). Nothing bounds how far a connected voter may lag.
 
-**What has been tried.** Nothing more. Such a bound would slow every write to the pace of the slowest voter, and interim.md says why it was not built.
+**What has been tried.** A bound: the leader proposed nothing while a voter that was in touch, and whose disk was quick, lagged by over a second. The wait after the leader's loss was still 2.2 s, and one voter on a bad link then held up
+a healthy majority: 53 of 250 hostile clusters broke the same promise, with no leader lost at all. It was not kept.
+
+No bound can keep both. If a voter's link carries less than is written, either the writes wait for it now, or it falls behind without limit, and a log with no holes cannot commit until it has caught up.
 
 **Test.** `TestWritesGoOnWhenAVoterThatLagsIsNeeded` in `verify/sim/hostile`.

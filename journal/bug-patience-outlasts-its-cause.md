@@ -13,7 +13,7 @@ The tests are `TestADeadLeaderIsReplacedInTimeJustAfterAnOutage` and `TestASickL
 
 **The second fix.** A leader that was starved of CPU just after a run of pauses was never calm, so it kept the limits that spared it, for good. The check of the promises found that. Doubling is for delays that nobody can explain, so a leader in office
 now gets none if it is plainly to blame: its own silence or disk exceeds the plain limit, or [probes](bug-large-writes-never-reach-the-leader.md) show that its links lose large packets and another's do not (`View.toBlame`).
-The tests are `TestAStarvedLeaderIsReplacedJustAfterARunOfPauses` and `TestASickLeaderIsReplacedInTimeJustAfterAnOutage`. The cost is that a leader's pauses of over half a second are no longer learnt, unless a majority has them too.
+The tests are `TestAStarvedLeaderIsReplacedJustAfterARunOfPauses` and `TestASickLeaderIsReplacedInTimeJustAfterAnOutage`. On real servers that was not enough: the leader was excused as saturated, or was back and forgiven before its successors had left the bench (`TestALeaderThatIsPlainlyToBlameIsReplacedAsIfNothingHadDoubled`). The cost is that a leader's pauses of over half a second are no longer learnt, unless a majority has them too.
 
 **What is left.** A leader that fails for a reason that shows nowhere else, before a calm stretch has passed, has the whole of the doubled limit. A link that passes probes and loses entries is such a reason.
 `TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage` shows it.

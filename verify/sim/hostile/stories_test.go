@@ -239,9 +239,7 @@ func TestAStarvedLeaderIsReplacedJustAfterARunOfPauses(t *testing.T) {
 			c.Run(150 * ms)
 		}
 		starved := c.fallsIll(c.Leader())[0]
-		starved.Saturate(time.Duration(seed%2) * 200 * ms) // Its pulses are late in its slices too.
-		c.Run(200 * ms)
-		starved.Throttle(time.Duration(5+seed%2*25)*ms, 700*ms)
+		starved.Throttle(time.Duration(5+seed%2*25)*ms, time.Duration(700-seed/2*150)*ms) // In the longer slices it catches up.
 		if !c.RunUntil(world.Promptly, func() bool { return c.Leader() != nil && c.Leader() != starved }) {
 			t.Errorf("seed %d: it still leads after 2 s", seed)
 		}

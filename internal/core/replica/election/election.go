@@ -300,7 +300,9 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.silence.strike(j.backed, v.Applied)
 	case j.sitting(backed) && j.turnsWorkAway(v, backed):
 	case resigned, j.overdue(v, backed, limit):
-		j.idleness.strike(j.backed, v.Applied)
+		if !v.toBlame(backed, v.disksFor(backed)) {
+			j.idleness.strike(j.backed, v.Applied)
+		}
 	default:
 		j.relax(v, backed, ran)
 		return nobody
@@ -419,7 +421,10 @@ func (j *Judge) credit(v View, h Health) {
 
 func (j *Judge) accuse(v View, h Health) {
 	patience := j.patience(v)
-	if !h.there() || v.toBlame(h, v.disksFor(h)) { // What other leaders have taught us must not delay this one's successor.
+	switch { // What other leaders have taught us must not delay this one's successor.
+	case v.toBlame(h, v.disksFor(h)):
+		patience = v.Stall
+	case !h.there():
 		patience = v.Stall << j.doublings()
 	}
 	j.benchedUntil = v.Now.Add(patience / benchedFor)

@@ -336,3 +336,22 @@ func TestNobodyIsBenchedForLongOnceAllHaveComeForward(t *testing.T) {
 		t.Errorf("it backs %d", b.Backed)
 	}
 }
+
+// A starved leader is back within a second, and would be forgiven if nobody had come forward by then.
+func TestALeaderThatIsPlainlyToBlameIsReplacedAsIfNothingHadDoubled(t *testing.T) {
+	b := newBench(t, 2, leader, none, electable)
+	b.silence, b.idleness = backoff{strikes: 4, spared: 1}, backoff{strikes: 4, spared: 1}
+	b.accuse(b.View, *b.of(2))
+	b.accuse(b.View, *b.of(3))
+	starved := b.of(1)
+	starved.InOffice, starved.Timeout, starved.Saturation = true, 800*time.Millisecond, timing.Stall
+	b.idle[1] = true
+	b.run(timing.Stall)
+	starved.Silence = timing.Stall + timing.Tick
+	b.wantAccusationAfter(timing.Tick)
+	b.run(timing.Stall / benchedFor)
+	b.want(Decision{Claim: electable, Backed: 2, PreVote: 6})
+	if b.idleness.strikes != 4 {
+		t.Error("the limit has doubled again")
+	}
+}

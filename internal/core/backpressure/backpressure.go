@@ -99,12 +99,19 @@ func Abandoned(relayed *wire.Envelope, waited time.Duration) bool {
 //
 // The rest includes applying, which is measured by the shards that have changed since the last intake. A fleet that returns
 // has few calls, which withdraw and enter a million candidacies, and a follower sees them only in its log.
+//
+// Granting makes turns long at any server, so it earns the leases' own calls a larger intake too. Renewals would otherwise be left
+// waiting in every storm, and shut out metadata. And stands, which have a queue of their own at the leader, would wait here instead: ahead of
+// accepts and releases, and for long enough to shut the credit.
 func (p *Policy) Quota(waiting [pb.Classes]int, shardsChanged int) (quota [pb.Classes]int) {
 	quota = p.Intake
+	quota[pb.Grants] = max(quota[pb.Grants], shardsChanged)
+	granting := min(waiting[pb.Grants], quota[pb.Grants]) + shardsChanged/2
+	quota[pb.Renewals] = max(quota[pb.Renewals], granting)
 	if waiting[pb.Renewals] > quota[pb.Renewals] {
 		quota[pb.Metadata] = max(1, quota[pb.Metadata]/8)
 	} else {
-		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+min(waiting[pb.Grants], quota[pb.Grants])+shardsChanged/2)
+		quota[pb.Metadata] = max(quota[pb.Metadata], waiting[pb.Renewals]+granting)
 	}
 	return quota
 }

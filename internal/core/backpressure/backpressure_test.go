@@ -61,3 +61,24 @@ func TestALongTurnOfApplyingIsFollowedByAllTheMetadataThatCameMeanwhile(t *testi
 		t.Errorf("a turn takes %d of metadata", got)
 	}
 }
+
+// A turn that takes in all the bids that it may, and applies their grants, lasts a tenth of a second. The fleet sends 800 heartbeats
+// and 2,200 reads and writes in that time, and what followers relay of its bids comes in the renewals' class.
+func TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting(t *testing.T) {
+	p := Policy{Bounds: DefaultBounds}
+	waiting := [pb.Classes]int{pb.Renewals: 800 + 1000, pb.Grants: 4000, pb.Metadata: 2200}
+	for _, shardsChanged := range []int{0, 16_000} {
+		if got := p.Quota(waiting, shardsChanged); got[pb.Renewals] < waiting[pb.Renewals] || got[pb.Metadata] < waiting[pb.Metadata] {
+			t.Errorf("with %v waiting and %d shards changed, a turn takes %v", waiting, shardsChanged, got)
+		}
+	}
+}
+
+// While 16,000 candidacies are applied, a zone that returns sends five times as many, counting the copies of those that have timed out.
+func TestStandsLeaveTheInboxFasterThanTheyAreApplied(t *testing.T) {
+	p := Policy{Bounds: DefaultBounds}
+	sent := pb.CallOf(&pb.StandRequest{Candidacies: make([]*pb.Candidacy, 5*16_000)}).Kind().Weight
+	if got := p.Quota([pb.Classes]int{pb.Grants: sent}, 16_000)[pb.Grants]; got < sent {
+		t.Errorf("a turn takes %d of the %d that wait", got, sent)
+	}
+}

@@ -80,7 +80,8 @@ func (d *desk) serve(c *requests.Call) {
 	if c.GetBid() != nil {
 		d.bid(c)
 	}
-	if waits := d.enrolment.add(c); !waits {
+	// A copy of a stand that has had its turn costs the log nothing. At the back of a long queue it would time out again.
+	if waits := !d.office.Repeats(c.Call) && d.enrolment.add(c); !waits {
 		d.start(c)
 	}
 }
@@ -185,20 +186,27 @@ func (d *desk) applied(calls []*requests.Call, answers []*pb.Answer) (writes []*
 		case c == nil:
 		case c.Kind.Is(pb.Write):
 			writes = append(writes, c)
-		case c.Answered():
-		case answers[i] == nil: // An acquire of a lease that the node turns out to hold.
-			c.InDoubt = false
-			d.readIndex.add(c)
-		case d.office.MakeRoom(d.now(), c.Call, answers[i].GetRefusal()):
-			c.InDoubt = false
-			d.readIndex.add(c)
-		case c.GetDrain() != nil && answers[i].GetRefusal() == nil:
-			d.Requests.Answer(c, d.drained(c.GetDrain()))
 		default:
-			d.Requests.Answer(c, answers[i])
+			d.conclude(c, answers[i])
 		}
 	}
 	return writes
+}
+
+// conclude takes what the log has made of a call that is not a write.
+func (d *desk) conclude(c *requests.Call, a *pb.Answer) {
+	c.InDoubt = false
+	switch {
+	case c.Answered():
+	case a == nil: // An acquire of a lease that the node turns out to hold.
+		d.readIndex.add(c)
+	case d.office.MakeRoom(d.now(), c.Call, a.GetRefusal()):
+		d.readIndex.add(c)
+	case c.GetDrain() != nil && a.GetRefusal() == nil:
+		d.Requests.Answer(c, d.drained(c.GetDrain()))
+	default:
+		d.Requests.Answer(c, a)
+	}
 }
 
 func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {

@@ -31,6 +31,10 @@ type enrolling struct {
 	weight int
 }
 
+// over needs more than an answer. In a long queue calls get their turn just before they time out, and if that made room for
+// others the whole queue would go into the log.
+func (e enrolling) over() bool { return e.call.Answered() && !e.call.InDoubt }
+
 // add reports whether the call is one that must wait its turn.
 func (e *enrolment) add(c *requests.Call) bool {
 	switch {
@@ -46,7 +50,7 @@ func (e *enrolment) add(c *requests.Call) bool {
 
 // admit gives start the calls for which there is room.
 func (e *enrolment) admit(office *lease.Office, usualCommit time.Duration, start func(*requests.Call)) {
-	for len(e.admitted) > 0 && e.admitted[0].call.Answered() {
+	for len(e.admitted) > 0 && e.admitted[0].over() {
 		e.weight -= queue.Shift(&e.admitted).weight
 	}
 	window := enrolmentWindow * (1 + int(usualCommit/windowPer))

@@ -226,3 +226,40 @@ func TestLargeValuesThatARelayHasNoRoomForAreNotRead(t *testing.T) {
 		disktest.Must(t, s.Flush())
 	}
 }
+
+// Its reads are all let in before any has been made, so the bound at the door sees nothing unsent.
+func TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead(t *testing.T) {
+	s, err := store.Create(disk.Real(slog.New(slog.DiscardHandler)), t.TempDir()+"/state")
+	disktest.Must(t, err)
+	defer s.Close()
+	disktest.Must(t, s.Update(func(w state.Writer) error {
+		_, err := state.NewStorer().Store(w, &state.Update{Head: &wire.Head{}, Writes: []state.Write{
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Key: "large", Value: make([]byte, pb.MaxValueBytes)}), Revision: 1},
+			{Call: pb.CallOf(&pb.PutRequest{Shard: "a", Key: "small", Value: make([]byte, 1<<10)}), Revision: 2},
+		}})
+		return err
+	}))
+	synctest.Test(t, func(t *testing.T) {
+		h, conn := &host{server: new(server), store: s}, newConn()
+		var open []*session
+		fetches := func(key string, on *callers.Conn) bool {
+			open = append(open, h.sessions.open(on, func() {}))
+			answer, err := h.read(replica.Query{Call: pb.CallOf(&pb.GetMetaRequest{Shard: "a", Key: key}), Unary: open[len(open)-1].id})
+			if err != nil || answer.GetGetMeta() == nil && answer.GetRefusal().GetRetryAfter() == nil {
+				t.Fatalf("a read ends with %v, %v", answer, err)
+			}
+			return answer.GetGetMeta() != nil
+		}
+		for i := range 20 {
+			if fetched := fetches("large", conn); fetched != (i < 8) {
+				t.Fatalf("read %d is made: %v", i, fetched)
+			}
+		}
+		if !fetches("small", conn) || !fetches("large", newConn()) {
+			t.Error("a small value, or another caller's, is not read")
+		}
+		if h.sessions.close(open[0]); !fetches("large", conn) {
+			t.Error("a call that has ended has made no room")
+		}
+	})
+}

@@ -175,9 +175,14 @@ func (h *host) query(queries []replica.Query) error {
 }
 
 // read does not fetch a large value that spareLink would only turn away. A relay cannot charge its caller for that, so one caller could
-// keep hundreds queued through each follower, and the store would be taken to have stalled.
+// keep hundreds queued through each follower, and the store would be taken to have stalled. Nor does it fetch one for a unary
+// caller that is behind with others. Hundreds of its reads are let in before the size of any is known, and all would be sent late.
 func (h *host) read(q replica.Query) (*pb.Answer, error) {
-	from, noRoom := h.store.Paged(pageTime), h.noRoomFor(q)
+	var unary *session
+	if q.Unary != 0 {
+		unary = h.sessions.find(q.Unary)
+	}
+	from, noRoom := h.store.Paged(pageTime), h.noRoomFor(q, unary)
 	if noRoom != nil {
 		from = h.store.Small(largeAnswer)
 	}
@@ -185,13 +190,22 @@ func (h *host) read(q replica.Query) (*pb.Answer, error) {
 	if errors.Is(err, store.ErrTooLarge) {
 		answer, err = noRoom.Answer(), nil
 	}
-	h.unreported.add(q.Via, replica.Reply{Answer: answer}.Size())
+	size := replica.Reply{Answer: answer}.Size()
+	h.unreported.add(q.Via, size)
+	if unary != nil && size > largeAnswer {
+		unary.tab.Fetched(size)
+	}
 	return answer, err
 }
 
-// noRoomFor returns the refusal that a relayed read of one value would get, if that were large.
-func (h *host) noRoomFor(q replica.Query) *pb.Refusal {
-	if q.Via == 0 || q.Call.GetGetMeta() == nil {
+// noRoomFor returns the refusal that a relayed or unary read of one value would get, if that were large.
+func (h *host) noRoomFor(q replica.Query, unary *session) *pb.Refusal {
+	switch {
+	case q.Call.GetGetMeta() == nil:
+		return nil
+	case unary != nil:
+		return policy.AtUnaryRead(q.Call.Kind(), unary.tab.Conn().Unsent())
+	case q.Via == 0:
 		return nil
 	}
 	ahead := h.unreported.of(q.Via) + h.links.UnsentTo(q.Via, wire.Bulk)

@@ -66,6 +66,13 @@ func (all *sessionTable) open(conn *callers.Conn, wake func()) *session {
 	return s
 }
 
+// find returns nil for a session that has closed.
+func (all *sessionTable) find(id uint64) *session {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	return all.byID[id]
+}
+
 func (all *sessionTable) close(s *session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

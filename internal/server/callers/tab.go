@@ -14,6 +14,7 @@ type Tab struct {
 	conn   *Conn
 	open   [pb.Classes]int // By backpressure.ShareWeight.
 	held   int
+	sent   func() // See Fetched.
 	closed bool
 }
 
@@ -35,6 +36,15 @@ func (t *Tab) Add(kind pb.Kind, calls, bytes int) {
 	t.conn.hold(bytes)
 }
 
+// Fetched counts the answer to a unary call among its caller's Unsent, from when it is read until the session closes.
+func (t *Tab) Fetched(bytes int) {
+	t.conn.mu.Lock()
+	defer t.conn.mu.Unlock()
+	if !t.closed && t.sent == nil {
+		t.sent = t.conn.Sending(bytes)
+	}
+}
+
 // Close gives back what the session had. Its open calls go on without it, and count until they must have ended. Otherwise
 // a caller could have any number open by hanging up.
 func (t *Tab) Close() {
@@ -43,6 +53,9 @@ func (t *Tab) Close() {
 	defer c.mu.Unlock()
 	t.closed = true
 	c.hold(-t.held)
+	if t.sent != nil {
+		t.sent()
+	}
 	if t.open == [pb.Classes]int{} {
 		return
 	}

@@ -106,6 +106,7 @@ type Query struct {
 	Ticket uint64
 	Call   *pb.Call
 	Via    uint64 // The server that relayed it, or zero.
+	Unary  uint64 // The session of a unary call, or zero.
 }
 
 type SnapshotOrder struct {

@@ -298,7 +298,11 @@ func (t *Table) RefuseAll() {
 func (t *Table) Query(c *Call) {
 	t.tickets++
 	t.queries[t.tickets] = c
-	t.state.Query(effects.Query{Ticket: t.tickets, Call: c.Call, Via: c.from.via})
+	q := effects.Query{Ticket: t.tickets, Call: c.Call, Via: c.from.via}
+	if c.Unary {
+		q.Unary = c.from.session
+	}
+	t.state.Query(q)
 }
 
 func (t *Table) Queried(ticket uint64, a *pb.Answer) {

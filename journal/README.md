@@ -252,3 +252,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [held-open-beside-a-frozen-voter](bug-held-open-beside-a-frozen-voter.md) | a server that ran kept calls open for another's pauses | fixed |
 | [own-pause-taken-for-slowness](bug-own-pause-taken-for-slowness.md) | a node that had been paused waited for a dead server for up to 10 s | fixed |
 | [ttl-too-short](bug-ttl-too-short.md) | a ttl of 500 ms was accepted, and could not be kept | fixed |
+| [storms-shut-out-writes](bug-storms-shut-out-writes.md) | in a storm of grants, reads and writes waited for over 2 s | fixed |

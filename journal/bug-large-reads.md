@@ -34,7 +34,16 @@ Now a caller that has 8 MB of answers unsent is refused further reads, with a hi
 | connections closed for room | 84 | 0 |
 | the leader's memory | 734 MB | 330 MB |
 
-**A caller that asks for more than its pace is still answered late,** as [its account](callers.md) intends: 800 readers on one gRPC connection waited up to 4.8 s there, where the pace is an eighth of a core. No other caller waited 1 s.
+That was not enough for a first burst. All of a caller's 256 open reads were let in before any answer was unsent, and their 256 MB then left at its pace. So the store now looks at a value's size for a unary read too, as it does
+[for a relay](#reads-in-vain), and an answer counts as unsent from when it is fetched (`Tab.Fetched`). Small values are read as before.
+
+| the slowest answer or refusal; one run each, three servers on two cores, TLS | before | after |
+|---|--:|--:|
+| 800 readers on one gRPC connection | 7.3 s | 0.7 s |
+| 800 by JSON over HTTP/2 | 2.4 s | 1.0 s |
+| 400 by JSON over HTTP/1.1 | 0.9 s | 0.5 s |
+
+Up to an eighth fewer reads were served.
 
 To refuse *after* the read, as a session does, was far worse. The reads in vain used up the pace, and 8 were answered in 10 s. To let only 48 begin at once gained too little for one more queue.
 
@@ -46,5 +55,5 @@ that it was [taken to be sick](bug-leader-reads-slowly.md): five elections in 10
 
 ## Tests
 
-`TestLargeValuesThatARelayHasNoRoomForAreNotRead`, `TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
+`TestLargeValuesThatARelayHasNoRoomForAreNotRead`, `TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead`, `TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.
 The first has a twin in `client`, on real servers. That needs half a minute and a quiet machine, so only `make known` runs it.

@@ -21,8 +21,11 @@ brings another copy. A node now has one renewal at a time with a server that ask
 | heartbeats a sixth of the ttl apart, at a gap of 400 ms or more | not run | not run | 346 |
 | a quarter | not run | not run | 296 |
 
+**An eighth cause.** In seeds 26 and 78 the servers held 34 calls for each node, where 32 are allowed. Abandoned relayed calls were dropped only by the loop, whose turns took seconds, so each starved leader in turn kept a copy of every call.
+Whoever receives gossip now drops them too (`TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp`).
+
 **What is left.** Seeds 61, 127, 173 and 190 still lose 8, 7, 14 and 60 leases. The first three do so in the first three seconds of the squeeze, which we take to be the calls that nodes send before they hear of any credit.
-In 78 the servers hold 34 calls for each node, where 32 are allowed, most of them relayed during two elections among starved followers. Seed 155 is calm too late. So was 83, in which a leader that had been starved
+Seed 155 is calm too late. So was 83, in which a leader that had been starved
 served no write for 2 s after its CPU returned, and was then deposed.
 If the leader is lost while a majority is starved, each step of the election waits for a starved loop, and a short lease that is renewed by name has less than that in hand.
 `TestStarvedServersThatLoseTheirLeaderLoseNoLease` in `verify/sim/squeeze` shows it.

@@ -124,6 +124,23 @@ func (b *Box[T]) DropWhile(stale func(T) bool) {
 	b.lost += n
 }
 
+// Sweep drops the items that are stale, if the oldest of all is old enough for that to be worth a look. The box is locked meanwhile.
+func (b *Box[T]) Sweep(old, stale func(T) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.letters) == 0 || !old(b.letters[0].item) {
+		return
+	}
+	b.letters = slices.DeleteFunc(b.letters, func(l letter[T]) bool {
+		if !stale(l.item) {
+			return false
+		}
+		b.weight -= l.weight
+		b.lost++
+		return true
+	})
+}
+
 func (b *Box[T]) removeOldest(n int) {
 	for _, l := range b.letters[:n] {
 		b.weight -= l.weight

@@ -294,6 +294,9 @@ func (h *host) post(e event) bool {
 }
 
 func (h *host) receive(e *wire.Envelope) {
+	if e.Gossip != nil {
+		h.inbox.sweep(h.now())
+	}
 	if len(e.Calls)+len(e.Replies) == 0 {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
 	} else {

@@ -61,6 +61,16 @@ func (in *inbox) putRelayed(a arrival) {
 	in.ring()
 }
 
+// sweep drops abandoned calls without waiting for the loop. A starved server's turn can last seconds, in which their relays send them all to
+// the next leader too.
+func (in *inbox) sweep(now mono.Instant) {
+	for class := range in.classes {
+		in.classes[class].Sweep(
+			func(a arrival) bool { return now.Sub(a.Arrived) > backpressure.AbandonAfter },
+			func(a arrival) bool { return backpressure.Abandoned(a.relayed, now.Sub(a.Arrived)) })
+	}
+}
+
 func (in *inbox) ring() { in.wake.Ring() }
 
 func retryHint() time.Duration { return policy.RetryHint() }

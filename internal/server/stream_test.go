@@ -172,6 +172,19 @@ func TestRelayedCallsThatTheirRelayWillGiveUpTakeNoRoomInATurn(t *testing.T) {
 	}
 }
 
+func TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp(t *testing.T) {
+	h := &host{server: idleServer(), events: make(chan event, 1), ctx: t.Context()}
+	long := replica.Request{Arrived: h.now().Add(-timing.CallTimeout)}
+	calls := &wire.Envelope{Calls: []*wire.RelayedCall{{Call: pb.CallOf(&pb.HeartbeatRequest{})}}}
+	h.inbox.putRelayed(arrival{long, &wire.Envelope{Replies: []*wire.RelayedReply{{}}}})
+	h.inbox.putRelayed(arrival{long, calls})
+	h.inbox.putRelayed(arrival{replica.Request{Arrived: h.now().Add(time.Hour)}, calls})
+	h.receive(&wire.Envelope{Gossip: &wire.Gossip{}})
+	if left := h.inbox.classes[pb.Renewals].Len(); left != 2 {
+		t.Errorf("%d envelopes wait, and not the replies and the fresh calls", left)
+	}
+}
+
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	s, hungUp := idleServer(), make(fakeConnection)
 	s.Certs = &certs.Store{}

@@ -90,8 +90,11 @@ func (p *Policy) RelayedBound(class pb.Class) int { return pb.MaxVoters * Defaul
 // Abandoned reports whether relayed calls have waited in the inbox for so long that their relay will give them up before they could be
 // answered. They are dropped unread. To refuse them costs as much as to serve them, so a queue that once stood at that age would stay there.
 func Abandoned(relayed *wire.Envelope, waited time.Duration) bool {
-	return waited > timing.CallTimeout*2/3 && relayed != nil && len(relayed.Replies) == 0
+	return waited > AbandonAfter && relayed != nil && len(relayed.Replies) == 0
 }
+
+// AbandonAfter is how long that is.
+const AbandonAfter = timing.CallTimeout * 2 / 3
 
 // Quota is how much of each class a turn takes, when so much is waiting. A starved server has few turns, and long ones. If each
 // took only a little metadata, all of it would expire in the inbox, behind what had expired already. So there is as much of that as of

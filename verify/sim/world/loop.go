@@ -30,6 +30,9 @@ func (l *loop) post(event func()) {
 
 func (l *loop) receive(e *wire.Envelope) {
 	l.debt += envelopeCost
+	if e.Gossip != nil {
+		l.h.intake.sweep(l.h.Clock())
+	}
 	if class, weight := e.Relays(); weight == 0 {
 		l.events = append(l.events, func() { l.h.replica.Receive(l.h.Clock(), e) })
 	} else {

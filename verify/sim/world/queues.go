@@ -1,6 +1,7 @@
 package world
 
 import (
+	"slices"
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/mono"
@@ -43,6 +44,18 @@ func (in *intake) take(now mono.Instant, enough [pb.Classes]int) (taken []arriva
 		}
 	}
 	return taken
+}
+
+func (in *intake) sweep(now mono.Instant) {
+	for class := range in.classes {
+		in.classes[class] = slices.DeleteFunc(in.classes[class], func(a arrival) bool {
+			abandoned := backpressure.Abandoned(a.relayed, now.Sub(a.Arrived))
+			if abandoned {
+				in.weight[class] -= a.weight
+			}
+			return abandoned
+		})
+	}
 }
 
 func (in *intake) empty() bool { return in.weight == [pb.Classes]int{} }

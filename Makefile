@@ -32,7 +32,7 @@ failover:
 
 # One package at a time: several start real servers, and two cores are enough for only one of them.
 # `test` leaves out those that spend ten seconds or more waiting, and leaves vetting to `lint`. It then takes
-# about five minutes from a cold cache. `go list` compiles on every core, which -p 1 would not.
+# about ten minutes on two cores. `go list` compiles on every core, which -p 1 would not.
 test:
 	go list -export -deps -test ./... >/dev/null
 	go test $(TIMEOUT) -p 1 -short -vet=off ./...

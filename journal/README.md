@@ -253,3 +253,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [own-pause-taken-for-slowness](bug-own-pause-taken-for-slowness.md) | a node that had been paused waited for a dead server for up to 10 s | fixed |
 | [ttl-too-short](bug-ttl-too-short.md) | a ttl of 500 ms was accepted, and could not be kept | fixed |
 | [storms-shut-out-writes](bug-storms-shut-out-writes.md) | in a storm of grants, reads and writes waited for over 2 s | fixed |
+| [old-disk-among-strangers](bug-old-disk-among-strangers.md) | a server whose old disk knew none of the present ids was never repaired | fixed |

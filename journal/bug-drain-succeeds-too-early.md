@@ -6,10 +6,12 @@
 
 **Cause.** The command ended when the node had no lease, which is the moment of the release. Since [drain-leaves-a-shard-unled](bug-drain-leaves-a-shard-unled.md), a shard that nobody takes goes back.
 
-**Fix.** It lists the node's shards first, and waits until other nodes hold them. One that comes back is reported as stranded. It does not wait if the node is dead or stands for nothing, since nothing can then come back.
+**Fix.** The answer to a drain counts the vacant shards that the node would be given as the last resort, and the command waits until there are none. One that comes back is reported as stranded.
 
 **Test.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack` in `verify/e2e`.
 
-**Cost.** The command reads the list of all leases before it begins, and lasts one failover longer. While a shard has no taker at all it goes on waiting, and names that shard. `--no-wait` is as it was.
+**Cost.** One field of the API. The command lasts a failover longer, and up to a second more. While a shard that the node stands for has no taker at all, it goes on waiting. `--no-wait` is as it was.
 
-**Wrong guess.** That a lease which has been released has moved.
+**Wrong guesses.** That a lease which has been released has moved. And that the command could list the node's shards first and follow those: a second tester repeated it during the vacancy, when there were none.
+
+**What it does not promise.** A drained node stays the last resort, as the command now says. If the successor later gives the shard up, as when its promotion fails, the shard comes back.

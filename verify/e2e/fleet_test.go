@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -85,13 +86,26 @@ func TestMoveAndDrain(t *testing.T) {
 
 // The shard is vacant while the other candidate is asked, and then goes back.
 func TestADrainDoesNotSucceedWhileItsShardMayComeBack(t *testing.T) {
+	t.Run("by one command", func(t *testing.T) { drainBesideADecliner(t, true) })
+	t.Run("by a second", func(t *testing.T) { drainBesideADecliner(t, false) })
+}
+
+func drainBesideADecliner(t *testing.T, sawTheRelease bool) {
+	var asked atomic.Bool
 	c := newCluster(t).steady().founded()
 	c.candidate("a", "x")
 	declining := c.join(client.Config{Name: "b", OnLease: func(*client.Lease) {}, Position: func(ctx context.Context, _ string) (uint64, error) {
+		asked.Store(true)
 		<-ctx.Done()
 		return 0, ctx.Err()
 	}})
 	check(t, declining.Stand(within(t, patience), client.Candidacy{Shard: "x"}))
+	if sawTheRelease {
+		c.tenure("node", "drain", "a").fails("a keeps 1 stranded shard .*: x\n")
+		return
+	}
+	c.tenure("node", "drain", "a", "--no-wait").succeeds()
+	eventually(t, "the shard to be released", func() bool { return asked.Load() })
 	c.tenure("node", "drain", "a").fails("a keeps 1 stranded shard .*: x\n")
 }
 

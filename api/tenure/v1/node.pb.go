@@ -1115,8 +1115,10 @@ type DrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many leases the node still holds, and how many of them no other live candidate can take, or
 	// would when they were last yielded.
-	Leases        uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
-	Stranded      uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Leases   uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
+	Stranded uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// How many vacant shards it would be given, were no other candidate to take them.
+	Vacant        uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *DrainResponse) GetLeases() uint32 {
 func (x *DrainResponse) GetStranded() uint32 {
 	if x != nil {
 		return x.Stranded
+	}
+	return 0
+}
+
+func (x *DrainResponse) GetVacant() uint32 {
+	if x != nil {
+		return x.Vacant
 	}
 	return 0
 }
@@ -1490,10 +1499,11 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12'\n" +
 	"\rif_none_since\x18\x03 \x01(\x04H\x00R\vifNoneSince\x88\x01\x01B\x10\n" +
-	"\x0e_if_none_since\"C\n" +
+	"\x0e_if_none_since\"[\n" +
 	"\rDrainResponse\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x1a\n" +
-	"\bstranded\x18\x02 \x01(\rR\bstranded2\xd6\x03\n" +
+	"\bstranded\x18\x02 \x01(\rR\bstranded\x12\x16\n" +
+	"\x06vacant\x18\x03 \x01(\rR\x06vacant2\xd6\x03\n" +
 	"\vNodeService\x12C\n" +
 	"\bRegister\x12\x1a.tenure.v1.RegisterRequest\x1a\x1b.tenure.v1.RegisterResponse\x12I\n" +
 	"\n" +

@@ -1236,6 +1236,11 @@ func (m *DrainResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Vacant != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Vacant))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Stranded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stranded))
 		i--
@@ -1720,6 +1725,9 @@ func (m *DrainResponse) SizeVT() (n int) {
 	}
 	if m.Stranded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stranded))
+	}
+	if m.Vacant != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Vacant))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4617,6 +4625,25 @@ func (m *DrainResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Stranded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacant", wireType)
+			}
+			m.Vacant = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Vacant |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -47,6 +47,19 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	return stranded
 }
 
+// MayReturn counts the vacant shards of which a drained node is the last resort.
+func (c *Chooser) MayReturn(now mono.Instant, n *lease.Node) (vacant int) {
+	if !n.Drained || !c.office.Live(now, n) {
+		return 0
+	}
+	for _, id := range n.Stands {
+		if s := c.office.Shard(id); s.Token == 0 && !s.Candidate(n.ID).Unfit {
+			vacant++
+		}
+	}
+	return vacant
+}
+
 func (c *Chooser) askToDrain(now mono.Instant, record *lease.Node) {
 	n := c.node(record.ID)
 	n.drainAt = now.Add(repeatEvery)

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
 	"tenure/internal/core/timing"
@@ -120,9 +122,14 @@ func withHint(err error, inDoubt bool) error {
 }
 
 // Do sends a call as it is, through the node's sessions, until it has a final answer, ctx ends or its time is up
-// (see [ErrNoAnswer]). It fills in only the request id of a write. A call that would win or end this
+// (see [ErrNoAnswer]). It fills in only the request id of a write, and that in a copy. A call that would win or end this
 // node's leases is refused as [ErrInvalid]: the Node must know of each, and only [Lease.Release] knows when to end one.
 func (n *Node) Do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
+	return n.do(ctx, proto.CloneOf(call))
+}
+
+// do takes the call over. It is given ids, and may be sent even after do has returned.
+func (n *Node) do(ctx context.Context, call *pb.Call) (*pb.Answer, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -164,13 +171,13 @@ func routeOf(l *pb.Lease) Route { return Route{l.GetHolder(), l.GetAddress(), l.
 
 // Holder asks the cluster who holds a shard. Like every read, it is linearizable.
 func (n *Node) Holder(ctx context.Context, shard string) (Route, error) {
-	answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}})
+	answer, err := n.do(ctx, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}})
 	return routeOf(answer.GetLease()), err
 }
 
 // Check returns [ErrStaleToken] unless the token is the shard's live one.
 func (n *Node) Check(ctx context.Context, shard string, token uint64) error {
-	_, err := n.Do(ctx, &pb.Call{Request: &pb.Call_Check{Check: &pb.CheckRequest{Shard: shard, Token: token}}})
+	_, err := n.do(ctx, &pb.Call{Request: &pb.Call_Check{Check: &pb.CheckRequest{Shard: shard, Token: token}}})
 	return err
 }
 
@@ -183,7 +190,7 @@ type Item struct {
 
 // Get reads a key of any shard, or returns [ErrNotFound].
 func (n *Node) Get(ctx context.Context, shard, key string) (Item, error) {
-	answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: shard, Key: key}}})
+	answer, err := n.do(ctx, &pb.Call{Request: &pb.Call_GetMeta{GetMeta: &pb.GetMetaRequest{Shard: shard, Key: key}}})
 	if err != nil {
 		return Item{}, err
 	}
@@ -196,7 +203,7 @@ func (n *Node) List(ctx context.Context, shard, prefix string) iter.Seq2[Item, e
 	return func(yield func(Item, error) bool) {
 		for after := ""; ; {
 			request := &pb.ListMetaRequest{Shard: shard, Prefix: prefix, After: after}
-			answer, err := n.Do(ctx, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: request}})
+			answer, err := n.do(ctx, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: request}})
 			if err != nil {
 				yield(Item{}, err)
 				return

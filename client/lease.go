@@ -232,7 +232,7 @@ func (l *Lease) write(ctx context.Context, call *pb.Call, ifRevision **uint64, o
 	if l.Remaining() == 0 && !errors.Is(l.Err(), ErrClosed) {
 		return 0, cmp.Or(l.Err(), ErrLapsed)
 	}
-	answer, err := l.node.Do(ctx, call)
+	answer, err := l.node.do(ctx, call)
 	return answer.GetWrite().GetRevision(), err
 }
 

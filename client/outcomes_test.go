@@ -240,3 +240,16 @@ func TestWhatWasRefusedInAnOutageGoesOnAndCanBeWaitedFor(t *testing.T) {
 	check(t, leave())
 	acquire(t, node, "left")
 }
+
+// Each copy is given ids of its own, and may be sent after Do has returned.
+func TestDoLeavesItsCallersRequestAlone(t *testing.T) {
+	node := newCluster(t).join(t, client.Config{Name: "n", TTL: time.Minute})
+	lease := acquire(t, node, "s")
+	call := pb.CallOf(&pb.PutRequest{Shard: "s", Token: lease.Token(), Node: "n", Incarnation: node.Incarnation(), Key: "k"})
+	before := proto.CloneOf(call)
+	_, err := node.Do(patient(t), call)
+	check(t, err)
+	if !proto.Equal(call, before) {
+		t.Errorf("{%v} has become {%v}", before, call)
+	}
+}

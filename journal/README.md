@@ -124,6 +124,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
+| [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
@@ -254,3 +255,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [ttl-too-short](bug-ttl-too-short.md) | a ttl of 500 ms was accepted, and could not be kept | fixed |
 | [storms-shut-out-writes](bug-storms-shut-out-writes.md) | in a storm of grants, reads and writes waited for over 2 s | fixed |
 | [old-disk-among-strangers](bug-old-disk-among-strangers.md) | a server whose old disk knew none of the present ids was never repaired | fixed |
+| [do-changes-its-request](bug-do-changes-its-request.md) | `Node.Do` wrote into its caller's request, and kept it | fixed |
+| [python-half-a-refusal](bug-python-half-a-refusal.md) | a refusal that was cut off ended the Python node | fixed |
+| [renewal-jumps-the-canvass](bug-renewal-jumps-the-canvass.md) | a holder's acquire won a new lease past the candidates and a move | fixed |

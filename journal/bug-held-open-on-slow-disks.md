@@ -19,5 +19,5 @@ is confirmed only if a retry is waiting at the leader when it commits, so a call
 **Wrong guess.** That it was enough for the first `put k v` not to have been applied. The third then took its place, ahead of `put k w` in the log, and succeeded, and `w` stayed. That is linearizable, since an unknown
 write may land at any time, but nobody would expect it. The story is `slow_write_is_overtaken`.
 
-**Servers that are frozen** for over 0.1 s at a time still add three freezes to the limit, [at those servers alone](bug-held-open-beside-a-frozen-voter.md). They delay renewals and reads as well, whose answers no retry may inherit, so to refuse sooner would end all service there.
+**Servers that are frozen** for over 0.1 s at a time still add three freezes to the limit, [at those servers alone](bug-held-open-in-slices.md). They delay renewals and reads as well, whose answers no retry may inherit, so to refuse sooner would end all service there.
 That allowance was once counted for each of three commits, and two seeds in 10,000 kept a read open for longer. It is counted once (`Table.Timeout`).

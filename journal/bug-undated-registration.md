@@ -19,6 +19,8 @@ word from A could tell the runs apart, and each way of asking for one breaks a c
 | refuse while the present incarnation is heard | a process could no longer take over from one that hangs but still sends heartbeats, and a quick restart would be refused |
 | supersede only when the new incarnation is first used, which a dead sender never does | a caller that has been answered counts on the old process being unable to write, and it still could |
 | redirect to an address that carries the date | 307 means `NOT_LEADER`. A script that goes by its `leader` would loop, and gRPC has no redirects |
+| order the two by when their connections were accepted, or by the kernel's time of arrival | the delay may be in the network or a proxy, before either is known |
+| let the displaced process take its name back while the new incarnation is unused | it cannot be told from a process that was rightly superseded, whose successor has been answered and is still starting |
 | drop it if the connection has closed | the request may arrive before the close does, and a lost machine or a proxy closes nothing |
 
 **The test** is `TestADelayedRegistrationWithNoDateSupersedesNobody`, which is expected to fail.

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"slices"
@@ -201,4 +203,28 @@ func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 		_, err := f.judge()
 		return err != nil
 	})
+}
+
+// The server dies between the head of a refusal and its body, which would have said whether it is final.
+func TestThePagesPythonClientTakesHalfARefusalForNoAnswer(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("this needs python3")
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", "100")
+		w.WriteHeader(http.StatusConflict)
+	}))
+	defer server.Close()
+	_, code, _ := strings.Cut(string(must(os.ReadFile(nodePage))), "```python\n")
+	code, _, _ = strings.Cut(code, "```")
+	cmd := exec.Command("python3", "-c", code+fmt.Sprintf(`
+node = Node.__new__(Node)
+node.url, node.urls, node.me, node.headers, node.tls, node.interval, node.lock = %[1]q, [%[1]q], {}, {}, None, 0, threading.Lock()
+with contextlib.suppress(TryAgain):
+    node.call("node/heartbeat")
+`, server.URL))
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH")} // And no proxy.
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
 }

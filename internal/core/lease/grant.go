@@ -44,6 +44,12 @@ func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	return n != nil && s.heldBy(n) && r.RequestId > s.request
 }
 
+// MayRecord reports whether such an acquire may be proposed now. Behind a release or an expiry it would find the shard vacant, and
+// win it past the candidates.
+func (o *Office) MayRecord(r *pb.AcquireRequest) bool {
+	return o.Unrecorded(r) && o.ending[o.Shard(o.ShardNamed(r.Shard)).Token] == 0
+}
+
 func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	if refusal != nil {

@@ -90,9 +90,9 @@ func (s *script) call(node string, c command) *pb.Call {
 			r.HeartbeatInterval = durationpb.New(s.duration(interval))
 		}
 		return pb.CallOf(r)
-	case "acquire": // [ttl=DURATION]
+	case "acquire": // [ttl=DURATION] [id=REQUEST]
 		ttl := durationpb.New(s.duration(cmp.Or(c.options["ttl"], "60s")))
-		return &pb.Call{Request: &pb.Call_Acquire{Acquire: &pb.AcquireRequest{Shard: shard, Node: node, Incarnation: incarnation, Ttl: ttl}}}
+		return pb.CallOf(&pb.AcquireRequest{Shard: shard, Node: node, Incarnation: incarnation, Ttl: ttl, RequestId: s.number(c.options["id"])})
 	case "renew":
 		return &pb.Call{Request: &pb.Call_Heartbeat{Heartbeat: &pb.HeartbeatRequest{Node: node, Incarnation: incarnation, Tokens: []uint64{s.token}}}}
 	case "release":

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
 	"tenure/verify/sim/world"
 )
 
@@ -59,6 +60,25 @@ func TestACallIsAnsweredInTimeBesideAVoterThatFreezes(t *testing.T) {
 			if !c.RunUntil(world.Promptly, func() bool { return answered }) {
 				t.Fatalf("%s has neither answered nor refused in 2 s", door.Name)
 			}
+		}
+	}
+}
+
+// The server runs every 0.6 s, and so could refuse in time.
+func TestAServerThatRunsInSlicesAnswersInTime(t *testing.T) {
+	t.Parallel()
+	bug := known.Bug(t, "held-open-in-slices")
+	c := serving(t, 1, 3)
+	for _, s := range c.Servers {
+		s.Throttle(100*ms, 500*ms)
+		s.SlowSyncs(exactly(2500 * ms))
+	}
+	c.Run(time.Minute)
+	for id := uint64(1); id <= 10 && !bug.Shown(); id++ {
+		answered := false
+		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: id}), func(*pb.Answer) { answered = true })
+		if !c.RunUntil(world.Promptly+500*ms, func() bool { return answered }) {
+			bug.Errorf("it has been neither answered nor refused in 2 s and a freeze")
 		}
 	}
 }

@@ -301,7 +301,7 @@ func (d *desk) check(c *requests.Call, req *pb.CheckRequest) {
 
 func (d *desk) acquire(c *requests.Call, req *pb.AcquireRequest) {
 	switch {
-	case d.mayGrant(req), d.office.Unrecorded(req):
+	case d.mayGrant(req), d.office.MayRecord(req):
 		d.propose(c)
 	case d.office.Grantable(d.now(), req):
 		d.Requests.Refuse(c, d.reserved(req))

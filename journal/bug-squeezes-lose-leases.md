@@ -24,7 +24,7 @@ brings another copy. A node now has one renewal at a time with a server that ask
 **An eighth cause.** In seeds 26 and 78 the servers held 34 calls for each node, where 32 are allowed. Abandoned relayed calls were dropped only by the loop, whose turns took seconds, so each starved leader in turn kept a copy of every call.
 Whoever receives gossip now drops them too (`TestAbandonedCallsLeaveTheInboxThoughTheLoopIsHeldUp`).
 
-**What is left.** Seeds 61, 127, 173 and 190 still lose 8, 7, 14 and 60 leases. The first three do so in the first three seconds of the squeeze, which we take to be the calls that nodes send before they hear of any credit.
+**What was left.** Seeds 61, 127, 173 and 190 still lost 8, 7, 14 and 60 leases. The first three do so in the first three seconds of the squeeze, which we take to be the calls that nodes send before they hear of any credit.
 Seed 155 is calm too late. So was 83, in which a leader that had been starved
 served no write for 2 s after its CPU returned, and was then deposed.
 If the leader is lost while a majority is starved, each step of the election waits for a starved loop, and a short lease that is renewed by name has less than that in hand.
@@ -34,7 +34,7 @@ If the leader is lost while a majority is starved, each step of the election wai
 
 This took the 44 seeds among the first 330 that squeeze the leader to between 6 and 12 heartbeats in a ttl. Eight lose leases, in two ways.
 
-**By name, as a squeeze begins** (61, 123, 127, 169, 173). Nodes have sent several calls each before they hear of any credit, and the wait reaches 1.4 s. That is all that a lease of 2 s has in hand when its turn comes. Nodes that keep their leases by
+**By name, as a squeeze begins** (61, 123, 127, 169, 173). Nodes have sent several calls each before they hear of any credit, and the wait reaches 1.4 s. That is all that a lease of 2 s has in hand when its turn comes. In 61 and 123 the ttl is 4 s, and the leader is lost as well. Nodes that keep their leases by
 heartbeats, which is the default, did not lose any in this way.
 
 **At a fiftieth of the CPU** (190, 280, 314). The leader's queue stands at the age at which calls are refused. Each node has a renewal with two or three servers, and a refusal costs the leader what an answer does. Some nodes are refused for a whole ttl.
@@ -42,13 +42,13 @@ In 190 and 314 one follower has all of its CPU, and the starved leader stays. Ha
 
 | tried | seeds that fail |
 |---|--:|
-| nothing | 8 of 44: 5 by name, and 3 of the 8 at a fiftieth |
+| nothing | 8 of 44: 5 by name, and 3 at a fiftieth |
 | relayed calls are dropped after 0.5 s in the inbox, and not 1 s | 11 of 44 |
 | while a renewal is late, each heartbeat names all of its node's leases | 6 of 44: 3 by name |
 | and so does each renewal | 4 by name |
 | and it is sent at once | 7 by name |
-| after a refusal, one renewal at a time across all sessions | 3 of the 8, with 450 lapses where there were 720 |
-| after a refusal, a pause in proportion to the ttl | 3 of the 8 |
-| both | 4 of the 8 |
+| after a refusal, one renewal at a time across all sessions | 3 at a fiftieth, with 450 lapses where there were 720 |
+| after a refusal, a pause in proportion to the ttl | 3 at a fiftieth |
+| both | 4 at a fiftieth |
 
 None ends either way of failing, and a difference of two seeds is within what any change to the schedule makes. So none was kept.

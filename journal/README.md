@@ -258,3 +258,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [do-changes-its-request](bug-do-changes-its-request.md) | `Node.Do` wrote into its caller's request, and kept it | fixed |
 | [python-half-a-refusal](bug-python-half-a-refusal.md) | a refusal that was cut off ended the Python node | fixed |
 | [renewal-jumps-the-canvass](bug-renewal-jumps-the-canvass.md) | a holder's acquire won a new lease past the candidates and a move | fixed |
+| [bad-sector-meets-a-compaction](bug-bad-sector-meets-a-compaction.md) | one sector that could not be read stopped a server at every start | fixed |

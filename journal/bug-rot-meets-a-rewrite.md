@@ -8,7 +8,7 @@ The scrub begins after 10 s, so no verdict was ever recorded. `tenure recover` c
 **Cause.** Pebble's rewrite reports damage without saying in which file, and panics at that. It is a sibling of [damaged-server-never-starts](bug-damaged-server-never-starts.md), whose guards look only at names, sizes and footers.
 
 **Fix.** The file is verified when the rewrite creates its output (`pebbleFS.Create`). Damage fails the rewrite there, and the server fetches another state under its id. Any other failure of a rewrite, which Pebble would repeat in silence,
-now stops the server as that of a compaction does.
+is now treated as that of a compaction is, with [a bad sector](bug-bad-sector-meets-a-compaction.md) apart.
 
 **Test.** `TestDamageThatARewriteOfValuesMeetsIsCorruption` in `internal/storage/store`.
 

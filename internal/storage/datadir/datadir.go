@@ -72,6 +72,8 @@ type Dir struct {
 	onlyCopied   bool // The verdict is that of the seal.
 	onlyState    atomic.Bool
 	damaged      chan struct{}
+
+	unreadable chan struct{} // A compaction has met a bad sector since the scrub last looked.
 }
 
 // Open locks a directory, and makes it a spare's if it is empty or missing. If its data cannot be
@@ -206,6 +208,7 @@ func (d *Dir) openStore() (*wire.Head, error) {
 	}
 	watched := d.disk
 	watched.Corrupt = d.condemnState
+	watched.Unreadable = d.hurryScrub
 	s, err := store.Open(watched, d.path(dataDir, stateDir))
 	if err != nil {
 		return nil, err

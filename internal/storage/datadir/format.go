@@ -39,7 +39,7 @@ func claim(d disk.Disk, path string) (*Dir, error) {
 	if err := d.MakeDir(path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
-	dir := &Dir{disk: d, root: path, lock: locks{}, damaged: make(chan struct{}, 1)}
+	dir := &Dir{disk: d, root: path, lock: locks{}, damaged: make(chan struct{}, 1), unreadable: make(chan struct{}, 1)}
 	dir.identity.Store(new(wire.Identity))
 	dir.asides.Store(new([]aside))
 	markers, err := dir.markers()

@@ -27,15 +27,22 @@ const (
 // the server may go on while it fetches another state. If it gave up its id, a scrub could end a cluster that is one short.
 // For that reason the log is not scrubbed: most of it will be cut without ever being read.
 func (d *Dir) Scrub(ctx context.Context) error {
+	hurried := false
 	pause := func(length time.Duration) bool {
+		if hurried {
+			length = 0
+		}
 		select {
 		case <-ctx.Done():
+		case <-d.unreadable:
+			hurried = true
 		case <-time.After(length):
 		}
 		return ctx.Err() == nil
 	}
 	for proved := time.Now(); pause(scrubRest); {
 		err := d.scrubFiles(pause)
+		hurried = false
 		if err == nil && ctx.Err() == nil && time.Since(proved) >= checkpointEvery {
 			proved = time.Now()
 			err = d.scrubCheckpoint("")
@@ -47,6 +54,15 @@ func (d *Dir) Scrub(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hurryScrub leaves the verdict to the scrub. A volume may fail for a moment under every server, and none must give up its state for that.
+func (d *Dir) hurryScrub(err error) {
+	d.disk.Log.Warn("a compaction cannot read the state", "error", err)
+	select {
+	case d.unreadable <- struct{}{}:
+	default:
+	}
 }
 
 // isRot counts a sector that cannot be read. That is no ground for a quarantine, but another state costs only its fetching.

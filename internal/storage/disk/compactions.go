@@ -2,6 +2,8 @@ package disk
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -14,6 +16,8 @@ type compactions struct {
 	// Held while calling db, which in turn calls TrySchedule under its own locks.
 	granting sync.Mutex
 	closed   bool
+	// The last compaction has failed, and Pebble would begin it again at once.
+	failed atomic.Bool
 
 	mu      sync.Mutex
 	free    bool // False while opening, granting or compacting.
@@ -39,6 +43,9 @@ func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 
 // Done passes the turn to a compaction that was turned away, or else frees it.
 func (c *compactions) Done() {
+	if c.failed.Swap(false) {
+		time.Sleep(time.Second)
+	}
 	c.granting.Lock()
 	defer c.granting.Unlock()
 	for first := true; !c.closed; first = false {

@@ -44,6 +44,8 @@ type Disk struct {
 	Log *slog.Logger
 	// Corrupt, if set, hears of damage that Pebble finds, even in work for which nobody waits.
 	Corrupt func(error)
+	// Unreadable, if set, hears that a compaction has met a sector that cannot be read. That is then not fatal, and is tried again.
+	Unreadable func(error)
 	// Fatal, if set, takes the place of ending the process. It must not return.
 	Fatal func(error)
 	// FlushEvery, if set, is how often a store on it flushes when it has no other reason to.

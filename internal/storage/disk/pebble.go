@@ -3,9 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,20 +24,21 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 	o.BytesPerSync = WritebackBytes
 	o.TargetByteDeletionRate = deletionRate
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	turn := &compactions{}
+	failed := func(err error) { d.backgroundError(turn, err) }
 	o.AddEventListener(pebble.EventListener{
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.corrupt(fmt.Errorf("%s: %w", info.Path, info.Details)) },
-		BackgroundError: d.backgroundError,
+		BackgroundError: failed,
 		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
 			files.rewriting = d.FS.PathJoin(dir, info.Input.DiskFileNum.String()+valuesExt)
 		},
 		// Pebble tells nobody else that a rewrite has failed, and begins it again at once.
 		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
 			if info.Err != nil && !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-				d.backgroundError(info.Err)
+				failed(info.Err)
 			}
 		},
 	})
-	turn := &compactions{}
 	o.Experimental.CompactionScheduler = turn
 	db, err := pebble.Open(dir, o)
 	if err != nil {
@@ -76,12 +79,17 @@ const (
 )
 
 // backgroundError stops the server where Pebble would try a failed flush again for ever.
-func (d Disk) backgroundError(err error) {
-	if pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt) {
+// To stop for a bad sector would be to stop at every start, since the same compaction would come first.
+func (d Disk) backgroundError(turn *compactions, err error) {
+	switch failed, _ := errors.AsType[*fs.PathError](err); {
+	case pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt):
 		d.corrupt(err)
-		return
+	case d.Unreadable != nil && failed != nil && failed.Op == "read" && errors.Is(err, syscall.EIO):
+		d.Unreadable(err)
+	default:
+		d.fatal(err)
 	}
-	d.fatal(err)
+	turn.failed.Store(true)
 }
 
 func (d Disk) corrupt(err error) {

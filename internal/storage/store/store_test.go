@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"tenure/internal/core/state"
@@ -208,45 +212,74 @@ func TestADamagedValueIsCorruption(t *testing.T) {
 	}
 }
 
-// Pebble rewrites a file of values that is mostly garbage. It would panic at the damage, and again at every start.
-func TestDamageThatARewriteOfValuesMeetsIsCorruption(t *testing.T) {
-	mem := vfs.NewMem()
+func set(t *testing.T, s *Store, key string, value []byte) {
+	must(t, s.Update(func(w state.Writer) error {
+		w.Set([]byte(key), value)
+		return nil
+	}))
+}
+
+// mostlyGarbage makes a store whose oldest file of values Pebble will rewrite, and returns that file.
+func mostlyGarbage(t *testing.T, mem *vfs.MemFS) string {
 	s, err := Create(disktest.On(mem), "state")
 	must(t, err)
-	set := func(key string, value []byte) {
-		must(t, s.Update(func(w state.Writer) error {
-			w.Set([]byte(key), value)
-			return nil
-		}))
-	}
-	set("a", valueAt(9))
+	set(t, s, "a", valueAt(9))
 	for index := range uint64(2) {
 		advance(t, s, index+1)
 		must(t, s.Flush())
 	}
 	must(t, s.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
 	must(t, s.Close())
-	values := slices.DeleteFunc(disktest.Files(t, mem, "state"), func(path string) bool { return !strings.HasSuffix(path, ".blob") })
-	data, err := mem.UnsafeGetFileDataBuffer(slices.Min(values))
-	must(t, err)
-	data[100] ^= 1
+	return slices.Min(slices.DeleteFunc(disktest.Files(t, mem, "state"), func(path string) bool { return !strings.HasSuffix(path, ".blob") }))
+}
 
-	var told atomic.Bool
-	d := disktest.On(mem)
-	d.Corrupt = func(error) { told.Store(true) }
+// compactUntil opens the store and has Pebble look for work, which each flush does.
+func compactUntil(t *testing.T, d disk.Disk, told *atomic.Bool) {
 	d.Budget = disk.UsualBudget
 	d.Budget.GarbageAge = 0
-	s, err = Open(d, "state")
+	s, err := Open(d, "state")
 	must(t, err)
 	defer s.Close()
 	for began := time.Now(); !told.Load(); time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("nobody has been told")
 		}
-		set("z", []byte("z")) // A flush has Pebble look for work.
+		set(t, s, "k0", []byte("z"))
 		must(t, s.Flush())
 	}
 }
+
+// Pebble would panic at the damage, and again at every start.
+func TestDamageThatARewriteOfValuesMeetsIsCorruption(t *testing.T) {
+	mem := vfs.NewMem()
+	data, err := mem.UnsafeGetFileDataBuffer(mostlyGarbage(t, mem))
+	must(t, err)
+	data[100] ^= 1
+	var told atomic.Bool
+	d := disktest.On(mem)
+	d.Corrupt = func(error) { told.Store(true) }
+	compactUntil(t, d, &told)
+}
+
+func TestABadSectorThatACompactionMeetsStopsNothing(t *testing.T) {
+	for _, ext := range []string{".blob", ".sst"} {
+		mem := vfs.NewMem()
+		mostlyGarbage(t, mem)
+		old := disktest.Files(t, mem, "state")
+		var told atomic.Bool
+		d := disktest.On(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			bad := op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ext) && slices.Contains(old, op.Path)
+			if bad && inCompaction() {
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+			return nil
+		})))
+		d.Unreadable = func(error) { told.Store(true) }
+		compactUntil(t, d, &told)
+	}
+}
+
+func inCompaction() bool { return bytes.Contains(debug.Stack(), []byte("(*DB).compact")) }
 
 func TestWhatPebbleHasOnlyInMemoryIsNotSynced(t *testing.T) {
 	s := create(t)

@@ -1,0 +1,15 @@
+# bad-sector-meets-a-compaction: one sector that could not be read stopped a server at every start
+
+**Fixed.** Found by a tester who was attacking [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md). No data was lost, but the cluster was one short until somebody wiped the server.
+
+**How it showed.** A sector of the state read as an I/O error. A compaction met it, the server stopped, and at each start the same compaction came before the scrub. That fix had made it worse: its check also read sectors that held only garbage.
+
+**Cause.** Any error in a compaction that was not corruption was taken for a failed disk.
+
+**Fix.** A compaction of the state that cannot *read* is tried again after a second, and the scrub finishes its pass at once. If that finds the sector too, the server fetches another state while it serves.
+
+**Test.** `TestABadSectorThatACompactionMeetsStopsNothing` in `internal/storage/store`.
+
+**Cost.** Until the new state has come, other compactions wait up to a second each.
+
+**Wrong guess.** To condemn the state at once, as for a bad checksum. A shared volume can fail for a moment under every server, and none would then have a state to give.

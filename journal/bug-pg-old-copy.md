@@ -8,7 +8,7 @@ The argument took it that a node keeps what it has acknowledged, and no code che
 | the evidence | why not |
 |---|---|
 | the inode and birth time of `data/` | exact for `cp` and `tar`, and blind to a snapshot of the device. Kept, as one part |
-| a mark for each node in Tenure | the primary writes it some time after the commit, so a snapshot from that interval passes, even across a reboot |
+| a mark for each node in Tenure | the primary writes it some time after the commit, so a snapshot from that interval passes, even across a reboot. One for the whole database was [added later](bug-pg-resumed-memory-image.md) |
 | the peers | the one that knows is the one that is lost |
 | doubt at every start of the process | exact, but a unit that restarts while the primary is down would need an operator |
 | **a witness in `/dev/shm`** | chosen. It has the boot, the directory's identity, and the time of the last stamp in the data |

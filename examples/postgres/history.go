@@ -86,20 +86,23 @@ type promise struct {
 	To    string `json:"to"` // The holder's address. Were the nodes given different Tenures, two might have one token.
 	// InDoubt means that the node may be an old copy of itself, which has less WAL than it has acknowledged.
 	InDoubt bool `json:"in_doubt,omitzero"`
+	// Mark is what Tenure says has been committed. The node itself may rightly have less.
+	Mark position `json:"mark,omitzero"`
 	position
 }
 
 // suffices is the rule of promotion: whether the holder, whose own promise this is, is known to have every commit.
 //
 // A commit is on two nodes, so it is on one of any two that have kept what they acknowledged. If either is in doubt, only
-// all three will do. That goes for a new cluster too, since a copy from before the first primary looks like a new node.
+// all three will do. That goes for a new cluster too, since a copy from before the first primary looks like a new node,
+// and for two that fall short of the mark, since one of them has then lost WAL without knowing it.
 func (ours promise) suffices(theirs []promise) bool {
 	covered := 0
 	for _, peer := range theirs {
 		if !ours.covers(peer.position) {
 			continue
 		}
-		if !ours.InDoubt && !peer.InDoubt {
+		if !ours.InDoubt && !peer.InDoubt && ours.covers(peer.Mark) {
 			return true
 		}
 		covered++

@@ -94,6 +94,9 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 			case p := <-promises:
 				theirs = append(theirs, p)
 			case <-time.After(patience / 2):
+				if !ours.covers(theirs[0].Mark) {
+					return errShortOfMark
+				}
 				return errors.New("the third node has not promised. " + doubtAdvice)
 			case <-ctx.Done():
 				return ctx.Err()

@@ -3,7 +3,7 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go and memory.go, and the steps
+// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go and mark.go, and the steps
 // that keep them in seal.go, mute.go, lead.go, gate.go, waiters.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
@@ -42,6 +42,7 @@ type node struct {
 	shard  string
 	leases pb.LeaseServiceClient
 	nodes  pb.NodeServiceClient
+	meta   pb.MetaServiceClient
 	goal   goal
 
 	attached []byte // The server's memory.

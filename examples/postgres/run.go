@@ -43,7 +43,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 		return err
 	}
 	defer conn.Close()
-	n.shard, n.leases, n.nodes = c.Shard, pb.NewLeaseServiceClient(conn), pb.NewNodeServiceClient(conn)
+	n.shard, n.leases, n.nodes, n.meta = c.Shard, pb.NewLeaseServiceClient(conn), pb.NewNodeServiceClient(conn), pb.NewMetaServiceClient(conn)
 	// Until it has been admitted, the node hears of no holder and has no hold. So nothing else would end a primary that was left.
 	if err := errors.Join(n.silence(ctx, killed, mayLead), ours.sign()); err != nil {
 		return err
@@ -59,6 +59,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	var tending sync.WaitGroup
 	tending.Go(func() { n.tend(running, holders) })
 	tending.Go(func() { n.keepAttesting(running) })
+	tending.Go(func() { n.keepMarking(running) })
 	tending.Go(func() { n.watchCommits(running, max(patience, 3*c.TTL)) })
 	if err = n.seekAdmission(ctx, conn, ours); err == nil {
 		go c.watch(running, conn, holders)

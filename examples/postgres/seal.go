@@ -47,7 +47,11 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 	if err := n.forgetAcknowledged(end); err != nil {
 		return nil, promise{}, err
 	}
-	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), position: position{Reign: h.last().Token, End: end}}
+	mark, err := n.lastMark(ctx)
+	if err != nil {
+		return nil, promise{}, err
+	}
+	word := promise{Token: p.token, To: p.address, InDoubt: exists(doubtFile), Mark: mark, position: position{Reign: h.last().Token, End: end}}
 	return h, word, save(promiseFile, word)
 }
 

@@ -13,6 +13,7 @@ import (
 func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 	sure := func(end lsn) promise { return promise{position: position{Reign: 3, End: end}} }
 	doubted := func(end lsn) promise { return promise{InDoubt: true, position: sure(end).position} }
+	marked := func(end, mark lsn) promise { return promise{Mark: sure(mark).position, position: sure(end).position} }
 	for name, test := range map[string]struct {
 		ours   promise
 		theirs []promise
@@ -25,6 +26,9 @@ func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 		"the holder is in doubt":            {doubted(5), []promise{sure(4)}, false},
 		"all three, after a power cut":      {doubted(5), []promise{doubted(4), doubted(5)}, true},
 		"the third has what the copy lacks": {sure(5), []promise{doubted(4), sure(6)}, false},
+		"the peer is short of the mark":     {sure(5), []promise{marked(4, 5)}, true},
+		"both are":                          {sure(5), []promise{marked(4, 6)}, false},
+		"all three are, after a restore":    {sure(5), []promise{marked(4, 6), marked(5, 6)}, true},
 		"a new cluster":                     {promise{InDoubt: true}, []promise{{InDoubt: true}, {InDoubt: true}}, true},
 		"two that only look new":            {promise{InDoubt: true}, []promise{{InDoubt: true}}, false},
 	} {

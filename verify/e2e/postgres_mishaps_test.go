@@ -226,6 +226,29 @@ func TestAcceptancePostgresIsInDoubtWhenTheKernelHasTakenItsMemory(t *testing.T)
 	}
 }
 
+// The standby is as it was before the commit, witness and all, and knows of no memory that it should miss.
+func TestAcceptancePostgresDoesNotCountAnImageFromBeforeTheLastMark(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	resumed, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(behind)
+	resumed.signal(syscall.SIGSTOP)
+	d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+	loseTheRest := primary.walEraser()
+	d.commit(primary)
+	committed := primary.column("select (pg_current_wal_flush_lsn() - '0/0')::bigint")[0]
+	eventually(t, "the mark to pass the commit", func() bool {
+		get := d.tenure("meta", "get", "postgres", "committed")
+		var mark struct{ End int64 }
+		return get.exitCode() == 0 && json.Unmarshal([]byte(get.stdout.String()), &mark) == nil && mark.End >= committed
+	})
+	d.crash(resumed)
+	d.crash(primary)
+	resumed.freeMemory()
+	d.shell(resumed, loseTheRest)
+	d.shell(resumed, `setpriv --reuid=postgres sed -i 's/"memory":{[^}]*}/"memory":{}/' `+d.witness(resumed))
+	d.standbysAloneLoseNothing(primary)
+}
+
 // Each start makes a segment, and no server may remove one.
 func TestAcceptancePostgresLeavesNoMemoryBehind(t *testing.T) {
 	d, primary := idle(t)

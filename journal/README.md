@@ -259,3 +259,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-half-a-refusal](bug-python-half-a-refusal.md) | a refusal that was cut off ended the Python node | fixed |
 | [renewal-jumps-the-canvass](bug-renewal-jumps-the-canvass.md) | a holder's acquire won a new lease past the candidates and a move | fixed |
 | [bad-sector-meets-a-compaction](bug-bad-sector-meets-a-compaction.md) | one sector that could not be read stopped a server at every start | fixed |
+| [doubt-without-a-watchdog](bug-doubt-without-a-watchdog.md) | nothing undid a late promotion if `hold` was killed after its lease had lapsed | fixed |
+| [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
+| [promotion-outlives-the-fuse](bug-promotion-outlives-the-fuse.md) | with `hold` and its watchdog frozen, a promote hook went on and made a second primary | fixed |

@@ -24,7 +24,7 @@ Neither needs a privilege, nor that `hold` started the database. It has to be a 
    It has not been tried, since a sidecar has no business there.
 
 So the claim is for a `hold` without the machine's root, and the fault is that of all its processes. A third process would survive a fault that names two, as the test's does, and not a kill of the cgroup, which the test stands for. A service manager's `ExecStopPost` is such a process, and [production.md](../docs/operate/production.md#a-database-that-knows-nothing-of-tenure) advises it.
-Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel, and for a process that a promotion starts after the fault or just before it, which nobody is left to name.
+Only the token protects such a database. The same holds for a machine that is paused whole, with its kernel, and for a process that a promotion starts just before the fault, which nobody is left to name, or that it has asked a daemon for. [The promotion itself is aborted](bug-promotion-outlives-the-fuse.md).
 
 | what else was considered | why not |
 |---|---|

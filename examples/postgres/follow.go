@@ -219,7 +219,7 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err := n.clearSpare(ctx); err != nil {
 		return err
 	}
-	if _, err := complete(ctx, "cp", "--archive", "--reflink=auto", "--no-target-directory", dataDir+"/.", spareDir); err != nil {
+	if err := copyToSpare(ctx); err != nil {
 		return err
 	}
 	if err := n.tool(ctx, "initdb", "--sync-only", spareDir); err != nil {

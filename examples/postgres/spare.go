@@ -28,6 +28,25 @@ func (n *node) clearSpare(ctx context.Context) error {
 	return os.RemoveAll(spareDir)
 }
 
+// copyToSpare copies the WAL too if that is behind a link, as on a disk of its own, since pg_rewind writes over it.
+func copyToSpare(ctx context.Context) error {
+	cp := func(from, to string) error {
+		_, err := complete(ctx, "cp", "--archive", "--reflink=auto", "--no-target-directory", from+"/.", to)
+		return err
+	}
+	if err := cp(dataDir, spareDir); err != nil {
+		return err
+	}
+	const spareWAL = spareDir + "/pg_wal"
+	if _, err := os.Readlink(spareWAL); err != nil {
+		return nil
+	}
+	if err := os.Remove(spareWAL); err != nil {
+		return err
+	}
+	return cp(walDir, spareWAL)
+}
+
 func (n *node) streamsToSpare(pid int) bool {
 	if cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", pid)); cwd != n.Dir {
 		return false

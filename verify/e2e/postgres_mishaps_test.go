@@ -322,6 +322,22 @@ func TestAcceptancePostgresClonesACopyFromTheMiddleOfARewind(t *testing.T) {
 	d.allAgree()
 }
 
+func TestAcceptancePostgresUndoesARewindOfWALOnAnotherDisk(t *testing.T) {
+	d, first := idle(t, slowed(t, "pg_rewind"), "TENURE_TTL=4s")
+	d.diverge(first)
+	d.crash(first)
+	d.commit(d.others(first)...)
+	d.shell(first, `mv data/pg_wal wal; ln -s "$PWD/wal" data/pg_wal; touch slow`)
+	d.start(first)
+	eventually(t, "pg_rewind to have changed the data", func() bool { return d.has(first, "copied") })
+	d.crash(first)
+	d.shell(first, "rm slow copied")
+	d.start(first)
+	first.prints("(?s)undoing a rewind.*msg=rewinding")
+	eventually(t, "it to be rewound again", func() bool { return d.has(first, "copied") })
+	d.allAgree()
+}
+
 func TestAcceptancePostgresComesBackFromAPowerCut(t *testing.T) {
 	d, _ := idle(t)
 	powerCut := func() {

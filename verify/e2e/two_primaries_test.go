@@ -299,6 +299,41 @@ func TestAPromotionDoesNotOutliveEveryProcessOfHolds(t *testing.T) {
 	}
 }
 
+// The database that the kernel kills may be restarted, and the hook would then promote that.
+func TestAPromotionDoesNotOutliveTheFuse(t *testing.T) {
+	t.Parallel()
+	for name, frozenToo := range map[string]bool{"the promoter runs": false, "it is frozen too": true} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			_, pids := p.server()
+			a := p.node("a", pids, "--promote", "echo $$ >>promotions; touch ready; sleep 600", "--promote-time=10m")
+			p.comes("ready")
+			withWatchdog(p, a)
+			if frozenToo {
+				a.signalBelow(syscall.SIGSTOP, "tenure promoter")
+			}
+			p.processesEnd("promotions")
+		})
+	}
+}
+
+// The lease has lapsed, so the reign is over, but the daemon has yet to do as it was asked.
+func TestAPromotionInDoubtIsUndoneThoughHoldIsKilledAfterItsLease(t *testing.T) {
+	p := newPair(t)
+	p.touch("waiting")
+	p.daemon("1")
+	a := p.node("a", "--promote", "./db ask", "--promote-time=10m")
+	p.comes("asked")
+	for _, m := range p.servers {
+		m.freeze()
+	}
+	a.prints("not leading")
+	killed(p, a)
+	check(t, os.Remove(p.path("waiting")))
+	p.comes("promoted")
+	p.goes("a.leads")
+}
+
 func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	p := newPair(t)
 	server, pids := p.server()

@@ -88,8 +88,26 @@ func (f *fuse) tie(pid int) error {
 		return err
 	}
 	f.pipes[pid] = ends
+	return signalAtClose(ends, pid, syscall.SIGKILL)
+}
+
+// abortWithUs has the kernel do as promotion.abort does when this process ends, however that is.
+func abortWithUs(promoter int) error {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT} {
+		var ends [2]int
+		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+			return err
+		}
+		if err := signalAtClose(ends, promoter, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+			return fmt.Errorf("tie the promoter to the watchdog: %w", err)
+		}
+	}
+	return nil
+}
+
+func signalAtClose(ends [2]int, pid int, signal syscall.Signal) error {
 	for _, end := range ends { // Nobody says which a dying process closes first.
-		for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(syscall.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(signal)}, {unix.F_SETFL, unix.O_ASYNC}} {
 			if _, err := unix.FcntlInt(uintptr(end), setting[0], setting[1]); err != nil {
 				return err
 			}

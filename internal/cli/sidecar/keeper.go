@@ -32,6 +32,9 @@ type keeper struct {
 	// zero once the database has been demoted after that, and only then may a lease be released. It is set with the turn.
 	doubtUntil atomic.Int64
 	intents    intents
+	// rearguard is the watchdog of a reign that ended in doubt. It goes on demoting should we die, until the doubt is over or
+	// the next reign's has taken that on. It is used with the turn.
+	rearguard *watchdog
 }
 
 func newKeeper(db database) *keeper { return &keeper{db: db, turn: make(chan struct{}, 1)} }
@@ -102,6 +105,14 @@ func (k *keeper) keepDown() {
 	k.db.keepDown()
 	if began >= client.Instant(k.doubtUntil.Load()) {
 		k.doubtUntil.Store(0)
+		k.dismissRearguard()
+	}
+}
+
+func (k *keeper) dismissRearguard() {
+	if k.rearguard != nil {
+		k.rearguard.dismiss()
+		k.rearguard = nil
 	}
 }
 
@@ -206,7 +217,15 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	if err != nil {
 		return err
 	}
-	defer dog.dismiss()
+	k.dismissRearguard()
+	defer func() {
+		// What a success has left running may be the database, and to keep its watchdog would be to stop a follower.
+		if k.inDoubt() && !promoter.succeeded() {
+			k.rearguard = dog
+		} else {
+			dog.dismiss()
+		}
+	}()
 	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
 	// promote the database after the watchdog had stopped it.
 	if err := cmp.Or(k.obstacle(), lease.Err()); err != nil { // The declaration may have taken long.

@@ -55,3 +55,5 @@ func (*fuse) blow()                           {}
 func (*fuse) defuse()                         {}
 
 func checkKillable(int) error { return errors.ErrUnsupported }
+
+func abortWithUs(int) error { return nil } // Only a fuse needs it.

@@ -64,7 +64,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	db.demotions = newDemotions()
 	promotion := followPromotion(c.Promoter, c.Brand, report)
 	orders := readOrders(lines, input)
-	setFuse, endFuse, err := db.armFuse(c.order)
+	setFuse, endFuse, err := db.armFuse(c.order, c.Promoter)
 	if err != nil {
 		return err
 	}
@@ -118,12 +118,16 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 }
 
 // armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
-func (db database) armFuse(first order) (set func(order) error, end func(order), err error) {
+func (db database) armFuse(first order, promoter int) (set func(order) error, end func(order), err error) {
 	if db.Pids == "" {
 		return func(order) error { return nil }, func(order) {}, nil
 	}
 	f, err := newFuse()
 	if err != nil {
+		return nil, nil, err
+	}
+	// To kill the database is not enough. It may be restarted, and a promotion that went on would make it lead.
+	if err := abortWithUs(promoter); err != nil {
 		return nil, nil, err
 	}
 	// After a watchdog that runs has acted, and before the lease can end.

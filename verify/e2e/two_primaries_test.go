@@ -317,19 +317,51 @@ func TestAPromotionDoesNotOutliveTheFuse(t *testing.T) {
 	}
 }
 
-// The lease has lapsed, so the reign is over, but the daemon has yet to do as it was asked.
-func TestAPromotionInDoubtIsUndoneThoughHoldIsKilledAfterItsLease(t *testing.T) {
-	p := newPair(t)
-	p.touch("waiting")
-	p.daemon("1")
-	a := p.node("a", "--promote", "./db ask", "--promote-time=10m")
-	p.comes("asked")
+// lapse has a's lease run out, and leaves it able to resume.
+func (p pair) lapse(a *process, printed string) (mend func()) {
 	for _, m := range p.servers {
 		m.freeze()
 	}
-	a.prints("not leading")
+	a.prints(printed)
+	return func() {
+		for _, m := range p.servers {
+			m.thaw()
+		}
+	}
+}
+
+// The lease has lapsed, so the reign is over, but its promotion has yet to take effect.
+func TestAPromotionInDoubtIsUndoneThoughHoldIsKilledAfterItsLease(t *testing.T) {
+	t.Parallel()
+	for name, promote := range map[string]string{"a daemon has it": "./db ask", "the hook is done first": "(setsid ./db slowly 1 &)"} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			proceed := p.delayPromotions()
+			p.daemon("1")
+			a := p.node("a", "--promote", promote, "--promote-time=10m")
+			p.comes("promotions")
+			p.lapse(a, "not leading")
+			killed(p, a)
+			proceed()
+			p.comes("promoted")
+			p.goes("a.leads")
+		})
+	}
+}
+
+// The second reign's watchdog must not pass for something that the first has left behind, and must in its turn stay for the doubt.
+func TestAPromotionStaysInDoubtThroughTheNextReign(t *testing.T) {
+	p := newPair(t)
+	proceed := p.delayPromotions()
+	p.daemon("1")
+	a := p.node("a", "--promote", "[ -e asked ] || ./db ask", "--promote-time=10m", "--ttl=8s", "--demote-time=2s", "--stop-time=2s",
+		"--check", "echo >>checks; [ $(wc -l <checks) -lt 3 ] || touch lasted")
+	p.comes("promotions")
+	p.lapse(a, "not leading")()
+	p.comes("lasted")
+	p.lapse(a, "(?s)msg=leading.*not leading")
 	killed(p, a)
-	check(t, os.Remove(p.path("waiting")))
+	proceed()
 	p.comes("promoted")
 	p.goes("a.leads")
 }

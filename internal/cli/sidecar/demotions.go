@@ -88,12 +88,16 @@ func (d *demotions) abandon(shell int) {
 	d.addStrays(append(killAllBut(shell), shell)...)
 }
 
-// findStrays looks for what other processes have left to demote the database. A watchdog ends by itself, but a hook
-// may have nobody left to kill it when it is late.
+// findStrays looks for what other processes have left to demote the database. It is for a keeper that has no watchdog of its own.
 func (db database) findStrays() {
 	for _, watchdog := range processesMarked(db.mark(Watchdog)) {
 		db.demotions.addStrays(watchdog.session)
 	}
+	db.findStrayHooks()
+}
+
+// findStrayHooks also kills those that are late. A watchdog ends by itself, but a hook may have nobody left to do that.
+func (db database) findStrayHooks() {
 	for _, shell := range processesMarked(db.mark(demoter)) {
 		db.demotions.addStrays(shell.session)
 		time.AfterFunc(max(db.DemoteTime, db.StopTime), func() {

@@ -156,6 +156,8 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	k.declineUntil(mono.Never)
 	why := errBusy
 	if k.awaitTurn() {
+		// While in doubt we have to keep the lease anyway, and an obstacle may pass long before the doubt does.
+		k.resolveDoubt(func() bool { return lease.Held() && k.obstacle() != nil })
 		why = cmp.Or(lease.Err(), askedToGo(ctx, lease), k.obstacle())
 		if why == nil {
 			why = k.reign(ctx, db, lease)
@@ -219,8 +221,8 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	}
 	k.dismissRearguard()
 	defer func() {
-		// What a success has left running may be the database, and to keep its watchdog would be to stop a follower.
-		if k.inDoubt() && !promoter.succeeded() {
+		if k.inDoubt() {
+			dog.standGuard()
 			k.rearguard = dog
 		} else {
 			dog.dismiss()

@@ -46,7 +46,9 @@ type order struct {
 	Will client.Will
 	// Pids come with it too, and are what the pids hook has last printed.
 	Pids []int
-	// Dismissed means that the database does not lead.
+	// Demoted means that the database does not lead, but that a promotion may yet take effect. So it is kept down, and not stopped.
+	Demoted bool
+	// Dismissed means that it does not lead, and that the rest is somebody else's business.
 	Dismissed bool
 }
 
@@ -75,22 +77,26 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	if latest.Dismissed {
 		return nil
 	}
-	fmt.Fprintln(keeper)                                                                            // It may live, and have a renewal that we did not hear of in time.
-	defer db.demotions.look()                                                                       // Which clears away what is left of strays that have ended.
-	go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
+	fmt.Fprintln(keeper)      // It may live, and have a renewal that we did not hear of in time.
+	defer db.demotions.look() // Which clears away what is left of strays that have ended.
+	if !latest.Demoted {
+		go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
+	}
 	promotion.abort(abortTime)
 	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
 	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
 	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil, promoteBy) }
-	last := safe()
+	last := safe() && !latest.Demoted
 	executor := executor{db, latest.Will}
 	renewing, enough := context.WithCancel(context.Background())
 	defer enough()
 	if !last {
 		go executor.renewUntil(renewing, safe)
 	}
-	db.stopOrDemote()
+	if !latest.Demoted {
+		db.stopOrDemote()
+	}
 	for !last {
 		last = safe()
 		if last && stopSuffices() {
@@ -133,7 +139,7 @@ func (db database) armFuse(first order, promoter int) (set func(order) error, en
 	// After a watchdog that runs has acted, and before the lease can end.
 	set = func(o order) error { return f.set(o.Pids, o.StopAt.Add(db.StopTime/2)) }
 	end = func(last order) {
-		if last.Dismissed {
+		if last.Dismissed || last.Demoted {
 			f.defuse()
 		} else {
 			f.blow() // To wait for the stop hook would be to have the timer kill us while we have work to do.
@@ -157,18 +163,18 @@ func readOrders(lines *json.Decoder, input io.Reader) orders {
 	return s
 }
 
-// follow returns the last order once that is a dismissal, its time has come, or the orders have ended. They end
+// follow returns the last order once that tells of a demotion, its time has come, or the orders have ended. They end
 // only with the keeper's process, which alone has the pipe, and closes it only after we have gone. An order that the fuse cannot
 // follow is not followed at all, so the time of the one before comes.
 func (s orders) follow(latest order, setFuse func(order) error) (_ order, ended bool) {
-	for tick := time.Tick(watchEvery); !latest.Dismissed && client.Now() < latest.StopAt; {
+	for tick := time.Tick(watchEvery); !latest.Dismissed && !latest.Demoted && client.Now() < latest.StopAt; {
 		select {
 		case o, open := <-s:
 			if !open {
 				return latest, true
 			}
 			o.StopAt = max(o.StopAt, latest.StopAt)
-			if o.Dismissed || setFuse(o) == nil {
+			if o.Dismissed || o.Demoted || setFuse(o) == nil {
 				latest = o
 			}
 		case <-tick:
@@ -205,6 +211,7 @@ type watchdog struct {
 	input   *os.File
 	process *os.Process
 	pids    atomic.Pointer[[]int] // For the next order.
+	next    func() order
 
 	ready, stopping, exited event
 }
@@ -235,15 +242,15 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 		close(dog.exited)
 	}()
 	// The clock is read first, so a pause between the two readings makes the time early, never late.
-	next := func() order {
+	dog.next = func() order {
 		will := node.Will()
 		will.Margin = 0 // The watchdog releases only when it has done what that is for.
 		return order{StopAt: client.Now().Add(lease.Remaining() - db.StopTime), Will: will, Pids: *dog.pids.Load()}
 	}
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(charge{Database: db, order: next(), Promoter: p.pid, Brand: p.brand, DoubtUntil: doubtUntil, Intent: intent})
-		for ; err == nil; err = dog.tell(next()) {
+		err := json.NewEncoder(ours).Encode(charge{Database: db, order: dog.next(), Promoter: p.pid, Brand: p.brand, DoubtUntil: doubtUntil, Intent: intent})
+		for ; err == nil; err = dog.tell(dog.next()) {
 			time.Sleep(feedEvery)
 		}
 		// One that does not read is frozen, and would stop the database at some later time of its own.
@@ -323,6 +330,13 @@ func (w *watchdog) tell(message any) error {
 	return nil
 }
 
+// standGuard is for when the database has been demoted, and a promotion is still in doubt.
+func (w *watchdog) standGuard() {
+	o := w.next()
+	o.Demoted = true
+	_ = w.tell(o) // If it does not hear, it has ended, or stops the database in its own time.
+}
+
 // dismiss returns once the watchdog has gone, and any hook that it has left running is known as a stray.
 func (w *watchdog) dismiss() {
 	go w.tell(order{Dismissed: true}) // If this fails, or waits behind the charge, it has ended or is killed below.
@@ -331,6 +345,6 @@ func (w *watchdog) dismiss() {
 		<-w.exited
 	}
 	if w.stopping.happened() {
-		w.db.findStrays()
+		w.db.findStrayHooks()
 	}
 }

@@ -169,7 +169,8 @@ type Route struct {
 
 func routeOf(l *pb.Lease) Route { return Route{l.GetHolder(), l.GetAddress(), l.GetToken()} }
 
-// Holder asks the cluster who holds a shard. Like every read, it is linearizable.
+// Holder asks the cluster who holds a shard. Like every read, it is linearizable. A lease that has been revoked is shown until
+// it has been waited out, even once its holder has released it. [Node.Check] tells whether a token is live.
 func (n *Node) Holder(ctx context.Context, shard string) (Route, error) {
 	answer, err := n.do(ctx, &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}})
 	return routeOf(answer.GetLease()), err

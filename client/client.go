@@ -68,11 +68,14 @@ var (
 
 // Why a call or a [Lease] ended, other than by a refusal.
 var (
-	// ErrNoAnswer ends a Node's call after 2 s if no leader is in reach, and otherwise after a ttl, or at least 10 s for all but an
-	// acquire. It comes with a refusal that has a retry hint.
+	// ErrNoAnswer ends a call that would otherwise take over 2 s, unless its caller has asked to wait for longer: see
+	// [Tuning.CallTimeout] and [Conn]. It comes with a refusal that has a retry hint.
 	ErrNoAnswer = holder.ErrNoAnswer
 	// ErrClosed means that the Node or Router was closed.
 	ErrClosed = holder.ErrClosed
+	// ErrSupplanted means that no server of a Conn's cluster is found, and another cluster has most of their addresses, as after a
+	// restore. A Conn never changes cluster: dial again with the new [Cluster.ID].
+	ErrSupplanted = errors.New("another cluster has taken this one's place, as after a restore; start again with the new one's id")
 	// ErrLapsed means that the lease was not renewed in time.
 	ErrLapsed = errors.New("the lease was not renewed in time")
 	// ErrReleased means that the lease was released.

@@ -262,6 +262,7 @@ func (c *cluster) join(t *testing.T, cfg client.Config) *client.Node {
 		cfg.Cluster = c.way()
 	}
 	cfg.Margin = cmp.Or(cfg.Margin, client.NoMargin)
+	cfg.Tuning.CallTimeout = cmp.Or(cfg.Tuning.CallTimeout, max(cfg.TTL, 10*time.Second)) // Or a slow call would pass for one that had no leader.
 	node, err := client.Join(patient(t), cfg)
 	check(t, err)
 	t.Cleanup(node.Drop)

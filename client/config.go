@@ -88,8 +88,11 @@ type Tuning struct {
 	// It too gains only a prescribed traffic, and is off because it makes more messages; neither was measured. Turn it on in a load
 	// generator. There is no journal entry.
 	RenewBatch int
-	// CallTimeout is how long a read or a write is tried for, if a leader is in reach. By default it is the ttl, or 10 s if that is longer. One that
-	// overload keeps from being sent fails after a second, with [ErrOverloaded].
+	// CallTimeout is how long a caller is kept waiting while a leader is in reach. By default every call is answered or refused within
+	// 2 s. A read or a write that overload keeps from being sent fails after a second, with [ErrOverloaded].
+	//
+	// A longer one gains the outcome of a write whose commit takes over 1.9 s, which otherwise only a read can tell. It is off because 2 s
+	// is promised. Turn it on if a late answer is worth more than a refusal. See journal/bug-late-refusal-of-a-read.md.
 	CallTimeout time.Duration
 	// Observer is told of all that the node does.
 	//

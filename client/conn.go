@@ -33,7 +33,8 @@ const (
 // readers: give it to the generated clients, as in tenurev1.NewLeaseServiceClient(conn). It is safe
 // for concurrent use.
 //
-// A call is tried until it has a final answer or its context ends, so give it a deadline. Once a copy
+// A call is tried until it has a final answer or its context ends. If that has no deadline, it fails with [ErrNoAnswer]
+// within 2 s. That has a retry hint, and so has [context.DeadlineExceeded]. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
 // A move, a drain or a registration is given an if_none_since, for the same reason. That is read afresh for each call, so a
@@ -46,6 +47,7 @@ type Conn struct {
 
 	mu       sync.Mutex
 	channels map[string]*grpc.ClientConn // Nil once closed.
+	heard    map[string]time.Time        // When each server was turned to, or last described itself.
 	id       string
 	config   *pb.Configuration // The newest heard of.
 	term     uint64            // The highest heard of.
@@ -62,7 +64,7 @@ func Dial(cluster Cluster) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, id: cluster.ID, config: known}
+	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, heard: map[string]time.Time{}, id: cluster.ID, config: known}
 	c.overdue = mailbox.NewBell()
 	if known != nil {
 		c.id = known.ClusterId
@@ -105,12 +107,19 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 			return nil, err
 		}
 		c.channels[address] = channel
+		c.heard[address] = time.Now()
 	}
 	return c.channels[address], nil
 }
 
 // Invoke makes a call for a generated client.
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if _, bounded := ctx.Deadline(); !bounded {
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx) // A deadline would go to the server, and cut its own refusal short.
+		defer cancel(nil)
+		defer time.AfterFunc(timing.LastMoment, func() { cancel(ErrNoAnswer) }).Stop()
+	}
 	if dated(request, 0) == nil {
 		return c.invoke(ctx, method, request, reply, options...)
 	}
@@ -174,10 +183,13 @@ func (c *Conn) invoke(ctx context.Context, method string, request, reply any, op
 		}
 		return passing(err) && (!unaccounted || kind.Repeat >= pb.Idempotent), err
 	})
-	if err != nil && unaccounted {
-		return uncertain(err)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return withHint(err, unaccounted)
 	}
-	return err
+	return failure(err, unaccounted)
 }
 
 // cancelIfDeposed ends an attempt once another server is known to lead. A leader whose machine is lost refuses nothing, and
@@ -243,12 +255,13 @@ func kindOf(request any) pb.Kind {
 	return pb.Kind{}
 }
 
-// persist makes attempts at the leader until one wants no other, or ctx ends.
-func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (again bool, err error)) error {
+// persist makes attempts at the leader until one wants no other, ctx ends, or the trouble is one of those that are final.
+func (c *Conn) persist(ctx context.Context, attempt func(context.Context, grpc.ClientConnInterface) (again bool, err error), final ...error) error {
 	var trouble error
 	for failures := 0; ; failures++ {
 		began := time.Now()
 		again, err := c.try(ctx, attempt)
+		again = again && !slices.ContainsFunc(final, func(f error) bool { return errors.Is(err, f) })
 		if !again && (err == nil || ctx.Err() == nil) {
 			return err
 		}
@@ -295,7 +308,7 @@ func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.Clien
 	}
 	again, err = attempt(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, id), server)
 	refusal := pb.RefusalOf(err)
-	if passing(err) && refusal.GetReason() != pb.Reason_OVERLOADED && ctx.Err() == nil {
+	if passing(err) && refusal.GetReason() != pb.Reason_OVERLOADED && (ctx.Err() == nil || c.silent(address)) {
 		c.leave(address, refusal.GetLeader())
 		if refusal == nil || spoilt(err) {
 			c.hangUp(address, server)
@@ -307,11 +320,20 @@ func (c *Conn) try(ctx context.Context, attempt func(context.Context, grpc.Clien
 	return again, err
 }
 
+// silent reports whether the server that calls go to has ignored follow for a whole attempt. One caller's impatience shows
+// nothing, but callers who all give up sooner than that would never leave a connection that is dead.
+func (c *Conn) silent(address string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.heard[address]) > refreshEvery+timing.ClientAttempt
+}
+
 func (c *Conn) leave(address, next string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leader == address {
 		c.leader = next
+		c.heard[next] = time.Now() // Nothing has been asked of it.
 	}
 }
 
@@ -321,6 +343,7 @@ func (c *Conn) hangUp(address string, server grpc.ClientConnInterface) {
 	defer c.mu.Unlock()
 	if channel := c.channels[address]; channel != nil && channel == server {
 		delete(c.channels, address)
+		delete(c.heard, address)
 		go channel.Close()
 	}
 }

@@ -6,13 +6,16 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/test/bufconn"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/core/timing"
 )
 
 // A scriptedLeader gives the answers that a real one gives only at moments that are hard to hit.
@@ -163,4 +166,142 @@ func TestARouterStartsOnAClusterThatHasDoneNothing(t *testing.T) {
 	if routes, _ := router.Routes(); err != nil || len(routes) != 1 || routes["orders/2"].Token != last.Token() {
 		t.Errorf("the table is %v, %v", routes, err)
 	}
+}
+
+// A replaceableLeader answers for the three servers of whichever cluster a test says. Its open connections can be lost.
+type replaceableLeader struct {
+	pb.UnimplementedClusterServiceServer
+	cluster atomic.Pointer[string]
+	losses  atomic.Int64
+	down    atomic.Bool
+}
+
+type replaceableLeases struct {
+	pb.UnimplementedLeaseServiceServer
+	*replaceableLeader
+}
+
+// dial is for a test in a bubble. Connections to the followers are never lost.
+func (s *replaceableLeader) dial(t *testing.T) *client.Conn {
+	s.cluster.Store(new("ours"))
+	listener, server := bufconn.Listen(64<<10), grpc.NewServer()
+	pb.RegisterClusterServiceServer(server, s)
+	pb.RegisterLeaseServiceServer(server, replaceableLeases{replaceableLeader: s})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	conn, err := client.Dial(client.Cluster{Servers: []string{"s1:1"}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if s.down.Load() {
+			return nil, errors.New("refused")
+		}
+		losses := s.losses.Load()
+		conn, err := listener.DialContext(ctx)
+		return &wire{Conn: conn, silent: func() bool { return address == "s1:1" && s.losses.Load() > losses }, closed: make(chan struct{})}, err
+	}})
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func (s *replaceableLeader) Describe(ctx context.Context, _ *pb.DescribeRequest) (*pb.Description, error) {
+	d := &pb.Description{Stage: pb.Description_MEMBER, Configuration: &pb.Configuration{ClusterId: *s.cluster.Load(), Number: 1}, Leader: "s1"}
+	for id, name := range []string{"s1", "s2", "s3"} {
+		server := &pb.Server{Id: uint64(id + 1), Name: name, Address: name + ":1"}
+		d.Configuration.Servers = append(d.Configuration.Servers, server)
+		if metadata.ValueFromIncomingContext(ctx, ":authority")[0] == server.Address {
+			d.Server = server
+		}
+	}
+	return d, nil
+}
+
+func (s replaceableLeases) refusal(ctx context.Context) error {
+	switch {
+	case metadata.ValueFromIncomingContext(ctx, pb.ClusterHeader)[0] != *s.cluster.Load():
+		return pb.Refuse(pb.Reason_WRONG_CLUSTER, "")
+	case metadata.ValueFromIncomingContext(ctx, ":authority")[0] != "s1:1":
+		return &pb.Refusal{Reason: pb.Reason_NOT_LEADER, Leader: "s1:1"}
+	}
+	return nil
+}
+
+func (s replaceableLeases) Get(ctx context.Context, _ *pb.GetLeaseRequest) (*pb.Lease, error) {
+	return &pb.Lease{}, s.refusal(ctx)
+}
+
+func (s replaceableLeases) Watch(_ *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
+	holders := []*pb.Lease{{Shard: "s", Holder: "n", Token: 1}}
+	for ; s.refusal(stream.Context()) == nil; holders = nil {
+		if err := stream.Send(&pb.WatchResponse{Holders: holders, Revision: 1}); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+	return s.refusal(stream.Context())
+}
+
+func TestAConnRefusesInTimeAndWithAHint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &replaceableLeader{}
+		leader.down.Store(true)
+		leases := pb.NewLeaseServiceClient(leader.dial(t))
+		endless, end := context.WithCancel(t.Context())
+		defer time.AfterFunc(time.Minute, end).Stop()
+		began := time.Now()
+		_, err := leases.Get(endless, &pb.GetLeaseRequest{})
+		if took := time.Since(began); took > timing.Promise || !errors.Is(err, client.ErrNoAnswer) || pb.RefusalOf(err).GetRetryAfter() == nil {
+			t.Errorf("a call with no deadline ends after %v with %v", took, err)
+		}
+		_, err = leases.Get(patient(t), &pb.GetLeaseRequest{})
+		if !errors.Is(err, context.DeadlineExceeded) || pb.RefusalOf(err).GetRetryAfter() == nil {
+			t.Errorf("a call with a deadline ends with %v", err)
+		}
+	})
+}
+
+func TestAConnLeavesADeadConnectionThoughItsCallersAreImpatient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &replaceableLeader{}
+		leases := pb.NewLeaseServiceClient(leader.dial(t))
+		get := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := leases.Get(ctx, &pb.GetLeaseRequest{})
+			return err
+		}
+		check(t, get())
+		leader.losses.Add(1)
+		for began := time.Now(); get() != nil; {
+			if time.Since(began) > 5*time.Second {
+				t.Fatal("it stays on the dead connection")
+			}
+		}
+	})
+}
+
+func TestNoWatchOrRouterGoesOnShowingAClusterThatHasBeenSupplanted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &replaceableLeader{}
+		conn := leader.dial(t)
+		router, err := conn.Router(patient(t), "")
+		check(t, err)
+		defer router.Close()
+		err = conn.Watch(patient(t), "", 0, func(*pb.WatchResponse) error {
+			leader.cluster.Store(new("restored"))
+			return nil
+		})
+		wantError(t, err, client.ErrSupplanted)
+		time.Sleep(5 * time.Second)
+		wantError(t, router.Err(), client.ErrSupplanted)
+		if route, held := router.Lookup("s"); held {
+			t.Errorf("the router still has %v", route)
+		}
+
+		leader.cluster.Store(new("ours"))
+		_, err = router.Await(patient(t), "s", 0)
+		check(t, errors.Join(err, router.Err()))
+	})
 }

@@ -200,3 +200,50 @@ func TestAFileHasOneGuardOnAMachine(t *testing.T) {
 	defer next.Close()
 	wantError(t, next.Do(7, forbidden(t)), client.ErrStaleToken)
 }
+
+// The shard's directory is swapped for another while its Guard is open, as when a replica is rebuilt.
+func TestAGuardThatHasBeenDisplacedLowersNoToken(t *testing.T) {
+	for name, displace := range map[string]func(dir string) error{
+		"renamed":   func(dir string) error { return os.Rename(dir, dir+".old") },
+		"removed":   os.RemoveAll,
+		"lock gone": func(dir string) error { return os.Remove(filepath.Join(dir, "token.lock")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := filepath.Join(t.TempDir(), "shard")
+			open := func() *client.Guard {
+				check(t, os.MkdirAll(dir, 0o755))
+				guard, err := client.OpenGuard(filepath.Join(dir, "token"))
+				check(t, err)
+				t.Cleanup(func() { guard.Close() })
+				return guard
+			}
+			old := open()
+			check(t, old.Raise(5))
+			check(t, displace(dir))
+			next := open()
+			check(t, next.Raise(9))
+			if old.Do(7, forbidden(t)) == nil {
+				t.Error("the old Guard took a new token")
+			}
+			check(t, next.Close())
+			wantError(t, open().Do(8, forbidden(t)), client.ErrStaleToken)
+		})
+	}
+}
+
+func TestAGuardIsNotGivenOutUnderANameThatItDoesNotSaveTo(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "shard")
+	check(t, os.Mkdir(dir, 0o755))
+	old, err := client.OpenGuard(filepath.Join(dir, "token"))
+	check(t, err)
+	check(t, old.Raise(5))
+	check(t, os.Rename(dir, dir+".moved"))
+	_, err = client.OpenGuard(filepath.Join(dir+".moved", "token"))
+	wantError(t, err, client.ErrGuardInUse)
+
+	check(t, old.Close())
+	moved, err := client.OpenGuard(filepath.Join(dir+".moved", "token"))
+	check(t, err)
+	defer moved.Close()
+	wantError(t, moved.Raise(4), client.ErrStaleToken)
+}

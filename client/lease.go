@@ -155,7 +155,7 @@ func (l *Lease) Yield() <-chan struct{} {
 }
 
 // Release says that the caller has stopped acting on this Lease, and gives the token up for good, even
-// if it has lapsed. The next holder may start at once. If the token has also been given out as another
+// if it has lapsed. The next holder may start at once, unless a revocation is being waited out. If the token has also been given out as another
 // Lease, before or after a lapse, that one ends too, and has its margin before the token goes. If ctx
 // ends, or the cluster refuses the release or gives no answer, the node goes on trying, and the error matches [ErrOutcomeUnknown].
 // However often it is called, it returns nil only once the token is dead.

@@ -233,7 +233,24 @@ func (s *search) failure() error {
 	if more := len(s.errs) - len(errs); more > 0 {
 		errs = append(errs, fmt.Errorf("and %d more", more))
 	}
+	if s.supplanted() {
+		errs = append(errs, ErrSupplanted)
+	}
 	return errors.Join(errs...)
+}
+
+// supplanted reports whether another cluster answers at most of the addresses that this one was last known to have.
+func (s *search) supplanted() bool {
+	s.conn.mu.Lock()
+	servers := s.conn.config.GetServers()
+	s.conn.mu.Unlock()
+	strangers := 0
+	for _, server := range servers {
+		if pb.RefusalOf(s.errs[server.Address]).GetReason() == pb.Reason_WRONG_CLUSTER {
+			strangers++
+		}
+	}
+	return 2*strangers > len(servers)
 }
 
 // addresses returns those that the Conn knows.
@@ -253,6 +270,11 @@ func (c *Conn) visit(ctx context.Context, address string) sighting {
 		return sighting{address: address, err: err}
 	}
 	seen := c.describe(ctx, address, server)
+	if seen.member {
+		c.mu.Lock()
+		c.heard[address] = time.Now()
+		c.mu.Unlock()
+	}
 	if seen.spoilt || seen.err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		c.hangUp(address, server)
 	}

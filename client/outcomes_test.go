@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -252,4 +254,71 @@ func TestDoLeavesItsCallersRequestAlone(t *testing.T) {
 	if !proto.Equal(call, before) {
 		t.Errorf("{%v} has become {%v}", before, call)
 	}
+}
+
+// A selective connection loses every call but registrations, heartbeats and the probes by which a node judges its sessions.
+type selective struct {
+	net.Conn
+	losing *atomic.Bool
+}
+
+func (s selective) Write(p []byte) (int, error) {
+	if !s.losing.Load() || string(p) == pb.SessionPreface {
+		return s.Conn.Write(p)
+	}
+	for in := bufio.NewReader(bytes.NewReader(p)); ; {
+		payload, err := frame.Read(in, nil)
+		if err != nil {
+			return len(p), nil
+		}
+		message := &pb.Calls{}
+		if err := proto.Unmarshal(payload, message); err != nil {
+			return 0, err
+		}
+		message.Calls = slices.DeleteFunc(message.Calls, func(c *pb.Call) bool {
+			return c.GetRegister() == nil && c.GetHeartbeat() == nil && c.GetGetLease() == nil
+		})
+		if len(message.Calls) > 0 {
+			kept, _ := frame.AppendMessage(nil, message)
+			if _, err := s.Conn.Write(kept); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+func TestANodeRefusesInTimeBesideALeaderThatAnswersOnlyHeartbeats(t *testing.T) {
+	c := newCluster(t)
+	way, losing := c.way(), &atomic.Bool{}
+	way.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return selective{conn, losing}, err
+	}
+	node, err := client.Join(patient(t), client.Config{Name: "n", Cluster: way, TTL: time.Minute, Margin: client.NoMargin, OnLease: func(*client.Lease) {}})
+	check(t, err)
+	defer node.Drop()
+	var lease *client.Lease
+	for ctx := patient(t); lease == nil; {
+		if lease, err = node.Acquire(ctx, "s"); !errors.Is(err, client.ErrNoAnswer) {
+			check(t, err)
+		}
+	}
+	losing.Store(true)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	for name, call := range map[string]func() error{
+		"Get":     func() error { _, err := node.Get(ctx, "s", "k"); return err },
+		"Put":     func() error { _, err := lease.Put(ctx, "k", nil); return err },
+		"Acquire": func() error { _, err := node.Acquire(ctx, "vacant"); return err },
+		"Stand":   func() error { return node.Stand(ctx, client.Candidacy{Shard: "a"}) },
+	} {
+		calls.Go(func() {
+			if err := call(); ctx.Err() != nil || pb.RefusalOf(err).GetRetryAfter() == nil {
+				t.Errorf("%s has not been refused with a hint: %v", name, err)
+			}
+		})
+	}
+	calls.Wait()
 }

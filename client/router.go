@@ -25,10 +25,10 @@ var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silen
 // of holders; otherwise the changes begin after that revision. Every message has a revision, and
 // some have nothing else.
 //
-// It returns only with an error: that of ctx or of each, or a refusal such as [ErrRevisionGone].
+// It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
 func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
 	w := &watch{prefix: prefix, after: after, each: each}
-	return c.persist(ctx, w.follow)
+	return c.persist(ctx, w.follow, ErrSupplanted)
 }
 
 type watch struct {
@@ -111,17 +111,32 @@ func (c *Conn) Router(ctx context.Context, prefix string) (*Router, error) {
 func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	defer close(r.stopped)
 	err := ErrRevisionGone
-	for errors.Is(err, ErrRevisionGone) {
+	for errors.Is(err, ErrRevisionGone) || errors.Is(err, ErrSupplanted) && ctx.Err() == nil {
 		opening := true
 		err = c.Watch(ctx, prefix, 0, func(message *pb.WatchResponse) error {
 			r.apply(message, opening)
 			opening = false
 			return nil
 		})
+		if errors.Is(err, ErrSupplanted) { // It goes on looking, since the cluster may only have moved.
+			r.forget(err)
+			pause(ctx, maxBackoff)
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if why := context.Cause(ctx); why != nil && !errors.Is(err, why) {
+		err = withTrouble(why, err)
+	}
 	r.err = err
+}
+
+func (r *Router) forget(why error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.routes = nil
+	r.revision = 0
+	r.err = why
 }
 
 func (r *Router) apply(message *pb.WatchResponse, opening bool) {
@@ -136,6 +151,7 @@ func (r *Router) apply(message *pb.WatchResponse, opening bool) {
 	defer r.mu.Unlock()
 	if opening {
 		r.routes = routes
+		r.err = nil
 	}
 	for _, change := range message.Changes {
 		setRoute(r.routes, change.Lease)
@@ -199,7 +215,7 @@ func (r *Router) Age() time.Duration {
 	return time.Since(r.heard)
 }
 
-// Err is nil for as long as the table keeps itself current, or tries to.
+// Err is nil for as long as the table keeps itself current, or waits out an outage. While it is [ErrSupplanted] the table is empty.
 func (r *Router) Err() error {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

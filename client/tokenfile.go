@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,57 +14,40 @@ import (
 	"syscall"
 )
 
-// ErrGuardInUse means that another process has a Guard open on the file.
+// ErrGuardInUse means that another process has a Guard open on the file, or that this one has under another name.
 var ErrGuardInUse = errors.New("another process has the guard open")
 
-// openGuards are this process's, each with its lock.
+// openGuards are this process's.
 var openGuards = struct {
 	sync.Mutex
-	locks map[*Guard]*os.File
-}{locks: map[*Guard]*os.File{}}
+	files map[*Guard]*tokenFile
+}{files: map[*Guard]*tokenFile{}}
 
 // OpenGuard returns the Guard that keeps its token in a file, which is created when first needed. Put
-// it with the shard's data, so that whatever moves or restores the one takes the other too.
+// it with the shard's data, so that whatever moves or restores the one takes the other too. Close the Guard before that is
+// done: one whose directory has been moved or replaced refuses every new token, since it cannot tell where the data now is.
 //
 // A file has one Guard, since each of two would admit a token that the other had fenced off. Until [Guard.Close] or the
 // process's end, this process gets the same Guard again, and any other gets [ErrGuardInUse]. The lock for that is
 // a second file, with ".lock" added to the name, which must not be removed meanwhile.
 func OpenGuard(path string) (*Guard, error) {
-	path, err := realPath(path)
-	if err != nil {
-		return nil, err
-	}
-	// The token's own file will not do, because each Save replaces it. This fails if the directory is missing, when
-	// the disk is more likely not mounted than new.
-	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o644)
+	f, err := openTokenFile(path)
 	if err != nil {
 		return nil, err
 	}
 	openGuards.Lock()
 	defer openGuards.Unlock()
-	for g, held := range openGuards.locks {
-		if sameFile(held, lock) {
-			return g, lock.Close()
+	for g, held := range openGuards.files {
+		if held.name == f.name && sameFile(held.lock, f.lock) && held.checkPlace(f.path) == nil && held.checkPlace(held.path) == nil {
+			return g, f.close()
 		}
 	}
-	g, err := lockAndLoad(lock, path)
+	g, err := f.lockAndLoad()
 	if err != nil {
-		return nil, errors.Join(err, unlock(lock))
+		return nil, errors.Join(err, f.close())
 	}
-	openGuards.locks[g] = lock
+	openGuards.files[g] = f
 	return g, nil
-}
-
-// lockAndLoad does so in that order, or it could miss the last token of a process that is just leaving.
-func lockAndLoad(lock *os.File, path string) (*Guard, error) {
-	err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		err = ErrGuardInUse
-	}
-	if err != nil {
-		return nil, fmt.Errorf("lock %s: %w", lock.Name(), err)
-	}
-	return NewGuard(tokenFile(path))
 }
 
 // Close waits for the writes that are running, and refuses all later ones. The file may then be opened again.
@@ -74,17 +59,12 @@ func (g *Guard) Close() error {
 
 	openGuards.Lock()
 	defer openGuards.Unlock()
-	lock := openGuards.locks[g]
-	if lock == nil {
+	f := openGuards.files[g]
+	if f == nil {
 		return nil
 	}
-	delete(openGuards.locks, g)
-	return unlock(lock)
-}
-
-// unlock does not leave that to Close, since a child that is being started has a copy of the descriptor.
-func unlock(lock *os.File) error {
-	return errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
+	delete(openGuards.files, g)
+	return f.close()
 }
 
 // realPath is the same whatever link leads to the file, and whatever the working directory becomes.
@@ -105,30 +85,104 @@ func sameFile(a, b *os.File) bool {
 	return err1 == nil && err2 == nil && os.SameFile(first, second)
 }
 
-// A tokenFile is the path of a file that has one line, with the token in decimal.
-type tokenFile string
+// A tokenFile has one line, with the token in decimal. It is reached through the directory that has its lock, and not by its
+// path, which may come to lead to another Guard's file with a higher token.
+type tokenFile struct {
+	path, name string
+	dir        *os.Root
+	lock       *os.File // The token's own file will not do, because each Save replaces it.
+}
 
-func (f tokenFile) Load() (uint64, error) {
-	text, err := os.ReadFile(string(f))
+// openTokenFile fails if the directory is missing, when the disk is more likely not mounted than new.
+func openTokenFile(path string) (*tokenFile, error) {
+	path, err := realPath(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &tokenFile{path: path, name: filepath.Base(path)}
+	if f.dir, err = os.OpenRoot(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	if f.lock, err = f.dir.OpenFile(f.name+".lock", os.O_RDWR|os.O_CREATE, 0o644); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), f.dir.Close())
+	}
+	return f, nil
+}
+
+// lockAndLoad does so in that order, or it could miss the last token of a process that is just leaving.
+func (f *tokenFile) lockAndLoad() (*Guard, error) {
+	err := syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = ErrGuardInUse
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", f.lock.Name(), err)
+	}
+	return NewGuard(f)
+}
+
+// close does not leave the unlocking to Close, since a child that is being started has a copy of the descriptor.
+func (f *tokenFile) close() error {
+	return errors.Join(syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN), f.lock.Close(), f.dir.Close())
+}
+
+// checkPlace fails unless whoever next opens the path would meet this lock, in this directory.
+func (f *tokenFile) checkPlace(path string) error {
+	dir, err1 := f.dir.Stat(".")
+	lock, err2 := f.lock.Stat()
+	dirThere, err3 := os.Stat(filepath.Dir(path))
+	lockThere, err4 := os.Stat(path + ".lock")
+	err := cmp.Or(err1, err2, err3, err4)
+	if err == nil && !(os.SameFile(dir, dirThere) && os.SameFile(lock, lockThere)) {
+		err = errors.New("another is in its place")
+	}
+	if err != nil {
+		return fmt.Errorf("%s has been moved or removed; close its Guard, and open it where the data is: %w", path, err)
+	}
+	return nil
+}
+
+func (f *tokenFile) Load() (uint64, error) {
+	text, err := f.dir.ReadFile(f.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("read %s: %w", f.path, err)
 	}
 	line, whole := strings.CutSuffix(string(text), "\n")
 	token, err := strconv.ParseUint(line, 10, 64)
 	if err != nil || !whole {
-		return 0, fmt.Errorf("%s is damaged: %.40q is not a token", f, text)
+		return 0, fmt.Errorf("%s is damaged: %.40q is not a token", f.path, text)
 	}
 	return token, nil
 }
 
-func (f tokenFile) Save(token uint64) error {
-	if err := replaceFile(string(f), fmt.Appendln(nil, token)); err != nil {
+func (f *tokenFile) Save(token uint64) error {
+	if err := f.checkPlace(f.path); err != nil { // Without its lock, the file may be another Guard's.
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(string(f)))
+	if err := f.replace(fmt.Appendln(nil, token)); err != nil {
+		return fmt.Errorf("write %s: %w", f.path, err)
+	}
+	return f.checkPlace(f.path) // Or the token may not be where the next process will look.
+}
+
+func (f *tokenFile) replace(text []byte) error {
+	name := "." + f.name + "." + rand.Text()[:8]
+	next, err := f.dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = next.Write(text)
+	err = errors.Join(err, next.Chmod(0o644), next.Sync(), next.Close())
+	if err == nil {
+		err = f.dir.Rename(name, f.name)
+	}
+	if err != nil {
+		return errors.Join(err, f.dir.Remove(name))
+	}
+	dir, err := f.dir.Open(".")
 	if err != nil {
 		return err
 	}

@@ -149,6 +149,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | fixed |
 | [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
 | [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |
+| [displaced-guard](bug-displaced-guard.md) | a Guard whose directory had been replaced lowered another's token | fixed |
+| [watch-outlives-a-restore](bug-watch-outlives-a-restore.md) | a Router went on showing the holders of a cluster that had been restored | fixed |
+| [impatient-conn-stays](bug-impatient-conn-stays.md) | a Conn with short deadlines never left a dead connection | fixed |
+| [late-refusal-of-a-read](bug-late-refusal-of-a-read.md) | a Go client's call was refused only after more than 2 s | fixed |
 | [no-hint](bug-no-hint.md) | with no majority a node's calls failed late and with no hint, or never ended | fixed |
 | [held-open-on-slow-disks](bug-held-open-on-slow-disks.md) | on slow disks a call was neither answered nor refused within 2 s | fixed |
 | [large-reads](bug-large-reads.md) | many large reads waited for seconds, and were not refused | fixed |

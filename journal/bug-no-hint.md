@@ -4,7 +4,7 @@
 
 **Cause.** A suspected session is sent only vital calls (`Router.streamFor`), so the others never met a refusal. And a call that must reach the cluster had no end of its own, so neither had its caller's wait.
 
-**Fix.** The wait is now a thing apart from the call (`holder.Node.WaitsInVain`). It ends after 1.9 s if no session reaches a leader, and none has for 1.5 s, and in any case after a ttl or 10 s.
+**Fix.** The wait is now a thing apart from the call (`holder.Node.WaitsInVain`). It ends after 1.9 s if no session reaches a leader, and none has for 1.5 s, and [since then](bug-late-refusal-of-a-read.md) beside a leader too.
 The error is still `ErrNoAnswer`, and carries `NO_QUORUM` and a hint, or `OUTCOME_UNKNOWN` and a hint if any copy is in doubt. Releases and changes of candidacies go on, and a caller that asks again
 waits for the same call, so an outage queues nothing. `Close` begins that wait only once every holder has stopped. `tenure hold` asks again by itself.
 

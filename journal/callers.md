@@ -60,3 +60,12 @@ A fleet of 400 nodes and 40,000 shards, with TLS, skewed writes and the loss of 
 
 Besides the floods of the bugs' own pages, we aimed 14 others at three servers for 14 s each: the largest messages by session, gRPC and JSON; heartbeats through followers alone; large reads that were read, unread and cancelled;
 10,000 watches; and writes, acquires and scrapes. None ended a lease, or held a write up for more than 0.5 s. The most memory was 891 MB, once the last of the mistakes above was mended.
+
+The bugs' own floods were then sent again in two other ways, for 15 to 30 s each, beside 20 honest nodes with TLS. None ended a lease or caused an election.
+
+| | floods | longest without an honest write | most memory |
+|---|---|--:|--:|
+| by JSON, over HTTP/1.1 or 2, with 100 to 300 calls open at each server | 13: heartbeats, plain and costly; deregistrations; lists; messages with too many fields or a huge name; large reads that are never taken | 0.5 s | 588 MB |
+| on sessions to the followers alone | 8: the same kinds | 0.2 s | 627 MB |
+
+The flooding caller itself waited for up to 2.9 s with 300 lists open, and for 20 s with messages of megabytes, since a caller in debt is left unread and not refused.

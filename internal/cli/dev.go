@@ -164,6 +164,7 @@ func startSampleNodes(ctx context.Context, servers []string) (nodes []*client.No
 			Name:    name, Address: name + ".example:5432",
 			Margin:  client.NoMargin,
 			OnLease: func(lease *client.Lease) { leadSample(name, lease, led) },
+			Tuning:  client.Tuning{CallTimeout: 10 * time.Second}, // A busy laptop is no reason to give up.
 		})
 		if err != nil {
 			return nodes, err

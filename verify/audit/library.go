@@ -71,9 +71,12 @@ func (l libraryNode) work(ctx context.Context) {
 	}
 }
 
+// patiently has a slow call recorded with all of its wait, and not as a refusal.
+var patiently = client.Tuning{CallTimeout: 10 * time.Second}
+
 func (l libraryNode) join(cluster client.Cluster) (node *client.Node) {
 	l.do(&pb.RegisterRequest{Node: l.name()}, func(ctx context.Context) (_ proto.Message, err error) {
-		node, err = client.Join(ctx, client.Config{Cluster: cluster, Name: l.name(), TTL: shortTTL, Margin: client.NoMargin, OnLease: l.lead})
+		node, err = client.Join(ctx, client.Config{Cluster: cluster, Name: l.name(), TTL: shortTTL, Margin: client.NoMargin, OnLease: l.lead, Tuning: patiently})
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +168,7 @@ func holdSteadily(c *cluster, number int) *client.Node {
 	name, ctx := steadyName(number), context.Background()
 	cluster := c.finder("127.0.0.1", issue(c.authority(), "node", name))
 	cluster.StateFile = c.stateFile(number)
-	node, err := client.Join(ctx, client.Config{Cluster: cluster, Name: name, TTL: shortTTL, Margin: client.NoMargin,
+	node, err := client.Join(ctx, client.Config{Cluster: cluster, Name: name, TTL: shortTTL, Margin: client.NoMargin, Tuning: patiently,
 		OnLease: func(lease *client.Lease) {
 			for c.noteHold(name, lease) {
 				time.Sleep(50 * time.Millisecond)

@@ -42,7 +42,7 @@ func newTardyNode(c *cluster) *tardyNode {
 		}
 		return delayed(conn, &n.delay), nil
 	}
-	config, ctx := client.Config{Cluster: cluster, Name: tardyName, TTL: shortTTL, OnLease: n.lead}, context.Background()
+	config, ctx := client.Config{Cluster: cluster, Name: tardyName, TTL: shortTTL, OnLease: n.lead, Tuning: patiently}, context.Background()
 	if _, err := client.Join(ctx, config); err == nil {
 		c.trouble("a node joined with no margin")
 	}

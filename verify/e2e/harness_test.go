@@ -361,6 +361,7 @@ func (c *cluster) join(config client.Config) *client.Node {
 	c.t.Helper()
 	config.Cluster = c.reach(certs.Node, config.Name)
 	config.Margin = cmp.Or(config.Margin, client.NoMargin)
+	config.Tuning.CallTimeout = max(config.TTL, 10*time.Second) // Or a slow call would pass for one that had no leader.
 	node, err := client.Join(within(c.t, patience), config)
 	check(c.t, err)
 	c.t.Cleanup(node.Drop)

@@ -193,6 +193,17 @@ func TestThePagesPythonClientFollowsAReshapeAndLeavesAServerThatFails(t *testing
 	}
 }
 
+func TestThePagesPythonClientOutlivesAnAnswerThatIsCutShortAnywhere(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("this needs python3")
+	}
+	t.Parallel()
+	must(os.ReadFile(nodePage)) // So that a cached result does not outlive the page.
+	if out, err := exec.Command("python3", "testdata/python_cuts.py", nodePage).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 // This shows that TestThePagesPythonClientNeverSharesAShard can fail, and why the page does not have a simple client release what it has not heard of.
 func TestAClientThatReleasesOrphansAsTheyAreReportedSharesAShard(t *testing.T) {
 	f := newPythonFleet(t, "orphans")

@@ -130,6 +130,7 @@ func Run(ctx context.Context, o Options) error {
 
 	o.Node.Margin = o.DemoteTime + o.StopTime
 	o.Node.Work = client.MayOutliveProcess // The watchdog releases in a coroner's place, once it has stopped the database.
+	o.Node.Tuning.CallTimeout = max(o.Node.TTL, longestCommit)
 	o.Node.OnLease = func(lease *client.Lease) { keepers[lease.Shard()].lead(ctx, lease) }
 	o.Node.Position = func(canvass context.Context, shard string) (uint64, error) {
 		if ctx.Err() != nil {

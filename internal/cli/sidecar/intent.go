@@ -27,6 +27,9 @@ type intent struct {
 	Within, Undo time.Duration
 }
 
+// longestCommit is how long an intent's write is waited for. Each try is a new write, so on disks that are slower nothing is promoted.
+const longestCommit = 10 * time.Second
+
 // intents is what a keeper knows of its shard's. They are named by their revisions, and used with the turn.
 type intents struct {
 	// ours is one that the keeper answers for: whatever it warns of is over, or within the keeper's doubt or its present promotion.

@@ -73,6 +73,7 @@ const (
 
 // New returns a Node that is about to find the cluster and register.
 func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
+	longestWait := max(cfg.CallTimeout, timing.LastMoment) // Before the default, which is for Ops that nobody waits for.
 	if err := cfg.complete(); err != nil {
 		return nil, err
 	}
@@ -85,7 +86,7 @@ func New(now mono.Instant, cfg Config, rng *rand.Rand) (*Node, error) {
 	if refusal := pb.CallOf(register).Validate(); refusal != nil {
 		return nil, refusal
 	}
-	n := &Node{rng: rng, longestWait: max(cfg.TTL, cfg.CallTimeout, DefaultTTL)}
+	n := &Node{rng: rng, longestWait: longestWait}
 	n.leases = leases.New(cfg.terms(), &n.out.Leases)
 	n.calls = calls.New(cfg.calls(), &n.alarm, &n.out.Traffic)
 	n.heartbeats = heartbeats.New(cfg.heartbeats(), &n.alarm, n.calls, n.leases)
@@ -224,7 +225,7 @@ func (n *Node) bypassesBook(call *pb.Call) bool {
 
 // WaitsInVain reports whether a caller that has waited for an Op since an instant should be told to come back later. The
 // servers' own refusals do not say so: a node that is cut off holds its calls back, and a minority's word is no reason to give up.
-// Even beside a leader the wait has an end, which a release or a change of candidacies does not.
+// Only a node with a longer CallTimeout waits beyond the promise, and only while it reaches a leader.
 func (n *Node) WaitsInVain(now, since mono.Instant) bool {
 	waited := now.Sub(since)
 	return waited >= n.longestWait || waited >= timing.LastMoment && n.routing.CutOff(now.Add(-timing.CallTimeout))

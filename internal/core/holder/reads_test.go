@@ -95,3 +95,31 @@ func TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain(t *testing.T) {
 		t.Errorf("it has ended: %v, with %v", op.Done(), op.Err)
 	}
 }
+
+// Heartbeats are answered throughout, so the node is not cut off.
+func TestAReadThatIsTurnedAwayLateIsRefusedInTime(t *testing.T) {
+	w := warmedUp(t, 1, Config{})
+	op := get("k")
+	w.node.Submit(w.now, op)
+	w.advance(timing.SlowCallTimeout)
+	if !w.answer("", "get k", pb.Refuse(pb.Reason_OVERLOADED, "").After(timing.MinRetryHint).Answer()) {
+		t.Fatal("no server has the read")
+	}
+	w.advance(timing.Promise - timing.SlowCallTimeout)
+	if !op.Done() && !w.node.WaitsInVain(w.now, op.Started) {
+		t.Errorf("its caller has heard nothing after %v", timing.Promise)
+	}
+}
+
+func TestOnlyACallTimeoutKeepsACallerWaitingBesideALeader(t *testing.T) {
+	for timeout, want := range map[time.Duration]time.Duration{0: timing.LastMoment, 5 * time.Second: 5 * time.Second} {
+		w := warmedUp(t, 1, Config{CallTimeout: timeout})
+		since := w.now
+		w.advance(want - time.Millisecond)
+		early := w.node.WaitsInVain(w.now, since)
+		w.advance(time.Millisecond)
+		if early || !w.node.WaitsInVain(w.now, since) {
+			t.Errorf("with a CallTimeout of %v the wait does not end after %v", timeout, want)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+"""python_cuts.py PAGE cuts answers short at every byte, and fails if the client that PAGE shows takes one for a final refusal, or dies."""
+import re, sys
+
+exec(re.search(r"```python\n(.*?)```", open(sys.argv[1]).read(), re.DOTALL)[1])
+import socket
+
+
+def answer(status, header, body):
+    return f"HTTP/1.1 {status}\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+
+
+def serve():
+    while True:
+        with listener.accept()[0] as connection:
+            request = b""
+            while not request.endswith(b"}"):
+                request += connection.recv(4096)
+            connection.sendall(sent)
+
+
+listener = socket.create_server(("127.0.0.1", 0))
+threading.Thread(target=serve, daemon=True).start()
+urllib.request.install_opener(urllib.request.build_opener(urllib.request.ProxyHandler({})))
+time.sleep = lambda _: None
+node = Node.__new__(Node)
+node.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+node.urls, node.me, node.headers, node.tls, node.lock, node.interval = [node.url], {}, {}, None, threading.Lock(), 0
+for whole in (
+    answer("200 OK", "Content-Type: application/json", '{"kept": true}'),
+    answer("409 Conflict", "Content-Type: application/json", '{"reason": "WRONG_CLUSTER"}'),
+    answer("429 Too Many Requests", "Retry-After: 1", '{"reason": "OVERLOADED"}'),
+):
+    for length in range(len(whole)):
+        sent = whole[:length]
+        try:
+            sys.exit(f"{sent} was taken for {node.call('node/heartbeat')}")
+        except TryAgain:
+            pass
+
+sent = answer("409 Conflict", "Content-Type: application/json", '{"reason": "STALE_INCARNATION"}')
+with contextlib.suppress(RuntimeError):
+    sys.exit(f"a final refusal was taken for {node.call('node/heartbeat')}")

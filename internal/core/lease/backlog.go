@@ -1,6 +1,10 @@
 package lease
 
-import pb "tenure/api/tenure/v1"
+import (
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+)
 
 // A Backlog describes the calls about who holds what that an Office has proposed, and has not seen applied.
 type Backlog struct {
@@ -52,6 +56,9 @@ func (o *Office) Accepting(n *Node) bool { return o.backlog.asking[n.Name] > 0 }
 
 // Repeats reports whether a call is plainly a copy of an accept or a stand that is in the log. Copies come when the
 // log is slow, so they are kept out of it, and wait for Recall. One that this misses is judged by the log like the first.
+//
+// It must not miss a copy of an accept while any lease that the first won lasts, or the copy would win what the first did not.
+// Once such a lease has ended, the log sees to that (Node.SpentAcquire).
 func (o *Office) Repeats(call *pb.Call) bool {
 	id := bulkIDOf(call)
 	n, _ := o.Current(id.node, id.incarnation)
@@ -61,7 +68,10 @@ func (o *Office) Repeats(call *pb.Call) bool {
 	case o.backlog.bulk[id] > 0:
 		return true
 	case len(shards) > 0:
-		return o.Shard(o.ShardNamed(shards[0])).wonBy(n, call.GetAccept())
+		return slices.ContainsFunc(shards, func(name string) bool {
+			s := o.Shard(o.ShardNamed(name))
+			return s.grantedTo(n) && s.request >= id.accept // An acquire may have renewed it since, under a later id.
+		})
 	}
 	return id.stand != 0 && id.stand == n.LastStand
 }

@@ -107,8 +107,11 @@ func (s *script) call(node string, c command) *pb.Call {
 		return pb.CallOf(&pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: shard}}})
 	case "poll": // A heartbeat that names no lease.
 		return pb.CallOf(&pb.HeartbeatRequest{Node: node, Incarnation: incarnation})
-	case "accept": // The first of the shards that it stands for.
+	case "accept": // [after=shard]: the first of the shards that it stands for, and before it the one of the other calls.
 		r := &pb.AcceptRequest{Node: node, Incarnation: incarnation, Shards: []string{fmt.Sprintf("%0250d", 0)}, Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
+		if c.options["after"] == "shard" {
+			r.Shards = []string{shard, r.Shards[0]}
+		}
 		return &pb.Call{Request: &pb.Call_Accept{Accept: r}}
 	case "bid": // [canvassed=REVISION]
 		at := s.number(cmp.Or(c.options["canvassed"], "1"))

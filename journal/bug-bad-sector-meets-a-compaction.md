@@ -1,6 +1,6 @@
 # bad-sector-meets-a-compaction: one sector that could not be read stopped a server at every start
 
-**Fixed.** Found by a tester who was attacking [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md). No data was lost, but the cluster was one short until somebody wiped the server.
+**Fixed.** Found by two testers who were attacking [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md). No data was lost, but the cluster was one short until somebody wiped the server.
 
 **How it showed.** A sector of the state read as an I/O error. A compaction met it, the server stopped, and at each start the same compaction came before the scrub. That fix had made it worse: its check also read sectors that held only garbage.
 

@@ -8,8 +8,10 @@
 
 **Fix.** A refusal describes the server that gives it. If that has a newer configuration of the same cluster, the caller takes it as it would from gossip. It then hears that it was removed, and is repaired.
 
-**Test.** The story `old_disk_among_strangers`.
+Two more testers put back a disk that knew no present *address* either. That has nobody to ask, but the members call it. So a caller that is turned away within its own cluster now describes itself in turn.
 
-**Cost.** None. A disk that knows no present *address* either still has nobody to ask.
+**Tests.** The stories `old_disk_among_strangers` and `old_disk_knows_no_address`.
 
-**Wrong guess.** That only a spare is of interest among strangers.
+**Cost.** One more kind of frame between servers, which older ones ignore.
+
+**Wrong guesses.** That only a spare is of interest among strangers; and that only the caller can learn from a refusal.

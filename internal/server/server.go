@@ -221,6 +221,9 @@ func (s *server) startLinks(listener net.Listener, source *snapshot.Source) *tra
 		Stranger: func(id uint64, _ string, found *pb.Description) {
 			post(func(r *replica.Replica, now mono.Instant) { r.Stranger(now, id, found) })
 		},
+		Introduced: func(dialer *pb.Description) {
+			post(func(r *replica.Replica, now mono.Instant) { r.Introduced(now, dialer) })
+		},
 		Snapshot: func(_ uint64, conn net.Conn) {
 			if err := source.Serve(conn); err != nil {
 				s.Log.Debug("a snapshot was not sent whole", "error", err)

@@ -133,7 +133,13 @@ func (r *Replica) Unreachable(id uint64) {
 // Stranger notes that another server than the one wanted answers at its address.
 func (r *Replica) Stranger(now mono.Instant, wanted uint64, found *pb.Description) {
 	r.peers.Stranger(now, wanted, found)
-	// A disk may be so old that it knows no id that is still in use. Then nobody takes its gossip, or sends it any.
+	r.Introduced(now, found)
+}
+
+// Introduced takes the description of a server at either end of a greeting that was refused. A disk may be so old that it knows
+// no id that is still in use. Then nobody takes its gossip, or sends it any.
+func (r *Replica) Introduced(now mono.Instant, found *pb.Description) {
+	r.env.Now = now
 	if known := r.peers.Known(); known != nil && !r.life.Ended() && found.Configuration.GetClusterId() == known.ClusterId {
 		r.life.Learn(found.Configuration)
 	}

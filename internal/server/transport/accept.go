@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -88,7 +89,11 @@ func (l *Links) welcome(socket net.Conn) (net.Conn, *wire.Greeting, error) {
 		w.Stranger = own
 		refused = fmt.Errorf("it is meant for id %016x in cluster %q", g.To, g.ClusterId)
 	}
-	return conn, g, errors.Join(refused, writeOne(conn, welcomeFrame, w))
+	err = writeOne(conn, welcomeFrame, w)
+	if dialer := new(pb.Description); w.Stranger != nil && identityOf(own).cluster == g.ClusterId && readOpening(conn, introductionFrame, dialer) == nil {
+		l.opts.Introduced(dialer)
+	}
+	return conn, g, errors.Join(refused, err)
 }
 
 func (l *Links) authenticate(socket net.Conn) (net.Conn, error) {

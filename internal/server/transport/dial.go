@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -95,6 +96,10 @@ func (l *Links) dial(ctx context.Context, address string, g *wire.Greeting) (*co
 
 	disarm := context.AfterFunc(ctx, func() { socket.Close() })
 	err = greet(c, g)
+	if stranger, ok := errors.AsType[strangerError](err); ok && identityOf(stranger.found).cluster == g.ClusterId {
+		// Its disk may be so old that it knows nobody to ask. This is not in the greeting, which must fit a small packet.
+		_ = writeOne(c, introductionFrame, l.opts.Describe()) // If this fails, the next dial does it.
+	}
 	inTime := disarm()
 	if !inTime {
 		return nil, fmt.Errorf("no answer to a greeting: %w", ctx.Err())

@@ -16,11 +16,12 @@ import (
 type kind byte
 
 const (
-	greetingFrame kind = iota + 1 // A wire.Greeting.
-	welcomeFrame                  // A wire.Welcome.
-	envelopeFrame                 // A wire.Envelope.
-	pulseFrame                    // No message: the sender is still there.
-	goodbyeFrame                  // No message: the dialer is alive, and has no more use for the connection.
+	greetingFrame     kind = iota + 1 // A wire.Greeting.
+	welcomeFrame                      // A wire.Welcome.
+	envelopeFrame                     // A wire.Envelope.
+	pulseFrame                        // No message: the sender is still there.
+	goodbyeFrame                      // No message: the dialer is alive, and has no more use for the connection.
+	introductionFrame                 // A pb.Description, of a dialer that has been turned away by a server of its own cluster.
 )
 
 const (

@@ -55,6 +55,8 @@ type Options struct {
 	// Stranger says that another server answers at the address where id was sought. It is said again
 	// a few times a second, for as long as envelopes are sent there.
 	Stranger func(id uint64, address string, found *pb.Description)
+	// Introduced describes a server of our cluster that sought another id at our address.
+	Introduced func(dialer *pb.Description)
 	// Snapshot serves a connection from DialSnapshot, and sets its own deadlines. The connection is
 	// closed when it returns.
 	Snapshot func(from uint64, conn net.Conn)

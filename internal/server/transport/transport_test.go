@@ -33,6 +33,7 @@ type end struct {
 	dropped   chan uint64
 	closed    chan uint64
 	strangers chan *pb.Description
+	dialers   chan *pb.Description
 }
 
 const maxStrangers = 256
@@ -45,6 +46,7 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 		dropped:   make(chan uint64, 1),
 		closed:    make(chan uint64, 1),
 		strangers: make(chan *pb.Description, 1),
+		dialers:   make(chan *pb.Description, 1),
 	}
 	e.become(id, cluster)
 	e.Links = Start(Options{
@@ -59,10 +61,11 @@ func startEnd(t testing.TB, id uint64, cluster string, store *certs.Store) *end 
 			case <-t.Context().Done():
 			}
 		},
-		Dropped:  func(id uint64) { offer(e.dropped, id) },
-		Closed:   func(id uint64) { offer(e.closed, id) },
-		Stranger: func(_ uint64, _ string, found *pb.Description) { offer(e.strangers, found) },
-		Snapshot: func(_ uint64, conn net.Conn) { io.Copy(conn, conn) },
+		Dropped:    func(id uint64) { offer(e.dropped, id) },
+		Closed:     func(id uint64) { offer(e.closed, id) },
+		Stranger:   func(_ uint64, _ string, found *pb.Description) { offer(e.strangers, found) },
+		Introduced: func(dialer *pb.Description) { offer(e.dialers, dialer) },
+		Snapshot:   func(_ uint64, conn net.Conn) { io.Copy(conn, conn) },
 	})
 	t.Cleanup(e.Close)
 	return e
@@ -187,6 +190,9 @@ func TestAServerThatTakesANewIdBecomesAStranger(t *testing.T) {
 	b.become(3, "c")
 	a.keepSending(t, 2, b.address)
 	await(t, a.strangers, "word of a stranger")
+	if dialer := identityOf(await(t, b.dialers, "an introduction")); dialer != (identity{"c", 1}) {
+		t.Errorf("%v was introduced", dialer)
+	}
 }
 
 func TestADeathIsReportedAndAGoodbyeIsNot(t *testing.T) {

@@ -175,6 +175,9 @@ func (w *World) meetStranger(m *Message) {
 		found := m.To.Status().Description
 		found.Asides = m.To.disk.asides
 		h.after(w.Draw(w.Latency), func() { h.replica.Stranger(m.From.Clock(), m.Envelope.To, found) })
+		if callee, dialer := m.To.host, m.From.Status().Description; dialer.Configuration.GetClusterId() == found.Configuration.GetClusterId() {
+			callee.post(func() { callee.replica.Introduced(m.To.Clock(), dialer) })
+		}
 	}
 }
 

@@ -8,7 +8,10 @@
 
 **Fix.** The answer to a drain counts the vacant shards that the node would be given as the last resort, and the command waits until there are none. One that comes back is reported as stranded.
 
-**Test.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack` in `verify/e2e`.
+A third tester drained a holder that had acquired its shard, and did not stand. The shard could not come back, so the command succeeded while it was unled. The count now includes those too. Such a shard stays with its candidates, drain or no drain:
+one that has live candidates is never granted to a node that does not stand. A new leader does not know who left it.
+
+**Tests.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack` and `TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled` in `verify/e2e`.
 
 **Cost.** One field of the API. The command lasts a failover longer, and up to a second more. While a shard that the node stands for has no taker at all, it goes on waiting. `--no-wait` is as it was.
 

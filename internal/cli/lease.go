@@ -139,7 +139,7 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		switch {
 		case err != nil:
 			return err
-		case c.NoWait, lease.Holder == c.Node:
+		case c.NoWait, lease.Holder == c.Node && lease.Successor != c.Node: // Or it is a revoked lease, or that of an earlier process.
 			return p.print(lease, leaseTable(lease))
 		case lease.Holder != "" && lease.Successor != c.Node:
 			return fmt.Errorf("%s is held by %s, and is no longer moving to %s; see whether that is live in `tenure node list`", c.Shard, lease.Holder, c.Node)

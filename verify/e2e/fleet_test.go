@@ -4,11 +4,14 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
@@ -107,6 +110,38 @@ func drainBesideADecliner(t *testing.T, sawTheRelease bool) {
 	c.tenure("node", "drain", "a", "--no-wait").succeeds()
 	eventually(t, "the shard to be released", func() bool { return asked.Load() })
 	c.tenure("node", "drain", "a").fails("a keeps 1 stranded shard .*: x\n")
+}
+
+func TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled(t *testing.T) {
+	var willing atomic.Bool
+	c := newCluster(t).steady().founded()
+	_, lease := c.holder("a", pb.MaxTTL)
+	other := c.join(client.Config{Name: "b", OnLease: func(l *client.Lease) { <-l.Context().Done() }, Position: func(context.Context, string) (uint64, error) {
+		if !willing.Load() {
+			return 0, errors.New("the database is down")
+		}
+		return 1, nil
+	}})
+	check(t, other.Stand(within(t, patience), client.Candidacy{Shard: "a"}))
+	c.tenure("node", "drain", "a", "--no-wait").succeeds()
+	check(t, lease.Release(within(t, patience)))
+
+	drain := c.tenure("node", "drain", "a")
+	eventually(t, "the drain to wait", func() bool { return strings.Contains(drain.stderr.String(), "to take 1 vacant shard") })
+	willing.Store(true)
+	drain.succeeds("a holds no shard")
+	c.tenure("lease", "get", "a").succeeds(`a +b `)
+}
+
+func TestAMoveIsNotDoneByTheLeaseOfAnEarlierProcess(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	earlier, lease := c.holder("a", 3*time.Second)
+	earlier.Drop()
+	c.candidate("a", "a")
+	shown := c.tenure("lease", "move", "a", "a").succeeds(`\na +a `).stdout.String()
+	if slices.Contains(strings.Fields(shown), fmt.Sprint(lease.Token())) {
+		t.Errorf("the move has ended with the old token:\n%s", shown)
+	}
 }
 
 func TestWatchFollowsTheLeader(t *testing.T) {

@@ -165,7 +165,7 @@ func (r *BidRequest) validate() *Refusal {
 		return refusal
 	}
 	for _, bid := range r.GetBids() {
-		if bid.CanvassedAt == 0 {
+		if bid.CanvassedAt == 0 && bid.Position != 0 {
 			return Refuse(Reason_INVALID, "the bid for shard %s needs the revision of the notice that it answers, as canvassed_at", bid.Shard)
 		}
 	}

@@ -62,6 +62,13 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 	return texts
 }
 
+func TestAPositionNeedsADate(t *testing.T) {
+	r := &BidRequest{Node: "n", Incarnation: 1, Bids: []*BidRequest_Bid{{Shard: "a", Position: 1}}}
+	if refusal := CallOf(r).Validate(); refusal.GetReason() != Reason_INVALID {
+		t.Errorf("it is answered with %v", refusal)
+	}
+}
+
 func TestANodeCannotRegisterWhatWouldSteerATerminal(t *testing.T) {
 	for text, valid := range map[string]bool{"": true, "rack 7, Zürich": true, "\x1b[2J": false, "a\nb": false, "a\tb": false, "\u009b2J": false, "\u202e": false} {
 		for _, r := range []*RegisterRequest{{Node: "n", Address: text}, {Node: "n", Zone: text}} {

@@ -1235,6 +1235,7 @@ type BidRequest_Bid struct {
 	Decline  bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
 	// Required: the revision of the notice that this answers, which had arrived before the position was read. If the shard has
 	// had a holder since, the bid is ignored and asked for again. One that was delayed would otherwise count for a later vacancy.
+	// Only a node whose positions are always zero may leave it out, and a decline without it is ignored.
 	CanvassedAt   uint64 `protobuf:"varint,4,opt,name=canvassed_at,json=canvassedAt,proto3" json:"canvassed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -156,7 +156,9 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 // since that one, and a node that declined it may now be the furthest.
 func (v *vacancy) wants(b *bid, answer *pb.BidRequest_Bid) bool {
 	outdated := answer.CanvassedAt < v.since
-	return (b.stage == asked || answer.Decline) && !outdated
+	// A node that has positions must date them, so this one has none, and would say the same now. Clients of e249da6 bid so.
+	timeless := answer.CanvassedAt == 0 && answer.Position == 0 && !answer.Decline
+	return (b.stage == asked || answer.Decline) && (!outdated || timeless)
 }
 
 // bidFor returns the vacancy of each shard, or nil unless the node has a bid for it.

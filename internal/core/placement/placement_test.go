@@ -185,6 +185,22 @@ func TestABidForAnEarlierVacancyDoesNotCount(t *testing.T) {
 	f.expect("n3 invite a")
 }
 
+func TestANodeWithNoPositionsNeedNotDateItsBids(t *testing.T) {
+	f := canvassed(t)
+	undated := func(node string, decline bool) {
+		r := &pb.BidRequest{Node: node, Incarnation: 1, Bids: []*pb.BidRequest_Bid{{Shard: "a", Decline: decline}}}
+		if refusal := pb.CallOf(r).Validate(); refusal != nil {
+			t.Fatal(refusal)
+		}
+		f.chooser.Bid(f.now, f.office.NodeNamed(node), r.Bids)
+	}
+	f.bid("a", 0, 1)
+	undated("n3", true) // It may be a late copy, from when the node could not lead.
+	f.expect()
+	undated("n3", false)
+	f.expect("n2 invite a")
+}
+
 func TestPositionThenPriorityThenLoad(t *testing.T) {
 	for _, c := range []struct {
 		positions []uint64

@@ -113,7 +113,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
-| [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirms a commit whose wait for a standby was cancelled | open |
+| [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
 | [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |

@@ -1,21 +1,29 @@
-# pg-cancelled-commit: a retry confirms a commit whose wait for a standby was cancelled
+# pg-cancelled-commit: a retry confirmed a commit whose wait for a standby was cancelled
 
-**Open.** The hole is PostgreSQL's, and nothing outside its process can close it.
+**Fixed.** The backend is held, in a system call that it makes before it shows the row, until a standby has the commit.
 
-**How it shows.** Found by a tester who had not written the code. A primary is cut off from its standbys, and a driver's timeout cancels an `insert … on conflict do nothing` that is waiting. The application takes the warning for an unknown outcome,
-and sends the statement again. That finds the row, writes nothing, and so succeeds at once. The primary is lost, and the row with it. `pg_terminate_backend` and a `pg_ctl stop` by hand end the wait too.
-So can the postmaster's death, for a few microseconds and between two sessions that `hold` has not heard of, if the monitor hook has died just before.
+**How it showed.** Found by a tester who had not written the code. A primary is cut off from its standbys, and a driver's timeout cancels an `insert … on conflict do nothing` that is waiting. The application takes the warning for an unknown outcome,
+and sends the statement again. That finds the row, writes nothing, and so succeeds at once. The primary is lost, and the row with it. `pg_terminate_backend` and a `pg_ctl stop` by hand ended the wait too.
+So could the postmaster's death, for a few microseconds, if the monitor hook had died just before.
 
 **The cause.** `SyncRepWaitForLSN` returns when it finds a cancel pending, and the transaction, which is committed on this disk, becomes visible. No setting changes that.
 
-| a cure | why not |
+**The fix** (`cancels.go`). Each way out of that wait makes a call first: a cancel or SIGTERM writes a warning to the log, and the postmaster's death is confirmed by reading one byte of a pipe. The seccomp filter
+hands those calls to a listener, which is a new process, the postmaster's parent. It lets a call go on at once unless the caller's title says `waiting for` an LSN, and otherwise when the server's memory says that
+a standby has flushed that far. The server inherits the listener, so a parent that dies lets no call go on, and the kernel kills the postmaster. The monitor hook no longer has to hide the postmaster's death.
+
+**A wrong guess.** We had held that nothing outside PostgreSQL's process could close the hole. The last row below was nearly the cure: the log need not be read after it is written.
+
+| another cure | why not |
 |---|---|
-| refuse SIGINT in the server's seccomp filter | `statement_timeout`, `lock_timeout` and every request for a checkpoint are the same call, and a filter cannot tell them apart |
-| a proxy, or a supervisor of that call, that drops a cancel while its target waits | a cancel that comes a moment earlier, after the statement's last look for one, stays pending and ends the wait as it begins. From outside that is like any other cancel |
-| kill the primary when it logs the warning | the row is visible before we have read the log, and any client could then force a failover |
+| refuse SIGINT in the filter | `statement_timeout`, `lock_timeout` and every request for a checkpoint are the same call, and a filter cannot tell them apart |
+| a proxy that drops a cancel while its target waits | a cancel that comes a moment earlier, after the statement's last look for one, stays pending and ends the wait as it begins |
 | a proxy that drops every cancel | no statement could be stopped, and `pg_cancel_backend` would remain |
-| a library in the server that holds interrupts off during the wait | would work for cancels. It is a change to PostgreSQL, in C and for each version, and the example is one Go program |
+| a library in the server that holds interrupts off during the wait | it takes C, and a build for each version |
+| kill the primary when it logs the warning | the row is visible before we have read the log, and any client could then force a failover |
 
-**What to do.** Make each retry write, as `on conflict do update` does. It then waits for a standby, and WAL is acknowledged in order: `TestAcceptancePostgresHasARetryThatWritesWaitForAStandby`.
+**The tests.** `TestAcceptancePostgresConfirmsNoCommitThatWasCancelled` in `verify/e2e` cancels once, cancels twenty times, and terminates. It fails without the fix.
+`TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds` also stops the server by hand, and kills the parent.
 
-**The test.** `TestAcceptancePostgresConfirmsNoCommitThatWasCancelled` in `verify/e2e` is expected to fail.
+**The cost.** A cancel does not end a commit's wait. A primary with waiting commits and no standby is killed when its time to shut down is up. There is one more process, for which every line of the log waits,
+and whose death is the server's. `log_destination` and `log_min_messages` are fixed. It needs Linux 5.5, and no other seccomp listener above it. Only PostgreSQL 15's memory is read, so with another version the hole stays.

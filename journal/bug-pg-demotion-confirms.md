@@ -15,10 +15,8 @@ the retry succeeded, with no warning, and the row was then on no node: in 8 of 1
 | a demotion | every process is held by SIGSTOP until the postmaster has signalled them all. The shutdown is still clean, so a switchover needs no rewind |
 | the stop hook | the postmaster is killed last |
 | the fuse | it sends SIGQUIT, which ends no wait. `hold` used to kill the monitor hook first, so that the fuse began every demotion, and now kills it last |
-| the postmaster's death | [that kills every backend](bug-pg-frozen-postmaster.md), and the monitor hook holds open the pipe by which they would see it a moment earlier |
+| the postmaster's death | [that kills every backend](bug-pg-frozen-postmaster.md), and one that sees it a moment earlier [is held by the server's parent](bug-pg-cancelled-commit.md) |
 
-What is left of the last is with [the waits that something else ends](bug-pg-cancelled-commit.md).
-
-**The tests.** `TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds` has four such ends. Each is a race, and without the fix one of them was lost in each of three runs. `TestAMonitorHookOutlivesTheDemotion` always fails without it.
+**The tests.** `TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds` has each such end. Each is a race, and without the fix one of them was lost in each of three runs. `TestAMonitorHookOutlivesTheDemotion` always fails without it.
 
 **The cost.** A demotion lists the processes once more. A primary that the fuse ends has no last checkpoint. Under an older `tenure` each demotion would be such an end, so upgrade that first.

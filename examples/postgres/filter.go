@@ -4,9 +4,7 @@ package main
 
 import (
 	"fmt"
-	"os/exec"
-	"runtime"
-	"sync"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +16,8 @@ import (
 //   - A server that ends by itself removes its shared memory, with the figure that memory.go needs. It is refused, and logs that.
 //   - Each child of the postmaster has the kernel send it SIGPWR when that dies, and catches the signal, so as to end when it
 //     next waits. It is told that it has set a handler, and has none. So the signal kills it, whatever it is doing: see fuse.go.
+//
+// The filter also has each write to the log, and each read of one byte, wait for the server's parent: see cancels.go.
 //
 // This is no sandbox, so it does not ask of which architecture a call is.
 var filter = func() []unix.SockFilter {
@@ -35,7 +35,7 @@ var filter = func() []unix.SockFilter {
 	if native.Uint16([]byte{0, 1}) == 1 {
 		first += 4
 	}
-	second := first + 8
+	second, third := first+8, first+16
 	return []unix.SockFilter{
 		load(call), equals(unix.SYS_SHMCTL, 0, 3),
 		load(second), equals(unix.IPC_RMID, 0, 1),
@@ -46,42 +46,30 @@ var filter = func() []unix.SockFilter {
 		load(second), equals(0, 1, 0), // It only asks what the handler is.
 		answer(unix.SECCOMP_RET_ERRNO), // An error would end an archive_command that is written in Go.
 
+		load(call), equals(unix.SYS_WRITE, 0, 3),
+		load(first), equals(uint32(unix.Stderr), 0, 1),
+		answer(unix.SECCOMP_RET_USER_NOTIF),
+
+		load(call), equals(unix.SYS_READ, 0, 5),
+		load(third), equals(1, 0, 3),
+		load(first), equals(uint32(unix.Stdin), 1, 0), // A shell reads that byte by byte.
+		answer(unix.SECCOMP_RET_USER_NOTIF),
+
 		answer(unix.SECCOMP_RET_ALLOW),
 	}
 }()
 
-// filteredThread runs what it is sent. A filter cannot be taken off again, so the thread is kept for this alone. Nor may it
-// end, since it may have started a process that has a Pdeathsig.
-var filteredThread = sync.OnceValues(func() (chan<- func(), error) {
-	work, filtered := make(chan func()), make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		filtered <- filterThisThread()
-		for f := range work {
-			f()
-		}
-	}()
-	return work, <-filtered
-})
-
-func filterThisThread() error {
+// filterThisThread is for good, and the processes that the thread starts inherit the filter. It returns the descriptor on which
+// the kernel asks whether one of their calls may go on.
+func filterThisThread() (*os.File, error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
+		return nil, err
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program))); errno != 0 {
-		return errno
+	const flags = unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW | unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return nil, fmt.Errorf("PostgreSQL needs a seccomp filter with a listener, so run this on Linux 5.5 or later, and under no other listener: %w", errno)
 	}
-	return nil
-}
-
-// startFiltered starts a process from that thread, whose filter it inherits.
-func startFiltered(cmd *exec.Cmd) error {
-	thread, err := filteredThread()
-	if err != nil {
-		return fmt.Errorf("PostgreSQL needs a seccomp filter, so allow this process to set one: %w", err)
-	}
-	started := make(chan error)
-	thread <- func() { started <- cmd.Start() }
-	return <-started
+	return os.NewFile(listener, "listener"), nil
 }

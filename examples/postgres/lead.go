@@ -191,7 +191,7 @@ func (n *node) monitor(ctx context.Context, token uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(shutDownWithUs(pid), hideDeath(pid), fuse.reset(deadlines)); err != nil {
+	if err := errors.Join(shutDownWithUs(pid), fuse.reset(deadlines)); err != nil {
 		return err
 	}
 	why := make(chan error, 3)
@@ -201,9 +201,7 @@ func (n *node) monitor(ctx context.Context, token uint64) error {
 		for err == nil {
 			err = fuse.reset(deadlines)
 		}
-		// The watchdog is about to kill the postmaster, whose death only we hide. The fuse is still set.
-		_ = syscall.Kill(pid, syscall.SIGQUIT) // It may have just ended.
-		why <- errors.Join(err, awaitDeath(pid))
+		why <- err
 	}()
 	go func() {
 		if err := n.openGate(ctx, token); err != nil {

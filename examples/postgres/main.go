@@ -1,10 +1,10 @@
 //go:build linux
 
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
-// the node following whoever holds the lease, and it is each of hold's hooks.
+// the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
 // README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go and mark.go, and the steps
-// that keep them in seal.go, mute.go, lead.go, gate.go, waiters.go, filter.go and follow.go. A node's directory has:
+// that keep them in seal.go, mute.go, lead.go, gate.go, waiters.go, cancels.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind
@@ -54,6 +54,10 @@ type commands struct {
 	Init struct{}   `cmd:"" help:"Make the data of a new cluster. Copy the directory to the other two nodes before any runs."`
 	Run  runCommand `cmd:"" help:"Run PostgreSQL and tenure hold, until SIGTERM."`
 
+	Parent struct {
+		Options []string `arg:""`
+	} `cmd:"" hidden:""`
+
 	Position struct{} `cmd:"" hidden:""`
 	Promote  struct {
 		Token uint64 `env:"TENURE_TOKEN" required:""`
@@ -90,6 +94,8 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 		return n.initialize(ctx)
 	case "run":
 		return c.Run.run(ctx, n)
+	case "parent <options>":
+		return n.parent(c.Parent.Options)
 	case "position":
 		return n.printPosition(ctx)
 	case "promote":

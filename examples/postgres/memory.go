@@ -109,7 +109,8 @@ func uint64At(contents []byte, at uint64) uint64 {
 }
 
 // acknowledged is the end of the WAL that a standby has told its primary of, or that a primary has told its clients of.
-func acknowledged(contents []byte) lsn {
+// Nothing is known of another version's memory, or of a server that has only just started.
+func acknowledged(contents []byte) (_ lsn, known bool) {
 	index := contents[:min(len(contents), indexWithin)]
 	address := func(name string) uint64 {
 		_, entry, _ := bytes.Cut(index, []byte(name+"\x00"))
@@ -117,7 +118,7 @@ func acknowledged(contents []byte) lsn {
 	}
 	control := address("Control File")
 	if control == 0 {
-		return 0 // The server has only just started.
+		return 0, false
 	}
 	// The addresses are the server's own. Its segment began at that page before the index which puts pg_control in its place.
 	const page = 4096
@@ -128,11 +129,11 @@ func acknowledged(contents []byte) lsn {
 		}
 		// What a primary had received as a standby may have ended in a torn record, which it has written over.
 		if state := native.Uint32(contents[control-base+stateAt:]); state != inRecovery && state != shutDownInRecovery {
-			return lsn(uint64At(contents, address("Wal Sender Ctl")-base+releasedAt))
+			return lsn(uint64At(contents, address("Wal Sender Ctl")-base+releasedAt)), true
 		}
-		return lsn(uint64At(contents, address("Wal Receiver Ctl")-base+flushedAt))
+		return lsn(uint64At(contents, address("Wal Receiver Ctl")-base+flushedAt)), true
 	}
-	return 0
+	return 0, false
 }
 
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.
@@ -149,7 +150,7 @@ func (n *node) note() error {
 	}
 	ended := !n.serves(w.Memory.Postmaster) && n.hasNoProcess() // Before the figure is read, so that it is the last.
 	// Nobody counts a server that is being rewound, and its data may yet be dropped.
-	if figure := acknowledged(contents); figure != w.Judged && !exists(rewindingFile) {
+	if figure, _ := acknowledged(contents); figure != w.Judged && !exists(rewindingFile) {
 		w.Acknowledged, w.Judged = max(w.Acknowledged, figure), 0
 	}
 	if !ended {

@@ -125,11 +125,6 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	if err := errors.Join(n.note(), closeLatch()); err != nil {
 		return err
 	}
-	key, err := os.OpenFile(optionsFile, os.O_CREATE|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer key.Close()
 	// Its process is dead, but PostgreSQL would believe the file if the id had been reused or not yet reaped.
 	if err := os.RemoveAll("data/postmaster.pid"); err != nil {
 		return err
@@ -143,10 +138,14 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(filepath.Join(n.Bin, "postgres"), append([]string{"-D", dataDir, "-h", host, "-p", port}, options...)...)
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(self, "parent", "--dir", n.Dir, "--bin", n.Bin, "--", "-D", dataDir, "-h", host, "-p", port)
+	cmd.Args = slices.Concat(cmd.Args, options, loggedCancels)
 	cmd.Args = append(cmd.Args, standbys.option(), outlivingMemory,
 		"--restart_after_crash=off") // Or a primary would show the commits that had been waiting, with the gate open.
-	cmd.ExtraFiles = append(make([]*os.File, optionsFD-3), key) // They begin at 3.
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -154,7 +153,7 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 		return err
 	}
 	freeStrayMemory()
-	if err := startFiltered(cmd); err != nil {
+	if err := cmd.Start(); err != nil {
 		return err
 	}
 	starting, exited := context.WithCancelCause(context.WithoutCancel(ctx)) // Or the next caller might start another.

@@ -6,16 +6,15 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"syscall"
 )
 
 // A commit that is waiting for a standby is hidden from other sessions. But its backend gives up the wait if it is sent SIGTERM, or
 // sees that the postmaster has died, and then shows the row. A retry in another session would take that for committed, though it is on
 // one disk. So a reign must end in such a way that no session can answer once any has given up. SIGKILL and SIGQUIT end no wait.
+// Where cancels.go can read the server's memory, none gives up at all.
 
 // interrupt begins a fast shutdown, in which the postmaster sends its backends SIGTERM one by one. A primary's are held still until it
 // has sent them all, since one that has the signal reads no further row. If we fail meanwhile, they are left for the stop hook.
@@ -56,19 +55,4 @@ func hasHandled(pid int, s syscall.Signal) bool {
 	pending, _ := strconv.ParseUint(m[1], 16, 64) // They are digits.
 	blocked, _ := strconv.ParseUint(m[2], 16, 64)
 	return (pending|blocked)&(1<<(s-1)) == 0
-}
-
-// hideDeath keeps the backends from seeing a postmaster die before its death has killed them, for as long as this process lives.
-// They would see it by the end of a pipe, which the kernel closes a moment before it sends the signal. So we open its pipes too.
-func hideDeath(postmaster int) error {
-	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", postmaster)) // The pattern is well formed.
-	for _, descriptor := range descriptors {
-		if target, _ := os.Readlink(descriptor); !strings.HasPrefix(target, "pipe:") {
-			continue
-		}
-		if _, err := syscall.Open(descriptor, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0); err != nil && err != syscall.EACCES {
-			return fmt.Errorf("open a pipe of the postmaster's: %w", err)
-		}
-	}
-	return nil
 }

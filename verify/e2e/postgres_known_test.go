@@ -11,14 +11,6 @@ import (
 	"tenure/verify/known"
 )
 
-func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
-	bug := known.Sometimes(t, "pg-cancelled-commit")
-	_, session := cancelledCommit(t)
-	if _, err := session.Exec(within(t, patience/6), insertOnce); err == nil {
-		bug.Errorf("a retry has confirmed a row that no standby has")
-	}
-}
-
 // The session begins after hold's last look, and the debugger has asked to see the postmaster exit.
 func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatCannotDie(t *testing.T) {
 	bug := known.Sometimes(t, "pg-frozen-postmaster")

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -413,7 +414,13 @@ func TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds(t *testing.T) {
 		},
 		"its postmaster is killed": func(_ *database, _ *postgres, postmaster int) { syscall.Kill(postmaster, syscall.SIGKILL) },
 		"hold is killed":           func(_ *database, n *postgres, _ int) { n.signalBelow(syscall.SIGKILL, "tenure hold") },
-		"all of ours are frozen":   func(d *database, n *postgres, _ int) { d.freezeOurs(n) },
+		"it is stopped by hand":    func(_ *database, _ *postgres, postmaster int) { syscall.Kill(postmaster, syscall.SIGINT) },
+		"its parent is killed": func(d *database, n *postgres, _ int) {
+			if !n.signalBelow(syscall.SIGKILL, d.dir+"/tenure-postgres parent") {
+				d.t.Fatal("it has none")
+			}
+		},
+		"all of ours are frozen": func(d *database, n *postgres, _ int) { d.freezeOurs(n) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, primary := idle(t)
@@ -450,31 +457,47 @@ func TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds(t *testing.T) {
 	}
 }
 
-// cancelledCommit leaves a row on a primary alone, whose commit was cancelled as it waited for a standby.
-func cancelledCommit(t *testing.T) (primary *postgres, session *pgx.Conn) {
-	d, primary := idle(t)
-	session = must(primary.connectApplication(t.Context()))
-	t.Cleanup(func() { session.Close(t.Context()) })
+// Nothing that a client or an administrator does to a commit that waits may show its row. It ends once a standby is back.
+func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s") // It gives way after three.
+	d.run(primary, "alter system set log_min_messages = panic", "alter system set log_destination = syslog")
+	admitting := must(os.ReadFile(d.path(primary, "data/pg_hba.conf")))
 	d.refuseStandbys(primary)
-	answered := make(chan error)
-	go func() {
-		_, err := session.Exec(t.Context(), insertOnce)
-		answered <- err
-	}()
-	eventually(t, "the commit to be cancelled", func() bool {
-		return len(primary.column("select pg_cancel_backend(pid)::int from pg_stat_activity where wait_event = 'SyncRep' and query like 'insert%'")) == 1
-	})
-	check(t, <-answered)
-	return primary, session
-}
+	answers := make(chan error, 3)
+	for row, end := range []func(*pgx.Conn){
+		func(c *pgx.Conn) { check(t, c.PgConn().CancelRequest(t.Context())) },
+		func(c *pgx.Conn) { d.run(primary, fmt.Sprintf("select pg_terminate_backend(%d)", c.PgConn().PID())) },
+		func(c *pgx.Conn) {
+			for range 20 { // A signal interrupts whatever holds it.
+				d.run(primary, fmt.Sprintf("select pg_cancel_backend(%d)", c.PgConn().PID()))
+			}
+		},
+	} {
+		insert := fmt.Sprintf("insert into writes values (%d) on conflict do nothing", -1-row)
+		first, retry := must(primary.connectApplication(t.Context())), must(primary.connectApplication(t.Context()))
+		defer first.Close(t.Context())
+		defer retry.PgConn().Conn().Close()
+		send(first, insert)
+		eventually(t, "the commit to wait", func() bool {
+			return slices.Contains(primary.column(fmt.Sprintf(waitingFor, "SyncRep")), int64(first.PgConn().PID()))
+		})
+		end(first)
+		go func() {
+			_, err := retry.Exec(t.Context(), insert)
+			answers <- err
+		}()
+	}
+	select {
+	case err := <-answers:
+		t.Fatalf("a retry has been answered about a row that no standby has: %v", err)
+	case <-time.After(2 * time.Second):
+	}
+	equal(t, primary.column("select count(*) from writes where id between -3 and -1"), []int64{0})
 
-// This is README.md's advice.
-func TestAcceptancePostgresHasARetryThatWritesWaitForAStandby(t *testing.T) {
-	primary, session := cancelledCommit(t)
-	send(session, "insert into writes values (-1) on conflict (id) do update set id = excluded.id")
-	eventually(t, "the retry to wait", func() bool {
-		return slices.Contains(primary.column(fmt.Sprintf(waitingFor, "SyncRep")), int64(session.PgConn().PID()))
-	})
+	check(t, os.WriteFile(d.path(primary, "data/pg_hba.conf"), admitting, 0o600))
+	d.run(primary, "select pg_reload_conf()")
+	eventually(t, "the retries to be answered", func() bool { return len(answers) == 3 })
+	check(t, errors.Join(<-answers, <-answers, <-answers))
 }
 
 func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {

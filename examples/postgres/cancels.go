@@ -1,0 +1,154 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A commit that is waiting for a standby gives up, and shows its row, if it is cancelled, its session is ended or the postmaster dies.
+// No setting prevents that. But in the first two cases the backend first logs a warning, and in the third it reads a byte from the
+// postmaster's pipe, while its title still says which WAL it waits for. So filter.go has every such call wait for the server's parent,
+// which keeps that one waiting until a standby has the WAL.
+//
+// If the parent is frozen, so is whatever logs. If it dies, the kernel kills the postmaster.
+
+// loggedCancels are the settings on which that depends. They go on the command line, which `alter system` cannot override.
+var loggedCancels = []string{"--log_destination=stderr", "--log_min_messages=warning", "--update_process_title=on"}
+
+// parent runs the server, and returns when that has no process left which might log.
+func (n *node) parent(options []string) error {
+	key, err := os.OpenFile(optionsFile, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer key.Close()
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	ended := make(chan error, 2)
+	go func() {
+		runtime.LockOSThread() // For good, since nothing else may run under the filter.
+		listener, err := filterThisThread()
+		if err != nil {
+			ended <- err
+			return
+		}
+		go func() { ended <- answerCalls(listener) }()
+		cmd := exec.Command(filepath.Join(n.Bin, "postgres"), options...)
+		// They begin at 3. The server has the listener too, since to close the last would end every wait.
+		cmd.ExtraFiles = append(make([]*os.File, optionsFD-4), listener, key)
+		cmd.Stdout = os.Stdout
+		cmd.Stderr = os.Stderr
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+		if err = cmd.Start(); err == nil {
+			err = reapAll(cmd.Process.Pid)
+		}
+		ended <- err
+	}()
+	return <-ended
+}
+
+// reapAll waits for the orphans too, and says how the postmaster ended if that was badly.
+func reapAll(postmaster int) (failure error) {
+	for {
+		var status syscall.WaitStatus
+		switch pid, err := syscall.Wait4(-1, &status, 0, nil); {
+		case err == syscall.ECHILD:
+			return failure
+		case pid == postmaster && status.Signaled():
+			failure = fmt.Errorf("the postmaster: signal: %v", status.Signal())
+		case pid == postmaster && status.ExitStatus() != 0:
+			failure = fmt.Errorf("the postmaster: exit status %d", status.ExitStatus())
+		}
+	}
+}
+
+// A call is a struct seccomp_notif.
+type call struct {
+	id  uint64
+	pid uint32
+	_   [68]byte
+}
+
+// answerCalls returns only if the kernel cannot be asked.
+func answerCalls(listener *os.File) error {
+	for {
+		var c call
+		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c)); {
+		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // The caller has had a signal, and asks again if it lives.
+			continue
+		case err != nil:
+			return fmt.Errorf("listen to the server's filter: %w", err)
+		}
+		if commit, waiting := awaited(int(c.pid)); waiting {
+			go c.holdUntilAcknowledged(listener, commit)
+		} else {
+			c.allow(listener)
+		}
+	}
+}
+
+var waitingTitle = regexp.MustCompile(`^postgres: .* waiting for ([0-9A-F]+)/([0-9A-F]+)[ \x00]*$`)
+
+// awaited is the end of the commit record for which a backend is waiting, if it is.
+func awaited(pid int) (commit lsn, waiting bool) {
+	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have been killed.
+	m := waitingTitle.FindSubmatch(title)
+	if m == nil {
+		return 0, false
+	}
+	high, _ := strconv.ParseUint(string(m[1]), 16, 32) // They are digits.
+	low, _ := strconv.ParseUint(string(m[2]), 16, 32)
+	return lsn(high<<32 | low), true
+}
+
+// holdUntilAcknowledged reads the server's memory, since one that is shutting down takes no session.
+func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
+	_ = until(context.Background(), func() (bool, error) { // It fails if the caller has had a signal.
+		if err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)); errors.Is(err, unix.ENOENT) {
+			return false, err
+		}
+		named, _ := namedMemory()
+		contents := named.attach()
+		if contents == nil {
+			return false, nil // Its data has been renamed, so it is about to be killed.
+		}
+		defer detach(contents)
+		if end, known := acknowledged(contents); known && end < commit {
+			return false, nil
+		}
+		c.allow(listener)
+		return true, nil
+	})
+}
+
+func (c call) allow(listener *os.File) {
+	response := struct { // A struct seccomp_notif_resp.
+		id    uint64
+		_     [12]byte
+		flags uint32
+	}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	// Any other failure means that the caller has had a signal.
+	for errors.Is(ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)), unix.EINTR) {
+	}
+}
+
+func ioctl(f *os.File, request uintptr, argument unsafe.Pointer) error {
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, f.Fd(), request, uintptr(argument)); errno != 0 {
+		return errno
+	}
+	return nil
+}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -16,28 +15,14 @@ import (
 // keeps a mark in Tenure, of WAL that is on two nodes. Two nodes that both fall short of it have lost some, whatever they say:
 // see promise.suffices. The mark comes after the commit, so it tells only of an image that is older than the last mark.
 
-const (
-	markKey   = "committed" // Among the shard's metadata.
-	markEvery = time.Second
-)
+const markKey = "committed" // Among the shard's metadata.
 
-func (n *node) keepMarking(ctx context.Context) {
-	local := session{address: n.Address}
-	defer local.close()
-	every(ctx, markEvery, func() error { return n.mark(ctx, &local) })
-}
-
-// mark does nothing unless this node leads. If its reign ends meanwhile, Tenure refuses the token.
-func (n *node) mark(ctx context.Context, local *session) error {
+// mark is given the end of a record that has been committed. It does nothing unless this node leads. If its reign ends meanwhile,
+// Tenure refuses the token.
+func (n *node) mark(ctx context.Context, end lsn) error {
 	h, err := loadHistory()
 	if err != nil || !mayLead() || !leading(h.last().Token).isSaved() {
 		return nil
-	}
-	// What has been replayed ends with a record, as the WAL of a promise does. What has been flushed may not.
-	var end lsn
-	const query = "select max(replay_lsn) - '0/0' from pg_stat_replication where sync_priority > 0 having max(replay_lsn) - '0/0' > %d"
-	if local.ask(ctx, fmt.Sprintf(query, h.last().Start), &end) != nil {
-		return nil // No standby has a record of this reign.
 	}
 	text, err := json.Marshal(position{Reign: h.last().Token, End: end})
 	if err != nil {

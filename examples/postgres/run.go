@@ -59,7 +59,6 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	var tending sync.WaitGroup
 	tending.Go(func() { n.tend(running, holders) })
 	tending.Go(func() { n.keepAttesting(running) })
-	tending.Go(func() { n.keepMarking(running) })
 	tending.Go(func() { n.watchCommits(running, max(patience, 3*c.TTL)) })
 	if err = n.seekAdmission(ctx, conn, ours); err == nil {
 		go c.watch(running, conn, holders)

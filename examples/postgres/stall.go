@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
@@ -18,7 +20,7 @@ import (
 // This file ends the reign of a primary that answers and cannot commit, as when its disk has hung or it reaches neither
 // standby. A wrong verdict costs a failover, and never a row.
 
-// probeEvery is how often a primary commits a record that belongs to no table.
+// probeEvery is how often a primary commits a record that belongs to no table. Each becomes the mark: see mark.go.
 const probeEvery = time.Second
 
 // watchCommits kills the primary when nothing has committed for that long, though all that time the others might have.
@@ -30,13 +32,17 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 		local := session{address: n.Address}
 		defer local.close()
 		every(ctx, probeEvery, func() error {
-			// A server that does not let us in is for the check hook.
-			if mayLead() && local.connect(ctx) == nil {
-				waitingSince.Store(int64(client.Now()))
-				_, _ = local.conn.Exec(ctx, "select pg_logical_emit_message(true, '"+ownName+"', '')") // Only the wait matters.
-				waitingSince.Store(0)
+			if !mayLead() || local.connect(ctx) != nil {
+				return nil // A server that does not let us in is for the check hook.
 			}
-			return nil
+			var end lsn
+			waitingSince.Store(int64(client.Now()))
+			err := local.conn.QueryRow(ctx, "select pg_logical_emit_message(true, '"+ownName+"', '') - '0/0'", pgx.QueryExecModeExec).Scan(&end)
+			waitingSince.Store(0)
+			if err != nil {
+				return nil // So is one that has gone.
+			}
+			return n.mark(ctx, end)
 		})
 	})
 	excused := client.Now()

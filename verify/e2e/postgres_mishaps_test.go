@@ -233,7 +233,8 @@ func TestAcceptancePostgresDoesNotCountAnImageFromBeforeTheLastMark(t *testing.T
 	resumed, behind := d.others(primary)[0], d.others(primary)[1]
 	d.crash(behind)
 	resumed.signal(syscall.SIGSTOP)
-	d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+	d.run(primary, "checkpoint")                   // So that none is due, whose record would be missed.
+	d.run(resumed, "select pg_wal_replay_pause()") // It acknowledges all the same.
 	loseTheRest := primary.walEraser()
 	d.commit(primary)
 	committed := primary.column("select (pg_current_wal_flush_lsn() - '0/0')::bigint")[0]

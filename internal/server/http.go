@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -132,10 +133,15 @@ func (r *holdingReader) Read(b []byte) (int, error) {
 	return n, err
 }
 
+var errNoBody = errors.New("the body has not all come")
+
 func readJSON(conn *callers.Conn, body io.Reader, into proto.Message) error {
 	holding := &holdingReader{Reader: body, conn: conn}
 	text, err := io.ReadAll(holding)
 	defer conn.Hold(-holding.held)
+	if err != nil && !errors.As(err, new(*http.MaxBytesError)) {
+		return errNoBody
+	}
 	if err != nil || len(text) == 0 {
 		return err
 	}
@@ -156,6 +162,8 @@ func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http
 		switch refusal := pb.RefusalOf(err); {
 		case refusal != nil:
 			s.writeRefusal(w, r, refusal)
+		case errors.Is(err, errNoBody):
+			panic(http.ErrAbortHandler) // It closes the connection. INVALID is final, and the caller may only have been paused.
 		case err != nil:
 			s.writeRefusal(w, r, pb.Refuse(pb.Reason_INVALID, "the body is not this call's request: %.1000s", strings.ToValidUTF8(err.Error(), "?")))
 		case right == pb.ByAnyone && proto.Size(response.(proto.Message)) > largeAnswer:

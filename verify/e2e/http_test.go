@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"reflect"
 	"strconv"
@@ -215,6 +216,17 @@ func TestReflectionAndHealth(t *testing.T) {
 	if response.GetFileDescriptorResponse() == nil {
 		t.Fatalf("reflection does not know Acquire: %v", response)
 	}
+}
+
+// The server's own timeout ends the reading in the same way, after ten seconds.
+func TestACallWhoseBodyHasNotAllComeIsNotRefusedAsInvalid(t *testing.T) {
+	address := newCluster(t).founded().servers[0].httpAddress()
+	conn := must(net.Dial("tcp", address)).(*net.TCPConn)
+	defer conn.Close()
+	must(fmt.Fprintf(conn, "POST /v1/lease/get HTTP/1.1\r\nHost: %s\r\nContent-Length: 14\r\n\r\n{", address))
+	check(t, conn.CloseWrite())
+	check(t, conn.SetReadDeadline(time.Now().Add(patience)))
+	equal(t, string(must(io.ReadAll(conn))), "")
 }
 
 func TestBadRequestsAreRefusedAndLeaveNoTrace(t *testing.T) {

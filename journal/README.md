@@ -270,3 +270,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [accept-takes-effect-twice](bug-accept-takes-effect-twice.md) | a repeated accept won a shard that its first copy had not | fixed |
 | [move-succeeds-too-early](bug-move-succeeds-too-early.md) | `tenure lease move` took the lease of a dead process for success | fixed |
 | [old-nodes-cannot-bid](bug-old-nodes-cannot-bid.md) | after the servers' upgrade, Go nodes with no `Position` were never given a shard | fixed |
+| [replace-only-removes](bug-replace-only-removes.md) | replacing a server with one that was a voter already removed a voter | fixed |

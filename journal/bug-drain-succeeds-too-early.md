@@ -10,10 +10,11 @@
 
 A third tester drained a holder that had acquired its shard, and did not stand. The shard could not come back, so the command succeeded while it was unled. The count now includes those too. Such a shard stays with its candidates, drain or no drain:
 one that has live candidates is never granted to a node that does not stand. A new leader does not know who left it.
+That tester also paused the drained node, for which nothing was counted while it was silent. Now it is. And by reading, the command's repeated drains could override an `--undo`; they now change nothing (`TestAWaitingDrainOverridesNoUndo`).
 
-**Tests.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack` and `TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled` in `verify/e2e`.
+**Tests.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack`, `TestADrainDoesNotSucceedWhileASilentNodeIsTheLastResort` and `TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled` in `verify/e2e`.
 
-**Cost.** One field of the API. The command lasts a failover longer, and up to a second more. While a shard that the node stands for has no taker at all, it goes on waiting. `--no-wait` is as it was.
+**Cost.** One field of the API. The command lasts a failover longer, and up to a second more. If no vacant shard is taken for a whole `--timeout`, it fails and says so. `--no-wait` is as it was.
 
 **Wrong guesses.** That a lease which has been released has moved. And that the command could list the node's shards first and follow those: a second tester repeated it during the vacancy, when there were none.
 

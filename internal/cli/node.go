@@ -66,14 +66,19 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 }
 
 // await returns when the node holds only shards that have nowhere to go. To be released is not enough for the rest: one that all the others
-// decline comes back, just as somebody switches the node off. Only Drain can count those, but it is logged and would override an undo, so
-// the routine check is a read.
+// decline comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read; and it is
+// dated before the first, so that it cannot override an undo.
 func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, left *pb.DrainResponse) (*pb.DrainResponse, error) {
 	progress := narrator{program: p}
+	movedAt := time.Now()
 	for askedAt := time.Now(); left.Leases > left.Stranded || left.Leases == 0 && left.Vacant > 0; {
-		if left.Leases > 0 {
+		switch {
+		case left.Leases > 0:
+			movedAt = time.Now()
 			progress.update("draining "+c.Node, ": "+count(left.Leases, "shard")+" left")
-		} else {
+		case time.Since(movedAt) > p.Timeout:
+			return nil, fmt.Errorf("%s holds no shard, but no other node has taken %s that it left or stands for; the drain goes on without this command", c.Node, count(left.Vacant, "vacant shard"))
+		default:
 			progress.update("waiting for other nodes to take", " "+count(left.Vacant, "vacant shard"))
 		}
 		if err := operator.Pause(ctx, pollEvery); err != nil {
@@ -89,8 +94,12 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		emptied := left.Leases > 0 && page.Nodes[0].Leases == 0
 		left.Leases = page.Nodes[0].Leases
 		if emptied || time.Since(askedAt) > time.Second {
-			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node}); err != nil {
+			vacant := left.Vacant
+			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, IfNoneSince: new(uint64)}); err != nil {
 				return nil, err
+			}
+			if left.Vacant < vacant {
+				movedAt = time.Now()
 			}
 			askedAt = time.Now()
 		}

@@ -133,6 +133,18 @@ func TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled(t *testing.T) {
 	c.tenure("lease", "get", "a").succeeds(`a +b `)
 }
 
+// It may only be paused, and would then be given the shard.
+func TestADrainDoesNotSucceedWhileASilentNodeIsTheLastResort(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	node := c.join(client.Config{Name: "a", TTL: 2 * time.Second, OnLease: func(l *client.Lease) { <-l.Context().Done() }})
+	check(t, node.Stand(within(t, patience), client.Candidacy{Shard: "x"}))
+	node.Drop()
+	eventually(t, "the shard to be vacant, and the node to be missed", func() bool {
+		return strings.Contains(c.tenure("node", "list").succeeds().stdout.String(), "silent") && c.status().Unled == 1
+	})
+	c.tenure("node", "drain", "a", "--timeout=10s").fails("no other node has taken 1 vacant shard")
+}
+
 func TestAMoveIsNotDoneByTheLeaseOfAnEarlierProcess(t *testing.T) {
 	c := newCluster(t).steady().founded()
 	earlier, lease := c.holder("a", 3*time.Second)

@@ -151,6 +151,9 @@ func TestAnEditComesToTheSameVotersEachTime(t *testing.T) {
 	if _, _, err := (Edit{Remove: []string{"s9"}}).apply(history(nil, before)); err == nil {
 		t.Error("removing a server that there never was counted as done")
 	}
+	if got, _, err := edit.apply(history(nil, servers(1, 2, 3, 4, 5))); err == nil {
+		t.Errorf("replacing s1 with one that is a voter already came to %v", got)
+	}
 	edit.Add = []string{server(5).Address}
 	if got, _, err := edit.apply(history(nil, before, servers(2, 3, 4))); err == nil {
 		t.Errorf("replacing s1 a second time, with another server, came to %v", got)

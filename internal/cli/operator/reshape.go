@@ -129,6 +129,9 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	if gone != "" && len(addresses) > kept { // A replacement must not turn into an addition.
 		return nil, 0, fmt.Errorf("%s has been removed already; `tenure cluster status` lists the voters", gone)
 	}
+	if gone == "" && len(e.Remove) > 0 && len(addresses) < kept+len(e.Add) { // Nor into a removal.
+		return nil, 0, fmt.Errorf("%s is a voter already; to have one voter fewer, use `tenure cluster remove`", e.Add[0])
+	}
 	return addresses, config.Number, nil
 }
 

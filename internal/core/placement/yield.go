@@ -60,8 +60,9 @@ func (c *Chooser) noteLeft(v *vacancy) {
 }
 
 // Unsettled counts the vacant shards of which a drained node is the last resort, or that it has left to candidates that are not taking them.
-func (c *Chooser) Unsettled(now mono.Instant, n *lease.Node) (vacant int) {
-	if !n.Drained || !c.office.Live(now, n) {
+// It may be silent: it is the last resort again with its next heartbeat.
+func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
+	if !n.Drained {
 		return 0
 	}
 	left := &c.node(n.ID).left

@@ -214,7 +214,7 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 	if n := d.office.NodeNamed(req.Node); n != nil { // The same entry may have forgotten it.
 		drain.Leases = uint32(len(n.Held))
 		drain.Stranded = uint32(d.chooser.Drain(d.now(), n))
-		drain.Vacant = uint32(d.chooser.Unsettled(d.now(), n))
+		drain.Vacant = uint32(d.chooser.Unsettled(n))
 	}
 	return &pb.Answer{Response: &pb.Answer_Drain{Drain: drain}}
 }

@@ -13,4 +13,7 @@ The first line has the hooks in it and may be longer than the pipe, so it waits 
 
 **The test.** `TestOnlyAFullPipeMakesAWatchdogSeemFrozen` puts the pause inside the encoding, and failed before the fix.
 
+**The same, once more.** On a starved machine an acceptance test lost its primary to "the pids hook: WaitDelay expired". `hold` gave itself 100 ms to read what a hook had printed, and was not run in that time.
+It now takes what is in the pipe when the hook has ended. `TestAHookHasAnsweredOnceItHasEnded` fails without that.
+
 **The cost.** None.

@@ -1,7 +1,6 @@
 package sidecar
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -107,16 +106,27 @@ func parsePids(printed string) (pids []int, err error) {
 	return pids, nil
 }
 
-// ask returns what a hook prints.
+// ask returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the
+// pipe, which something that the hook has left may hold. A deadline for that would also pass when it is we who have stood still.
 func (db database) ask(ctx context.Context, name, hook string) (string, error) {
-	var printed bytes.Buffer
+	ours, theirs, err := os.Pipe()
+	if err != nil {
+		return "", err
+	}
+	defer ours.Close()
+	defer theirs.Close()
 	cmd := db.shell(hook)
-	cmd.Stdout = &printed
-	cmd.WaitDelay = 100 * time.Millisecond
+	cmd.Stdout = theirs
 	if err := db.run(ctx, name, cmd, killHook); err != nil {
 		return "", err
 	}
-	return printed.String(), nil
+	pipe, err := ours.SyscallConn()
+	if err != nil {
+		return "", err
+	}
+	printed, n := make([]byte, 64<<10), 0
+	err = pipe.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), printed) }) // It does not block, and fails if there is nothing.
+	return string(printed[:max(n, 0)]), err
 }
 
 func (db database) check(ctx context.Context) error {

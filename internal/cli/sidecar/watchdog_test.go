@@ -15,6 +15,16 @@ import (
 	"tenure/internal/core/mono"
 )
 
+// To hold, an output that is still open looks the same as one that it has been too slow to read.
+func TestAHookHasAnsweredOnceItHasEnded(t *testing.T) {
+	db := database{host: Host{Log: slog.New(slog.DiscardHandler)}}
+	for hook, want := range map[string]string{"exec 2>&-; echo 7; sleep 3 &": "7\n", "true": ""} {
+		if printed, err := db.ask(t.Context(), "position", hook); printed != want || err != nil {
+			t.Errorf("%q has printed %q: %v", hook, printed, err)
+		}
+	}
+}
+
 // The keeper is dead from the start, and its will names no servers. So Watch returns, with an error, at the moment when it
 // would have released the lease. A slow machine can only make that later.
 func TestAWatchdogOutwaitsEveryPromotionThatIsOutOfSight(t *testing.T) {

@@ -247,3 +247,27 @@ func TestAGuardIsNotGivenOutUnderANameThatItDoesNotSaveTo(t *testing.T) {
 	defer moved.Close()
 	wantError(t, moved.Raise(4), client.ErrStaleToken)
 }
+
+func TestAGuardTakesNoTokenOnceALinkThatItWasOpenedByLeadsElsewhere(t *testing.T) {
+	for _, opened := range [][]string{{"current"}, {"v1", "current"}} {
+		root := t.TempDir()
+		at := func(names ...string) string { return filepath.Join(root, filepath.Join(names...)) }
+		for _, version := range []string{"v1", "v2"} {
+			check(t, os.Mkdir(at(version), 0o755))
+			check(t, os.WriteFile(at(version, "token"), []byte("5\n"), 0o644))
+		}
+		check(t, os.Symlink("v1", at("current")))
+		var guard *client.Guard
+		for _, dir := range opened {
+			var err error
+			guard, err = client.OpenGuard(at(dir, "token"))
+			check(t, err)
+		}
+		check(t, guard.Raise(6))
+		check(t, errors.Join(os.Remove(at("current")), os.Symlink("v2", at("current"))))
+		if guard.Raise(7) == nil {
+			t.Errorf("opened by %v, it took a token that the next process will not see", opened)
+		}
+		check(t, guard.Close())
+	}
+}

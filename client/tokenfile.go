@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -38,7 +39,8 @@ func OpenGuard(path string) (*Guard, error) {
 	openGuards.Lock()
 	defer openGuards.Unlock()
 	for g, held := range openGuards.files {
-		if held.name == f.name && sameFile(held.lock, f.lock) && held.checkPlace(f.path) == nil && held.checkPlace(held.path) == nil {
+		if sameFile(held.lock, f.lock) && held.checkPlace(f.path) == nil && held.checkPlaces() == nil {
+			held.addAlias(f.aliases[0])
 			return g, f.close()
 		}
 	}
@@ -67,12 +69,8 @@ func (g *Guard) Close() error {
 	return f.close()
 }
 
-// realPath is the same whatever link leads to the file, and whatever the working directory becomes.
+// realPath has the file's own name and directory, whatever link leads to it.
 func realPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return path, nil
 	}
@@ -91,15 +89,21 @@ type tokenFile struct {
 	path, name string
 	dir        *os.Root
 	lock       *os.File // The token's own file will not do, because each Save replaces it.
+
+	mu      sync.Mutex
+	aliases []string // Each path that it has been opened by. The caller's data follows their links, wherever they come to lead.
 }
 
 // openTokenFile fails if the directory is missing, when the disk is more likely not mounted than new.
 func openTokenFile(path string) (*tokenFile, error) {
-	path, err := realPath(path)
+	alias, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
-	f := &tokenFile{path: path, name: filepath.Base(path)}
+	if path, err = realPath(alias); err != nil {
+		return nil, err
+	}
+	f := &tokenFile{path: path, name: filepath.Base(path), aliases: []string{alias}}
 	if f.dir, err = os.OpenRoot(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -126,14 +130,32 @@ func (f *tokenFile) close() error {
 	return errors.Join(syscall.Flock(int(f.lock.Fd()), syscall.LOCK_UN), f.lock.Close(), f.dir.Close())
 }
 
+func (f *tokenFile) addAlias(path string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !slices.Contains(f.aliases, path) {
+		f.aliases = append(f.aliases, path)
+	}
+}
+
+func (f *tokenFile) checkPlaces() (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, path := range f.aliases {
+		err = cmp.Or(err, f.checkPlace(path))
+	}
+	return err
+}
+
 // checkPlace fails unless whoever next opens the path would meet this lock, in this directory.
 func (f *tokenFile) checkPlace(path string) error {
+	there, err0 := realPath(path)
 	dir, err1 := f.dir.Stat(".")
 	lock, err2 := f.lock.Stat()
-	dirThere, err3 := os.Stat(filepath.Dir(path))
-	lockThere, err4 := os.Stat(path + ".lock")
-	err := cmp.Or(err1, err2, err3, err4)
-	if err == nil && !(os.SameFile(dir, dirThere) && os.SameFile(lock, lockThere)) {
+	dirThere, err3 := os.Stat(filepath.Dir(there))
+	lockThere, err4 := os.Stat(there + ".lock")
+	err := cmp.Or(err0, err1, err2, err3, err4)
+	if err == nil && !(filepath.Base(there) == f.name && os.SameFile(dir, dirThere) && os.SameFile(lock, lockThere)) {
 		err = errors.New("another is in its place")
 	}
 	if err != nil {
@@ -159,13 +181,13 @@ func (f *tokenFile) Load() (uint64, error) {
 }
 
 func (f *tokenFile) Save(token uint64) error {
-	if err := f.checkPlace(f.path); err != nil { // Without its lock, the file may be another Guard's.
+	if err := f.checkPlaces(); err != nil { // Without its lock, the file may be another Guard's.
 		return err
 	}
 	if err := f.replace(fmt.Appendln(nil, token)); err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)
 	}
-	return f.checkPlace(f.path) // Or the token may not be where the next process will look.
+	return f.checkPlaces() // Or the token may not be where the next process will look.
 }
 
 func (f *tokenFile) replace(text []byte) error {

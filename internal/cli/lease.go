@@ -133,13 +133,17 @@ func (c *leaseMove) Run(ctx context.Context, p *program, o *operator.Operator) e
 		return err
 	}
 	var longestTTL time.Duration
+	var outgoing uint64 // A token under the node's own name that has been revoked, or is an earlier process's.
 	for began := time.Now(); ; {
 		lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
 		longestTTL = max(longestTTL, lease.GetTtl().AsDuration())
+		if lease.GetHolder() == c.Node && (lease.Successor == c.Node || lease.Revoked) {
+			outgoing = lease.Token
+		}
 		switch {
 		case err != nil:
 			return err
-		case c.NoWait, lease.Holder == c.Node && lease.Successor != c.Node: // Or it is a revoked lease, or that of an earlier process.
+		case c.NoWait, lease.Holder == c.Node && lease.Token != outgoing:
 			return p.print(lease, leaseTable(lease))
 		case lease.Holder != "" && lease.Successor != c.Node:
 			return fmt.Errorf("%s is held by %s, and is no longer moving to %s; see whether that is live in `tenure node list`", c.Shard, lease.Holder, c.Node)

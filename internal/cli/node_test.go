@@ -38,3 +38,26 @@ func TestAWaitingDrainOverridesNoUndo(t *testing.T) {
 		t.Errorf("the drain ends with %v, and the node is drained: %v", err, nodes.drained)
 	}
 }
+
+// calledOff is a cluster in which a dead process of node a has the lease, and a move to a is called off after the first look.
+type calledOff struct {
+	pb.LeaseServiceClient
+	successor string
+}
+
+func (c *calledOff) Move(_ context.Context, r *pb.MoveRequest, _ ...grpc.CallOption) (*pb.MoveResponse, error) {
+	c.successor = r.Node
+	return &pb.MoveResponse{}, nil
+}
+
+func (c *calledOff) Get(context.Context, *pb.GetLeaseRequest, ...grpc.CallOption) (*pb.Lease, error) {
+	defer func() { c.successor = "" }()
+	return &pb.Lease{Holder: "a", Token: 4, Successor: c.successor}, nil
+}
+
+func TestAMoveThatIsCalledOffIsNotDoneByADeadProcess(t *testing.T) {
+	p := &program{stdout: io.Discard, stderr: io.Discard, Timeout: time.Minute}
+	if (&leaseMove{Shard: "x", Node: "a"}).Run(t.Context(), p, &operator.Operator{Leases: &calledOff{}}) == nil {
+		t.Error("it has succeeded")
+	}
+}

@@ -38,7 +38,9 @@ func (s *server) condemn(corruption error) {
 // serveOrMend returns errStateDamaged both when it has found damage and when it has mended it.
 func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
 	if !s.dir.OnlyStateDamaged() {
-		return s.serve(ctx)
+		if err := s.serve(ctx); !s.dir.DoubtState(err) {
+			return err
+		}
 	}
 	damage := s.dir.Quarantined()
 	if mayMend {
@@ -48,6 +50,9 @@ func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
 			return errStateDamaged
 		}
 		s.Log.Error("the damaged state cannot be replaced", "error", err)
+	}
+	if s.dir.OnlyDoubted() {
+		return errors.New(damage)
 	}
 	s.dir.Quarantine(damage)
 	return s.serve(ctx)

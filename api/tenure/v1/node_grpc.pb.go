@@ -61,8 +61,8 @@ type NodeServiceClient interface {
 	Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error)
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
-	// except a vacant one that it stands for and no other candidate takes: they are drained, unfit or dead,
-	// or a canvass of them has come to nothing. It returns once that is logged.
+	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
+	// them has come to nothing. It returns once that is logged.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 }
 
@@ -177,8 +177,8 @@ type NodeServiceServer interface {
 	Bid(context.Context, *BidRequest) (*BidResponse, error)
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
-	// except a vacant one that it stands for and no other candidate takes: they are drained, unfit or dead,
-	// or a canvass of them has come to nothing. It returns once that is logged.
+	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
+	// them has come to nothing. It returns once that is logged.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }

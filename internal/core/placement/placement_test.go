@@ -13,6 +13,7 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
+	"tenure/verify/known"
 )
 
 const tick = 5 * time.Millisecond
@@ -429,6 +430,24 @@ func TestADrainedCandidateIsTheLastResortIfTheOthersAreDead(t *testing.T) {
 	f.expect("n1 canvass a")
 	f.bid("a", 1)
 	f.expect("n1 invite a")
+}
+
+func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
+	bug := known.Bug(t, "drained-acquirer")
+	f := newFleet(t)
+	f.acquire("n1", "a")
+	f.stand(&pb.Candidacy{Shard: "a"}, "n2")
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
+	f.run(tick)
+	f.expect("n1 yield 1")
+	f.release("a")
+	f.expect("n2 canvass a")
+	if f.decline("n2", "a"); !f.permits("a", "n1") {
+		bug.Errorf("the shard is kept for a candidate that declines")
+	}
+	if f.elect(); f.chooser.Unsettled(f.office.NodeNamed("n1")) == 0 {
+		bug.Errorf("a new leader takes the drain to be over")
+	}
 }
 
 func TestAnInvitationDoesNotOvertakeADrain(t *testing.T) {

@@ -71,6 +71,7 @@ type Dir struct {
 	verdict      atomic.Pointer[string]
 	onlyCopied   bool // The verdict is that of the seal.
 	onlyState    atomic.Bool
+	onlyDoubted  bool
 	damaged      chan struct{}
 
 	unreadable chan struct{} // A compaction has met a bad sector since the scrub last looked.
@@ -91,7 +92,7 @@ func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	}
 	dir.watch.witness = cmp.Or[Witness](witness, noWitness{})
 	err = dir.start()
-	if errors.Is(err, disk.ErrCorrupt) {
+	if errors.Is(err, disk.ErrCorrupt) || dir.DoubtState(err) {
 		// Only in memory: a directory that is a copy can still be vouched for.
 		dir.verdict.Store(new(err.Error()))
 		dir.onlyCopied = errors.Is(err, errCopied)

@@ -3,8 +3,12 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"tenure/internal/storage/disk"
 )
 
 // Quarantined says why the data must not be used under its id again, or is empty. The way on from
@@ -67,6 +71,39 @@ func (d *Dir) condemnState(damage error) {
 	d.onlyState.Store(err == nil)
 	d.verdict.Store(new(damage.Error()))
 	d.signalDamage()
+}
+
+// DoubtState reports whether an error is of a bad sector in the state, which a second reading meets too. That is then the verdict, so that
+// Mend can be tried. But it is not recorded, and must not lead to a quarantine: a volume may fail for a time under every server.
+func (d *Dir) DoubtState(err error) bool {
+	path := disk.BadSector(err)
+	if path == "" || d.disk.FS.PathDir(path) != d.path(dataDir, stateDir) || disk.BadSector(d.readThrough(path)) == "" {
+		return false
+	}
+	d.quarantining.Lock()
+	defer d.quarantining.Unlock()
+	if d.verdict.CompareAndSwap(nil, new(err.Error())) {
+		d.onlyState.Store(true)
+		d.onlyDoubted = true
+	}
+	return d.onlyDoubted
+}
+
+// OnlyDoubted reports whether the verdict is DoubtState's.
+func (d *Dir) OnlyDoubted() bool {
+	d.quarantining.Lock()
+	defer d.quarantining.Unlock()
+	return d.onlyDoubted
+}
+
+func (d *Dir) readThrough(path string) error {
+	f, err := d.disk.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = io.Copy(io.Discard, io.NewSectionReader(f, 0, math.MaxInt64))
+	return err
 }
 
 // printable makes a reason fit a protobuf string, though it may quote a damaged file.

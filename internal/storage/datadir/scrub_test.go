@@ -2,11 +2,16 @@ package datadir
 
 import (
 	"errors"
+	"io/fs"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -108,6 +113,44 @@ func TestADamagedStateIsMendedUnderItsIDWhereverThatCrashes(t *testing.T) {
 			t.Fatalf("%s: the directory is at %+v, want %+v", c.Name, got, want)
 		}
 		must(t, dir.Close())
+	}
+}
+
+func TestABadSectorThatAStartMeetsIsMendedAndCondemnsNothing(t *testing.T) {
+	const history = "2- 2a 2a 3- 3b 3b"
+	mem := vfs.NewMem()
+	dir := open(t, disktest.On(mem), "dir")
+	live(t, dir, "ours", history, 5)
+	want := markOf(t, dir)
+	must(t, errors.Join(dir.Store().Flush(), dir.Close()))
+	old := disktest.Files(t, mem, "dir/data/state")
+	var mended atomic.Bool
+	bad := disktest.On(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && slices.Contains(old, op.Path) && !mended.Load() {
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	})))
+
+	must(t, open(t, bad, "dir").Close())
+	dir = open(t, disktest.On(mem), "dir") // The volume has come back.
+	if got := markOf(t, dir); got != want {
+		t.Fatalf("the directory is at %+v, want %+v", got, want)
+	}
+	if dir.DoubtState(&fs.PathError{Op: "read", Path: "dir/data/state/LOCK", Err: syscall.EIO}) {
+		t.Error("one failure of a file that can be read is taken for a bad sector")
+	}
+	must(t, dir.Close())
+
+	if dir = open(t, bad, "dir"); !dir.OnlyStateDamaged() || !dir.OnlyDoubted() {
+		t.Fatalf("the verdict is %q, against the state alone: %t", dir.Quarantined(), dir.OnlyStateDamaged())
+	}
+	must(t, errors.Join(dir.Mend(fetchFrom(t, bad, history, 5)), dir.Close()))
+	mended.Store(true) // The new files may have the old ones' names.
+	dir = open(t, bad, "dir")
+	defer dir.Close()
+	if got := markOf(t, dir); got != want {
+		t.Errorf("after the mend the directory is at %+v, want %+v", got, want)
 	}
 }
 

@@ -38,6 +38,14 @@ func Judge(err error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
+// BadSector returns the file in which an error has met a sector that cannot be read, or "".
+func BadSector(err error) (path string) {
+	if failed, ok := errors.AsType[*fs.PathError](err); ok && failed.Op == "read" && errors.Is(failed, syscall.EIO) {
+		return failed.Path
+	}
+	return ""
+}
+
 // A Disk is a file system, and those who must hear when it fails.
 type Disk struct {
 	FS  vfs.FS

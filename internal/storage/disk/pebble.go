@@ -3,11 +3,9 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -81,10 +79,10 @@ const (
 // backgroundError stops the server where Pebble would try a failed flush again for ever.
 // To stop for a bad sector would be to stop at every start, since the same compaction would come first.
 func (d Disk) backgroundError(turn *compactions, err error) {
-	switch failed, _ := errors.AsType[*fs.PathError](err); {
+	switch {
 	case pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt):
 		d.corrupt(err)
-	case d.Unreadable != nil && failed != nil && failed.Op == "read" && errors.Is(err, syscall.EIO):
+	case d.Unreadable != nil && BadSector(err) != "":
 		d.Unreadable(err)
 	default:
 		d.fatal(err)

@@ -123,6 +123,7 @@ var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 func extraFile() *os.File {
 	const fd = 3
 	syscall.CloseOnExec(fd)
+	syscall.CloseOnExec(fd + 1) // The watchdog and the promoter also have a pipe between them.
 	return os.NewFile(fd, "report")
 }
 

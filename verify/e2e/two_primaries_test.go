@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -302,19 +304,46 @@ func TestAPromotionDoesNotOutliveEveryProcessOfHolds(t *testing.T) {
 // The database that the kernel kills may be restarted, and the hook would then promote that.
 func TestAPromotionDoesNotOutliveTheFuse(t *testing.T) {
 	t.Parallel()
-	for name, frozenToo := range map[string]bool{"the promoter runs": false, "it is frozen too": true} {
+	// Only the promoter can end what has left the hook's group.
+	const inGroup, outside = "echo $$ >>promotions; touch ready; sleep 600", "setsid sh -c 'echo $$ >>promotions; touch ready; sleep 600' & echo $$ >>promotions; wait"
+	for name, test := range map[string]struct {
+		promote string
+		fault   fault
+	}{
+		"the promoter runs":  {outside, func(pair, *process) {}},
+		"it is frozen too":   {outside, func(_ pair, a *process) { a.signalBelow(syscall.SIGSTOP, "tenure promoter") }},
+		"no signal thaws it": {inGroup, promoterTraced},
+	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			_, pids := p.server()
-			a := p.node("a", pids, "--promote", "echo $$ >>promotions; touch ready; sleep 600", "--promote-time=10m")
+			a := p.node("a", pids, "--promote", test.promote, "--promote-time=10m")
 			p.comes("ready")
 			withWatchdog(p, a)
-			if frozenToo {
-				a.signalBelow(syscall.SIGSTOP, "tenure promoter")
-			}
+			test.fault(p, a)
 			p.processesEnd("promotions")
 		})
 	}
+}
+
+// promoterTraced stands for the freezer of a cgroup: each signal waits for a debugger that does nothing.
+func promoterTraced(p pair, a *process) {
+	seized := make(chan struct{})
+	go func() {
+		runtime.LockOSThread() // It is never unlocked, so the thread ends with us, and lets its tracees go.
+		for pid, command := range descendants(a.cmd.Process.Pid) {
+			if !strings.HasPrefix(command, "tenure promoter") {
+				continue
+			}
+			threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
+			for _, thread := range threads {
+				syscall.Syscall6(syscall.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(must(strconv.Atoi(filepath.Base(thread)))), 0, 0, 0, 0)
+			}
+		}
+		close(seized)
+		<-p.t.Context().Done()
+	}()
+	<-seized
 }
 
 // lapse has a's lease run out, and leaves it able to resume.

@@ -105,6 +105,12 @@ func abortWithUs(promoter int) error {
 	return nil
 }
 
+// killAtClose has the kernel kill a process when the other end of a pipe is closed.
+func killAtClose(end, pid int) (spare func()) {
+	_ = signalAtClose([2]int{end, end}, pid, syscall.SIGKILL) // It may have ended.
+	return func() { _, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0) }
+}
+
 func signalAtClose(ends [2]int, pid int, signal syscall.Signal) error {
 	for _, end := range ends { // Nobody says which a dying process closes first.
 		for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(signal)}, {unix.F_SETFL, unix.O_ASYNC}} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -47,7 +48,7 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		report(outcome{Answered: true, Error: err.Error()})
 		return
 	}
-	untie := tieHook(hook)
+	untie := tieHook(hook, db.Pids != "")
 	leavePost, _ := db.takePost(Promoter, nil) // See awaitPromotions.
 	defer leavePost()
 	timeUp := time.After(db.PromoteTime)
@@ -107,14 +108,25 @@ func awaitOrder(ctx context.Context, input io.Reader) (database, error) {
 	}
 }
 
-// tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us.
-func tieHook(hook int) (untie func()) {
+// lifelineFD is the promoter's end of a pipe whose other end only the watchdog has. Nothing is ever written to it.
+const lifelineFD = 4
+
+// tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us. Where the
+// watchdog has a fuse, its death does that too: we may be frozen beyond any signal's reach, and thaw no sooner than the hook.
+func tieHook(hook int, toWatchdog bool) (untie func()) {
 	f, err := newFuse()
 	if err != nil {
 		return func() {} // Only Linux has one.
 	}
 	_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
-	return f.defuse
+	if !toWatchdog {
+		return f.defuse
+	}
+	spare := killAtClose(lifelineFD, -hook)
+	return func() {
+		spare()
+		f.defuse()
+	}
 }
 
 func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitStatus) outcome {
@@ -252,8 +264,8 @@ type promoter struct {
 	db    database
 	brand string
 	input io.WriteCloser
-	// secondReport is for the watchdog.
-	secondReport *os.File
+	// These are for the watchdog.
+	secondReport, lifeline *os.File
 	// deadline is when the PromoteTime of a hook that has begun is up.
 	deadline client.Instant
 }
@@ -275,23 +287,26 @@ func (db database) startPromoter() (*promoter, error) {
 		return nil, err
 	}
 	defer theirSecond.Close()
+	theirLifeline, lifeline, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, report.Close(), secondReport.Close())
+	}
+	defer theirLifeline.Close()
 
 	cmd := db.host.command(Promoter)
 	cmd.Stdout = theirFirst
 	cmd.Stderr = output
-	cmd.ExtraFiles = []*os.File{theirSecond}
+	cmd.ExtraFiles = []*os.File{theirSecond, theirLifeline}
 	input, err := cmd.StdinPipe()
 	var brand string
 	if err == nil {
 		brand, err = startBranded(cmd, db.StopIsFinal) // Then no intent makes the next holder wait for what gets away.
 	}
 	if err != nil {
-		report.Close()
-		secondReport.Close()
-		return nil, err
+		return nil, errors.Join(err, report.Close(), secondReport.Close(), lifeline.Close())
 	}
 	go cmd.Wait()
-	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brand: brand, input: input, secondReport: secondReport}, nil
+	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brand: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
 }
 
 // promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts
@@ -315,4 +330,5 @@ func (p *promoter) promote(lease context.Context) error {
 func (p *promoter) close() {
 	p.input.Close()
 	p.secondReport.Close()
+	p.lifeline.Close()
 }

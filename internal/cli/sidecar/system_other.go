@@ -57,3 +57,5 @@ func (*fuse) defuse()                         {}
 func checkKillable(int) error { return errors.ErrUnsupported }
 
 func abortWithUs(int) error { return nil } // Only a fuse needs it.
+
+func killAtClose(int, int) (spare func()) { return func() {} }

@@ -230,7 +230,8 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	cmd.Args = append(cmd.Args, db.mark(Watchdog))
 	cmd.Stdin = theirs
 	cmd.Stdout = &announcements{dog.ready, dog.stopping}
-	cmd.ExtraFiles = []*os.File{p.secondReport}
+	cmd.ExtraFiles = []*os.File{p.secondReport, p.lifeline}
+	defer p.lifeline.Close()
 	if err := cmd.Start(); err != nil {
 		ours.Close()
 		return nil, fmt.Errorf("start the watchdog: %w", err)

@@ -266,6 +266,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [bad-sector-meets-a-compaction](bug-bad-sector-meets-a-compaction.md) | one sector that could not be read stopped a server at every start | fixed |
 | [doubt-without-a-watchdog](bug-doubt-without-a-watchdog.md) | nothing undid a late promotion if `hold` was killed after its lease had lapsed | fixed |
 | [late-body-is-invalid](bug-late-body-is-invalid.md) | a JSON call whose body came late was refused for good | fixed |
+| [pg-apply-delay](bug-pg-apply-delay.md) | with `recovery_min_apply_delay`, no standby could seal | fixed |
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
 | [promotion-outlives-the-fuse](bug-promotion-outlives-the-fuse.md) | with `hold` and its watchdog frozen, a promote hook went on and made a second primary | fixed |
 | [accept-takes-effect-twice](bug-accept-takes-effect-twice.md) | a repeated accept won a shard that its first copy had not | fixed |

@@ -5,9 +5,12 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"syscall"
+	"time"
 )
 
 // clearSpare makes room for a copy of the data.
@@ -25,7 +28,14 @@ func (n *node) clearSpare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("end what is left of an earlier clone: %w", err)
 	}
-	return os.RemoveAll(spareDir)
+	err = os.RemoveAll(spareDir)
+	if !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	// It was the data once, with pg_wal on a volume of its own. That has been emptied, and only root can unmount it.
+	aside := fmt.Sprint(spareDir, "-", time.Now().UnixNano())
+	slog.Warn("a volume is no longer used. Unmount it, and remove its folder", "below", aside)
+	return os.Rename(spareDir, aside)
 }
 
 // copyToSpare copies the WAL too if that is behind a link, as on a disk of its own, since pg_rewind writes over it.

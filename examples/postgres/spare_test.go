@@ -48,3 +48,24 @@ func TestWhatIsLeftOfACloneCannotWriteIntoTheNext(t *testing.T) {
 		t.Errorf("another node's clone was killed: %v; an operator's backup: %v", other, backup)
 	}
 }
+
+// A clone has left the old data as the spare, with the volume of its WAL still mounted there.
+func TestAVolumeInTheSpareDoesNotStopTheNextCopy(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	if err := os.MkdirAll(spareDir+"/pg_wal", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := syscall.Mount("tmpfs", spareDir+"/pg_wal", "tmpfs", 0, ""); err != nil {
+		t.Skip("this needs root: ", err)
+	}
+	defer func() {
+		volumes, _ := filepath.Glob("*/pg_wal")
+		for _, volume := range volumes {
+			syscall.Unmount(volume, syscall.MNT_DETACH)
+		}
+	}()
+	if err := (&node{Dir: dir}).clearSpare(t.Context()); err != nil || exists(spareDir) {
+		t.Errorf("there is no room for a copy: %v", err)
+	}
+}

@@ -340,6 +340,18 @@ func TestAcceptancePostgresUndoesARewindOfWALOnAnotherDisk(t *testing.T) {
 	d.allAgree()
 }
 
+func TestAcceptancePostgresTakesNoSettingThatWouldStopAFailoverOrLeakMemory(t *testing.T) {
+	d := newCluster(t).founded().newDatabase("pg", 101, "TENURE_TTL=4s")
+	for _, n := range d.nodes {
+		d.shell(n, `printf 'recovery_min_apply_delay = 1h\ndynamic_shared_memory_type = sysv\n' >>data/postgresql.conf`)
+	}
+	d.startAll()
+	primary := d.settled()
+	equal(t, primary.column("select 1 where current_setting('dynamic_shared_memory_type') = 'posix'"), []int64{1})
+	d.crash(primary)
+	d.commit(d.others(primary)...)
+}
+
 func TestAcceptancePostgresComesBackFromAPowerCut(t *testing.T) {
 	d, _ := idle(t)
 	powerCut := func() {

@@ -477,7 +477,7 @@ func (x *RenewResponse) GetStale() []string {
 	return nil
 }
 
-// A repeated release is refused with STALE_TOKEN.
+// A repeated release is refused with STALE_TOKEN. But the retry of one that was answered OUTCOME_UNKNOWN may be told that one's success.
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`

@@ -211,7 +211,11 @@ func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 	}
 	r := call.GetAccept()
 	tokens := a.GetAccept().GetTokens()
-	return r != nil && st.current(actor(call)) && len(tokens) > 0 && slices.Max(tokens) > 0 &&
+	mayHaveWon := func(shard string) bool { // The lease may have been revoked or renewed since, and then its token is not told.
+		l, leased := st.leases[shard]
+		return leased && l.by == actor(call) && s.tenures[l.token].askedBy >= r.RequestId
+	}
+	return r != nil && st.current(actor(call)) && slices.ContainsFunc(r.Shards, mayHaveWon) &&
 		slices.EqualFunc(r.Shards, tokens, func(shard string, token uint64) bool {
 			l := st.leases[shard]
 			if !st.holds(actor(call), shard, l.token) || s.tenures[l.token].grantedOn != r.RequestId {

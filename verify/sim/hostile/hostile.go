@@ -59,23 +59,26 @@ type cluster struct {
 	// What befalls the cluster is drawn apart from the world's own choices, so a seed means the same after the code has changed.
 	plan  *rand.Rand
 	sound []*world.Server
+	choke world.Link // How a link loses every write.
 	// The most that a sound server's sync takes, that it is frozen or busy, and that a message travels.
 	sync, frozen, latency time.Duration
 	writer
 }
 
-// Run plays one seed. The trace may be nil. Every fourth seed has a second cluster, so that the first stays what it has always been.
+// Run plays one seed. The trace may be nil. Three seeds in eight have a second cluster, so that the first stays what it has always been.
 func Run(seed uint64, trace io.Writer, verbose bool) []Result {
-	results := []Result{runCluster(seed, 1, trace, verbose,
+	results := []Result{runCluster(seed, 1, choked, trace, verbose,
 		Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Ill, Reshaped, Reshaped, Reshaped, Reshaped, Walled, Mended, Busy, Busy)}
 	if seed%4 == 0 {
-		results = append(results, runCluster(seed, 2, trace, verbose, Restarted, Zoned, Rebooted))
+		results = append(results, runCluster(seed, 2, choked, trace, verbose, Restarted, Zoned, Rebooted))
+	} else if seed%8 == 1 {
+		results = append(results, runCluster(seed, 3, entryless, trace, verbose, Restarted, Zoned, Zoned, Rebooted))
 	}
 	return results
 }
 
-func runCluster(seed, plan uint64, trace io.Writer, verbose bool, kinds ...Kind) Result {
-	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, plan))}
+func runCluster(seed, plan uint64, choke world.Link, trace io.Writer, verbose bool, kinds ...Kind) Result {
+	c := &cluster{World: world.New(seed), Result: Result{Seed: seed}, plan: rand.New(rand.NewPCG(seed, plan)), choke: choke}
 	c.Trace = trace
 	c.Latency = world.Range{Min: ms / 10, Max: pick(c, ms/2, 2*ms, 10*ms)}
 	c.Sync = world.Range{Min: ms / 5, Max: pick(c, ms, 5*ms)}
@@ -123,10 +126,10 @@ func (c *cluster) play() {
 	case Zoned:
 		c.chooseSound(founders)
 		c.slowDown()
-		c.zone(pick(c, choked, choked, world.Link{BytesPerSecond: writtenPerSecond / 10}, world.Link{Loss: 0.6}))
+		c.zone(pick(c, c.choke, c.choke, world.Link{BytesPerSecond: writtenPerSecond / 10}, world.Link{Loss: 0.6}))
 	case Rebooted:
 		c.chooseSound(founders)
-		c.zone(choked)
+		c.zone(c.choke)
 		c.restartSound((*world.Server).PowerOff)
 	}
 	c.requireService()

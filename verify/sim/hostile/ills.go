@@ -66,7 +66,7 @@ var ills = []func(*cluster, *world.Server){
 	(*cluster).crashLoop,
 	func(c *cluster, s *world.Server) { c.spoil(s, world.Link{Cut: true}) },
 	func(c *cluster, s *world.Server) { c.spoil(s, world.Link{Loss: pick(c, 0.05, 0.3, 0.6, 0.9)}) },
-	func(c *cluster, s *world.Server) { c.spoil(s, choked) },
+	func(c *cluster, s *world.Server) { c.spoil(s, c.choke) },
 	// TCP makes a lossy link into a narrow one, on which small messages still get through in time.
 	func(c *cluster, s *world.Server) {
 		c.spoil(s, world.Link{BytesPerSecond: writtenPerSecond / pick(c, 2, 10)})
@@ -79,6 +79,9 @@ var ills = []func(*cluster, *world.Server){
 
 // choked loses every write, and passes gossip.
 var choked = world.Link{MaxBytes: valueBytes * 3 / 4}
+
+// entryless passes probes as well, so that nothing shows whose the fault is.
+var entryless = world.Link{NoEntries: true}
 
 func join(some, others []*world.Server, by world.Link) {
 	for _, a := range some {

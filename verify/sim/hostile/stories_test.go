@@ -18,7 +18,7 @@ import (
 
 // idle returns a cluster of sound servers. A breach of safety in it fails the test.
 func idle(t *testing.T, seed uint64, servers int) *cluster {
-	c := &cluster{World: world.New(seed), plan: rand.New(rand.NewPCG(seed, 1))}
+	c := &cluster{World: world.New(seed), plan: rand.New(rand.NewPCG(seed, 1)), choke: choked}
 	c.InOrder, c.Latency = true, world.Range{Min: ms / 10, Max: ms / 2}
 	c.Found(names(c.spares(servers))...)
 	c.sound = slices.Clone(c.Servers)
@@ -58,12 +58,14 @@ func (c *cluster) outageWithin(d time.Duration) time.Duration {
 // The leader and one follower of five have each other's entries, and can pass them to nobody else.
 func TestTwoSickServersGiveWayToASoundOne(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
-		c := serving(t, seed, 5)
-		leader := c.fallsIll(c.Leader())
-		join(append(leader, c.fallsIll(pick(c, c.sound...))...), c.sound, choked)
-		if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
-			t.Errorf("seed %d: no write for %v, in %d terms", seed, outage, c.term()-c.termBefore)
+	for _, link := range []world.Link{choked, entryless} {
+		for seed := range uint64(12) {
+			c := serving(t, seed, 5)
+			leader := c.fallsIll(c.Leader())
+			join(append(leader, c.fallsIll(pick(c, c.sound...))...), c.sound, link)
+			if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+				t.Errorf("seed %d, %+v: no write for %v, in %d terms", seed, link, outage, c.term()-c.termBefore)
+			}
 		}
 	}
 }
@@ -109,7 +111,7 @@ func TestAQuietClusterForgetsOneSlowSync(t *testing.T) {
 		s.SlowSyncs(world.Range{})
 	}
 	c.Run(20 * time.Second)
-	join(c.fallsIll(c.Leader()), c.sound, world.Link{NoEntries: true})
+	join(c.fallsIll(c.Leader()), c.sound, entryless)
 	served := false
 	c.every(writeEvery, func() {
 		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", RequestId: 1}), func(a *pb.Answer) { served = served || a.GetRegister() != nil })
@@ -120,13 +122,16 @@ func TestAQuietClusterForgetsOneSlowSync(t *testing.T) {
 }
 
 // restartedBesideASickLeader returns the longest time without a write. The leader has entries that it can pass to nobody.
-func restartedBesideASickLeader(t *testing.T, stop func(*world.Server)) time.Duration {
-	c := serving(t, 1, 3)
-	join(c.fallsIll(c.Leader()), c.sound, choked)
-	c.Run(200 * ms)
-	stop(c.sound[0])
-	c.sound[0].Start()
-	return c.outageWithin(10 * time.Second)
+func restartedBesideASickLeader(t *testing.T, stop func(*world.Server)) (longest time.Duration) {
+	for _, link := range []world.Link{choked, entryless} {
+		c := serving(t, 1, 3)
+		join(c.fallsIll(c.Leader()), c.sound, link)
+		c.Run(200 * ms)
+		stop(c.sound[0])
+		c.sound[0].Start()
+		longest = max(longest, c.outageWithin(10*time.Second))
+	}
+	return longest
 }
 
 func TestSoundServersServeAfterARestartBesideASickLeader(t *testing.T) {
@@ -287,11 +292,13 @@ func TestADeadLeaderIsReplacedInTimeJustAfterAnOutage(t *testing.T) {
 
 func TestASickLeaderIsReplacedInTimeTenSecondsAfterAnOutage(t *testing.T) {
 	t.Parallel()
-	c := mended(t)
-	c.Run(10 * time.Second)
-	join(c.fallsIll(c.Leader()), c.sound, choked)
-	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
-		t.Errorf("no write for %v", outage)
+	for _, link := range []world.Link{choked, entryless} {
+		c := mended(t)
+		c.Run(10 * time.Second)
+		join(c.fallsIll(c.Leader()), c.sound, link)
+		if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
+			t.Errorf("%+v: no write for %v", link, outage)
+		}
 	}
 }
 
@@ -300,7 +307,7 @@ func TestALeaderThatLosesOnlyItsEntriesIsReplacedInTimeJustAfterAnOutage(t *test
 	t.Parallel()
 	bug := known.Bug(t, "patience-outlasts-its-cause")
 	c := mended(t)
-	join(c.fallsIll(c.Leader()), c.sound, world.Link{NoEntries: true})
+	join(c.fallsIll(c.Leader()), c.sound, entryless)
 	if outage := c.outageWithin(3 * time.Second); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
 	}
@@ -496,7 +503,7 @@ func TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise(t *testing.
 	t.Parallel()
 	bug := known.Bug(t, "sick-leaders-in-a-row")
 	for seed := uint64(1); seed <= 6 && !bug.Shown(); seed++ {
-		if outage := fourSickInARow(t, seed, world.Link{NoEntries: true}); outage > world.Promptly {
+		if outage := fourSickInARow(t, seed, entryless); outage > world.Promptly {
 			bug.Errorf("seed %d: no write for %v", seed, outage)
 		}
 	}

@@ -16,3 +16,11 @@ the new leader came 2.6 and 2.1 s after the fault, and the slowest write of the 
 **Cost.** For 10 to 20 s those nodes' reads and writes may go straight to the leader, as they do when a follower is down. Each then tries the starved follower again, for half a second.
 
 **Wrong guess.** That these rules had broken the squeezes' limit on load, as part of a larger trial. Alone they do not.
+
+## A node that has just joined
+
+A tester who had not written the code restarted nodes beside a follower that lost large packets. Those that reached it first waited up to 5 s for their writes. A detour needs a second session, and that is dialed at leisure, within 4.5 s, to spread
+a fleet's handshakes. Now the follower is probed all the same, and if it keeps the probe for about half a second, the leader is dialed at once (`Router.mayHasten`). `TestANodeThatHasJustJoinedThroughAStuckFollowerDialsTheLeaderInTime` in
+`internal/core/holder` shows it.
+
+It costs no more handshakes, but a fleet that starts beside a leader whose reads take that long makes them sooner. That is not done while its server is short of CPU. It has not been measured at full size.

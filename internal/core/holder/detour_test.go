@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/timing"
 )
 
 // writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
@@ -50,6 +51,20 @@ func TestWritesLeaveAFollowerThatRelaysOnlyHeartbeats(t *testing.T) {
 		w.writeThrough(15*time.Second, func(string) bool { return true })
 		if _, carrier := w.carriers(); carrier != follower || len(w.dials) > dials {
 			t.Errorf("seed %d: %s has mended, and the node writes through %s, having dialed %v", seed, follower, carrier, w.dials[dials:])
+		}
+	}
+}
+
+func TestANodeThatHasJustJoinedThroughAStuckFollowerDialsTheLeaderInTime(t *testing.T) {
+	for seed := range uint64(30) {
+		w, err := newWorld(seed, Config{Servers: []string{"s2"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.advance(10 * time.Millisecond)
+		w.states["s2"] = choked
+		if longest := w.writeThrough(6*time.Second, func(server string) bool { return server != "s2" }); longest > timing.CallTimeout {
+			t.Errorf("seed %d: a write waited %v", seed, longest)
 		}
 	}
 }

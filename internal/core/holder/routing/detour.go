@@ -13,11 +13,13 @@ import (
 // has kept a call for some time is sent a probe. If it keeps that too, another session is sent one, since both would wait for
 // a leader whose store is behind. The follower is avoided if only that is answered.
 //
-// That is done only while another session is healthy and no server is short of CPU. A follower that alone is short of it
-// is avoided too, with no probe. A detour opens no session, and the copies that it moves are paid for from the retry budget.
+// That is done only while no server is short of CPU. A follower that alone is short of it is avoided too, with no probe. A detour
+// opens no session, but hastens the one to the leader if the node has yet to open it. The copies that it moves are paid for from the retry budget.
 const (
 	// The wait before each of those three steps.
 	soundAfter = 200 * time.Millisecond
+	// A follower that has kept its probe for a time from this range is reason to dial the leader now. That leaves time for the detour within the promise.
+	minHasten, maxHasten = 400 * time.Millisecond, 700 * time.Millisecond
 	// Slow disks make every write late, and must not bring a probe for each.
 	soundEvery = time.Second
 	// A follower that alone asks for a gap is left after this long. A burst is over sooner.
@@ -39,6 +41,8 @@ type detour struct {
 type sounding struct {
 	probe *calls.Op    // Nil once it has been answered.
 	at    mono.Instant // When it was sent, or answered.
+	// When it will be reason to dial, or zero if it has been.
+	hastens mono.Instant
 }
 
 func (r *Router) avoids(server uint64) bool { return server == r.detour.around }
@@ -68,15 +72,30 @@ func (r *Router) tendDetour(now mono.Instant) {
 	if s == nil || s.idle() || r.leads(s) {
 		return
 	}
-	other := r.alternative(s)
+	other, leaderless := r.alternative(s), r.mayHasten(s)
 	switch {
-	case other == nil:
+	case other == nil && !leaderless:
 	case s.sounding.probe != nil:
-		r.compareSoundings(now, s, other)
+		if leaderless && s.sounding.hastens != 0 && r.alarm.Due(now, s.sounding.hastens) {
+			s.sounding.hastens = 0
+			r.dialAt = now
+		}
+		if other != nil {
+			r.compareSoundings(now, s, other)
+		}
 	case s.trial.open: // It may be late with everything, which the trial will show.
-	case r.alarm.Due(now, max(s.stream.OwedSince().Add(soundAfter+other.roundTrip()), s.sounding.at.Add(soundEvery))):
-		s.sounding = sounding{r.probe(now, s), now}
+	case r.alarm.Due(now, max(s.stream.OwedSince().Add(soundAfter+cmp.Or(other, s).roundTrip()), s.sounding.at.Add(soundEvery))):
+		s.sounding = sounding{probe: r.probe(now, s), at: now}
+		if leaderless {
+			s.sounding.hastens = now.Add(r.between(minHasten, maxHasten))
+		}
 	}
+}
+
+// mayHasten reports whether the node is waiting for its turn to dial the leader, and no server shows a sign that handshakes would hurt.
+func (r *Router) mayHasten(s *session) bool {
+	leader := r.config.Server(r.leader)
+	return r.need == needBetter && leader != nil && r.lacks(leader) && s.healthy() && !r.squeezed()
 }
 
 // compareSoundings is for a follower that owes the answer to a probe.
@@ -86,7 +105,7 @@ func (r *Router) compareSoundings(now mono.Instant, s, other *session) {
 	case other.sounding.probe != nil:
 	case other.sounding.at <= since:
 		if r.alarm.Due(now, since.Add(soundAfter)) {
-			other.sounding = sounding{r.probe(now, other), now}
+			other.sounding = sounding{probe: r.probe(now, other), at: now}
 		}
 	case r.alarm.Due(now, other.sounding.at.Add(soundAfter+other.roundTrip())):
 		r.goRound(now, s.view.Server)

@@ -5,7 +5,10 @@ after the node. From 1.2 s on, the election cost nothing. Found by a reviewer wh
 
 **Cause.** Renewals are kept only in the leader's memory. Until it has missed two heartbeats and logged a suspicion, its successor cannot know when the last renewal was, and must count the whole ttl from its own election.
 
-**What has been tried.** Followers could go on with the count, if each round of confirmation named the nodes that are overdue ([failover.md](failover.md)). That is a new argument for safety, and is in [the unreleased work](unreleased-work.md).
+**What has been tried.** Suspecting a node once one heartbeat is 50 ms late. That passes the test, but only halves the window: with the leader lost 0.2 and 0.4 s after the node, the lease still lasted 10.4 and 10.6 s. And a healthy node's every
+late heartbeat would be logged, and its next renewal wait for a disk. It was undone. No threshold can close the window, since a node that has just died looks like any other until its next heartbeat is due.
+
+**What has not.** Followers could go on with the count, if each round of confirmation named the nodes that are overdue ([failover.md](failover.md)). That is a new argument for safety, and is in [the unreleased work](unreleased-work.md).
 The fix of [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) only keeps further elections from adding to the delay.
 
 **Test.** `TestOneElectionProlongsNoDeadNodesLease` in `verify/sim/world`.

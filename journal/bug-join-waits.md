@@ -1,10 +1,10 @@
 # join-waits: with no majority `Join` waits for as long as its context
 
-**Open.** Every other call of the Go client is refused with a hint in 2 s ([no-hint](bug-no-hint.md)). `Join` has the hint, but only when its context ends. Found by reading.
+**Open.** Every other call of the Go client is refused with a hint in 2 s, unless its caller has [asked for longer](bug-late-refusal-of-a-read.md). `Join` has the hint, but only when its context ends. Found by reading.
 
 **Cause.** It is on purpose, and its comment has always said so. The servers do refuse each registration in time, and `Join` asks again when the hint says.
 
-**Why it stays.** The change is one line: wait by `Node.awaitAnswer`, as the other calls do. But it would cause a worse bug.
+**Why it stays.** The change is two lines, and we made it. `tenure hold`, started before its servers, then exited after 2.06 s, where it had waited for them. That is a worse bug, so it was undone.
 
 | option | why not |
 |---|---|

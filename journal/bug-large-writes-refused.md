@@ -5,6 +5,15 @@ has had no effect. Found by a reviewer who compared the guarantees with their ea
 
 **Cause.** A node's open writes are also bounded in bytes, at about 1 MiB (`calls.MaxWriteBytes`), and one that has waited a second for its turn is refused.
 
-**What has been tried.** Nothing. The bound is what a renewal may queue behind on its stream, which is most of a second at a saturated server, so to raise it would trade a refusal for a lapsed lease. A cure would give large writes a stream of their own.
+**What has been tried.** Raising the bound, which is what a renewal may queue behind on its stream. It trades a refusal for a lapsed lease, so it was undone.
+
+| writes of 256 KiB | 1 MiB | 2 MiB | 16 MiB |
+|---|--:|--:|--:|
+| simulated, 50 ms away: refused of 102 | 30 | 0 | 0 |
+| of 1,024 | 952 | 880 | 0 |
+| real servers, one session of 4 MB/s and a ttl of 2 s, twice: written of 102 | 19, 18 | | 1, 1 |
+| the lease | kept | | **lapsed** |
+
+So 2 MiB would pass the test and mend little. A cure would give large writes a stream of their own, and even then no link of 4 MB/s carries that burst in 2 s.
 
 **Test.** `TestABurstOfWritesWithinTheWindowIsNotRefused` in `verify/sim/world`.

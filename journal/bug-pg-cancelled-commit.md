@@ -27,3 +27,4 @@ a standby has flushed that far. The server inherits the listener, so a parent th
 
 **The cost.** A cancel does not end a commit's wait. A primary with waiting commits and no standby is killed when its time to shut down is up. There is one more process, for which every line of the log waits,
 and whose death is the server's. `log_destination` and `log_min_messages` are fixed. It needs Linux 5.5, and no other seccomp listener above it. Only PostgreSQL 15's memory is read, so with another version the hole stays.
+On a crowded machine [no cost to a failover could be seen](../docs/evidence/testing.md#postgresql).

@@ -10,4 +10,4 @@ Two more pipes in the watchdog have the kernel send the promoter SIGTERM and SIG
 The same tester read that SIGCONT does not thaw a cgroup, where the hook would later thaw with its promoter, and race it. So the promoter also ties the hook's group to a pipe of the watchdog's (`lifelineFD`), and the kernel kills that group by itself.
 In such a freeze, what has left the group is killed only on thawing.
 
-Each case of `TestAPromotionDoesNotOutliveTheFuse` fails without its part of the fix. The cost is that, with `--pids`, the death of the watchdog alone cuts a promotion short, and so waits out `--promote-time` unless the stop is final.
+Each part of the fix has a case of `TestAPromotionDoesNotOutliveTheFuse` that fails without it. The cost is that, with `--pids`, the death of the watchdog alone cuts a promotion short, and so waits out `--promote-time` unless the stop is final.

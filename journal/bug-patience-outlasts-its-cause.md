@@ -20,3 +20,6 @@ The tests are `TestAStarvedLeaderIsReplacedJustAfterARunOfPauses` and `TestASick
 
 No cure was found for that. To the followers, such a leader looks just like one whose entry is still on its way over a narrow link, and a limit that never outgrew that would elect nobody there.
 A calm stretch of one second was tried, and began runs of terms in 6 hostile clusters of 6,000.
+
+One read of the log that takes seconds is another such reason, if a follower that is needed waits for it. Seed 3244 of the simulator met that by a mistake of its own: its slow reads, unlike its late envelopes, outlasted the moment at which
+it calls the servers healed. They now end then.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -276,10 +277,12 @@ func (h *host) fetch(from uint64) {
 	}
 	entries = slices.Clone(entries[:min(len(entries), fetchEntries)])
 	takes := h.w.Store.plus(h.SlowFetches)
+	done := sync.OnceFunc(func() { h.post(func() { h.replica.Fetched(from, entries) }) })
 	if h.w.Chance(h.w.Straggling) {
 		takes = takes.plus(h.w.Straggle)
+		h.w.hurries = append(h.w.hurries, func() { h.onDisk(Log, Range{}, done) })
 	}
-	h.onDisk(Log, takes, func() { h.post(func() { h.replica.Fetched(from, entries) }) })
+	h.onDisk(Log, takes, done)
 }
 
 // trim flushes the state if that is due, and cuts from the log what it may.

@@ -132,8 +132,14 @@ func (w *World) carry(m *Message) {
 	})
 }
 
-// LoseLate loses the envelopes on their way that were to come late.
-func (w *World) LoseLate() { w.purges++ }
+// LoseLate loses the envelopes on their way that were to come late, and ends the reads of logs that were to.
+func (w *World) LoseLate() {
+	w.purges++
+	for _, hurry := range w.hurries {
+		hurry()
+	}
+	w.hurries = nil
+}
 
 func (w *World) arrive(m *Message) {
 	switch h := m.To.host; {

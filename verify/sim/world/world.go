@@ -131,6 +131,7 @@ type World struct {
 	sessions uint64
 	held     []*Message
 	purges   int
+	hurries  []func() // One for each read of a log that has straggled.
 }
 
 type event struct {

@@ -12,6 +12,9 @@ So could the postmaster's death, for a few microseconds, if the monitor hook had
 hands those calls to a listener, which is a new process, the postmaster's parent. It lets a call go on at once unless the caller's title says `waiting for` an LSN, and otherwise when the server's memory says that
 a standby has flushed that far. The server inherits the listener, so a parent that dies lets no call go on, and the kernel kills the postmaster. The monitor hook no longer has to hide the postmaster's death.
 
+**What a tester then found.** A role whose name has a newline hid the title's end from us, and lost the row; the test now has such a role. And the restart that lowers a limit waited for ever for our own probe, if no standby had yet connected.
+It now kills a server that has such a commit: `TestAcceptancePostgresLowersALimitWithNoStandby`.
+
 **A wrong guess.** We had held that nothing outside PostgreSQL's process could close the hole. The last row below was nearly the cure: the log need not be read after it is written.
 
 | another cure | why not |

@@ -101,7 +101,7 @@ func answerCalls(listener *os.File) error {
 	}
 }
 
-var waitingTitle = regexp.MustCompile(`^postgres: .* waiting for ([0-9A-F]+)/([0-9A-F]+)[ \x00]*$`)
+var waitingTitle = regexp.MustCompile(`(?s)^postgres: .* waiting for ([0-9A-F]+)/([0-9A-F]+)[ \x00]*$`)
 
 // awaited is the end of the commit record for which a backend is waiting, if it is.
 func awaited(pid int) (commit lsn, waiting bool) {

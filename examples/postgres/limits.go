@@ -4,9 +4,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -58,7 +60,7 @@ func (n *node) lowerLimits(ctx context.Context) error {
 		return ctx.Err() // It had better lead as it is.
 	}
 	slog.Info("restarting, to lower the limits")
-	if err := n.halt(ctx, fast); err != nil {
+	if err := n.haltAlone(ctx); err != nil {
 		return err
 	}
 	if err := n.launch(ctx, aliasIn(command)); err != nil {
@@ -70,4 +72,21 @@ func (n *node) lowerLimits(ctx context.Context) error {
 		}
 		return ask(ctx, n.Address, "select") == nil, nil
 	})
+}
+
+// haltAlone is a fast shutdown for a primary that may have no standby. A commit would wait for one for ever, since a server that is
+// shutting down lets none in: see cancels.go. It is then killed.
+func (n *node) haltAlone(ctx context.Context) error {
+	for {
+		while, cancel := context.WithTimeout(ctx, answerTime)
+		err := n.halt(while, fast)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		pids, _ := n.processes() // halt says so, if they cannot be listed.
+		if slices.ContainsFunc(pids, func(pid int) bool { _, waiting := awaited(pid); return waiting }) {
+			return n.halt(ctx, killed)
+		}
+	}
 }

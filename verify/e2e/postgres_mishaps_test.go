@@ -472,7 +472,8 @@ func TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds(t *testing.T) {
 
 // Nothing that a client or an administrator does to a commit that waits may show its row. It ends once a standby is back.
 func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
-	d, primary := idle(t, "TENURE_TTL=15s") // It gives way after three.
+	d, primary := idle(t, "TENURE_TTL=15s")                                 // It gives way after three.
+	d.run(primary, "create role \"app\n\" login in role pg_write_all_data") // Its name is in the backend's title.
 	d.run(primary, "alter system set log_min_messages = panic", "alter system set log_destination = syslog")
 	admitting := must(os.ReadFile(d.path(primary, "data/pg_hba.conf")))
 	d.refuseStandbys(primary)
@@ -487,7 +488,7 @@ func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
 		},
 	} {
 		insert := fmt.Sprintf("insert into writes values (%d) on conflict do nothing", -1-row)
-		first, retry := must(primary.connectApplication(t.Context())), must(primary.connectApplication(t.Context()))
+		first, retry := must(primary.dial(t.Context(), "&user=app%0A&dbname=postgres")), must(primary.connectApplication(t.Context()))
 		defer first.Close(t.Context())
 		defer retry.PgConn().Conn().Close()
 		send(first, insert)
@@ -515,11 +516,16 @@ func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
 
 func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
-	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
-		t.Log("tenure-postgres, its hooks, hold and the watchdog are all sent: ", signal)
+	// Where the server's parent is spared, only a fuse can end the server.
+	for _, round := range []struct {
+		signal    syscall.Signal
+		parentToo bool
+	}{{syscall.SIGSTOP, true}, {syscall.SIGKILL, false}, {syscall.SIGKILL, true}} {
+		signal := round.signal
+		t.Log("tenure-postgres, its hooks, hold and the watchdog are all sent: ", round)
 		var ours []int
 		for pid, command := range descendants(primary.cmd.Process.Pid) {
-			if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") {
+			if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") && (round.parentToo || !strings.Contains(command, "tenure-postgres parent")) {
 				ours = append(ours, pid)
 			}
 		}
@@ -745,6 +751,28 @@ func TestAcceptancePostgresLowersALimit(t *testing.T) {
 	}
 	d.startAll()
 	equal(t, d.settled().column("select current_setting('max_connections')::int"), []int64{50})
+	d.allAgree()
+}
+
+// The new primary's own probe is waiting for a standby when it has to restart.
+func TestAcceptancePostgresLowersALimitWithNoStandby(t *testing.T) {
+	d, primary := idle(t, slowed(t, "pg_controldata"), "TENURE_TTL=15s", "PROMOTE_TIME=1h")
+	next := d.others(primary)[0]
+	d.appendSettings("max_connections = 50")
+	d.crash(next)
+	d.start(next)
+	d.settled()
+	d.refuseStandbys(next)
+	d.shell(next, "touch slow")
+	d.tenure("lease", "move", "postgres", next.name, "--no-wait").succeeds()
+	eventually(t, "a commit to wait", func() bool { return len(next.column(fmt.Sprintf(waitingFor, "SyncRep"))) > 0 })
+	d.shell(next, "rm slow")
+	eventually(t, "it to lead with the lower limit", func() bool {
+		return slices.Equal(next.column("select current_setting('max_connections')::int where not pg_is_in_recovery()"), []int64{50})
+	})
+	d.shell(next, "echo 'host replication all 127.0.0.0/8 scram-sha-256' >>data/pg_hba.conf")
+	d.run(next, "select pg_reload_conf()")
+	d.commit(next)
 	d.allAgree()
 }
 

@@ -395,6 +395,19 @@ func TestAPromotionStaysInDoubtThroughTheNextReign(t *testing.T) {
 	p.goes("a.leads")
 }
 
+// The first reign's watchdog is in a demotion that outlasts its dismissal.
+func TestALeaseThatResumesInDoubtIsLedOnceADemotionHasEnded(t *testing.T) {
+	p := newPair(t)
+	const slowForTheWatchdog = `! grep -q watchdog /proc/$(cut -d' ' -f4 /proc/$PPID/stat)/cmdline || { touch slow; for i in $(seq 40); do sleep 0.1; done; }`
+	a := p.node("a", "--promote", "[ -e begun ] || { touch begun; sleep 600; }", "--demote", slowForTheWatchdog,
+		"--promote-time=10m", "--ttl=14s", "--demote-time=6s")
+	p.comes("begun")
+	mend := p.lapse(a, "not leading")
+	p.comes("slow")
+	mend()
+	a.prints("msg=leading")
+}
+
 func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	p := newPair(t)
 	server, pids := p.server()

@@ -124,6 +124,11 @@ func (k *keeper) obstacle() error {
 	return k.db.demotions.obstacle()
 }
 
+// outwaitObstacle waits only while in doubt. We then have to keep the lease anyway, and an obstacle may pass long before the doubt does.
+func (k *keeper) outwaitObstacle(lease *client.Lease) {
+	k.resolveDoubt(func() bool { return lease.Held() && k.obstacle() != nil })
+}
+
 func (k *keeper) position(ctx context.Context) (uint64, error) {
 	if client.Now() < client.Instant(k.unfitUntil.Load()) {
 		return 0, errors.New("unfit for now")
@@ -156,8 +161,7 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	k.declineUntil(mono.Never)
 	why := errBusy
 	if k.awaitTurn() {
-		// While in doubt we have to keep the lease anyway, and an obstacle may pass long before the doubt does.
-		k.resolveDoubt(func() bool { return lease.Held() && k.obstacle() != nil })
+		k.outwaitObstacle(lease)
 		why = cmp.Or(lease.Err(), askedToGo(ctx, lease), k.obstacle())
 		if why == nil {
 			why = k.reign(ctx, db, lease)
@@ -220,6 +224,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		return err
 	}
 	k.dismissRearguard()
+	k.outwaitObstacle(lease) // It may have left a demotion running.
 	defer func() {
 		if k.inDoubt() {
 			dog.standGuard()

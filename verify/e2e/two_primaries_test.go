@@ -398,7 +398,7 @@ func TestAPromotionStaysInDoubtThroughTheNextReign(t *testing.T) {
 // The first reign's watchdog is in a demotion that outlasts its dismissal.
 func TestALeaseThatResumesInDoubtIsLedOnceADemotionHasEnded(t *testing.T) {
 	p := newPair(t)
-	const slowForTheWatchdog = `! grep -q watchdog /proc/$(cut -d' ' -f4 /proc/$PPID/stat)/cmdline || { touch slow; for i in $(seq 40); do sleep 0.1; done; }`
+	const slowForTheWatchdog = `! grep -aq '^tenure.watchdog' /proc/$(cut -d' ' -f4 /proc/$PPID/stat)/cmdline || { touch slow; for i in $(seq 40); do sleep 0.1; done; }`
 	a := p.node("a", "--promote", "[ -e begun ] || { touch begun; sleep 600; }", "--demote", slowForTheWatchdog,
 		"--promote-time=10m", "--ttl=14s", "--demote-time=6s")
 	p.comes("begun")

@@ -271,3 +271,13 @@ func TestAGuardTakesNoTokenOnceALinkThatItWasOpenedByLeadsElsewhere(t *testing.T
 		check(t, guard.Close())
 	}
 }
+
+func TestAGuardsPathLeadsWhereTheKernelWouldGo(t *testing.T) {
+	root := t.TempDir()
+	check(t, errors.Join(os.MkdirAll(root+"/srv/bin", 0o755), os.Symlink("srv/bin", root+"/link")))
+	guard, err := client.OpenGuard(root + "/link/../token")
+	check(t, err)
+	check(t, errors.Join(guard.Raise(9), guard.Close()))
+	_, err = os.Stat(root + "/srv/token")
+	check(t, err)
+}

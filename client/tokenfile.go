@@ -77,6 +77,24 @@ func realPath(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
+// absolute is filepath.Abs as the kernel would have it. That believes $PWD, and takes ".." for the undoing of a name, which may be a link.
+func absolute(path string) (string, error) {
+	if !filepath.IsAbs(path) {
+		here, err := syscall.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = here + "/" + path
+	}
+	end := strings.LastIndex(path, "/../")
+	if end < 0 {
+		return filepath.Clean(path), nil
+	}
+	end += len("/..")
+	dir, err := filepath.EvalSymlinks(path[:end])
+	return filepath.Join(dir, path[end:]), err
+}
+
 func sameFile(a, b *os.File) bool {
 	first, err1 := a.Stat()
 	second, err2 := b.Stat()
@@ -96,7 +114,7 @@ type tokenFile struct {
 
 // openTokenFile fails if the directory is missing, when the disk is more likely not mounted than new.
 func openTokenFile(path string) (*tokenFile, error) {
-	alias, err := filepath.Abs(path)
+	alias, err := absolute(path)
 	if err != nil {
 		return nil, err
 	}

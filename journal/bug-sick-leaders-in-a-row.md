@@ -16,3 +16,5 @@ Nor do their quick disks count in what a sound candidate is allowed. It used to 
 
 **What is left.** With any other illness, nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
 `TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.
+
+Two leaders on links that lose 60% took 2.09 s in 2 of some 36,000 further seeds (`TestTwoLossyLeadersInARowCostNoMoreThanThePromise`).

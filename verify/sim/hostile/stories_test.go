@@ -528,3 +528,23 @@ func TestAnElectionEndsThoughAllDisksTurnSlowAsItBegins(t *testing.T) {
 		}
 	}
 }
+
+func requireSeeds(bug interface{ Errorf(string, ...any) }, seeds ...uint64) {
+	for _, seed := range seeds {
+		for _, r := range Run(seed, nil, false) {
+			if r.Err != nil {
+				bug.Errorf("tenure-lab hostile --seed %d: %v", seed, r.Err)
+			}
+		}
+	}
+}
+
+func TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter(t *testing.T) {
+	t.Parallel()
+	requireSeeds(known.Bug(t, "runs-of-terms"), 3009107, 3030038)
+}
+
+func TestTwoLossyLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
+	t.Parallel()
+	requireSeeds(known.Bug(t, "sick-leaders-in-a-row"), 3002068)
+}

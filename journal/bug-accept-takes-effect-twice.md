@@ -10,6 +10,6 @@
 
 **Test.** The story `copy_of_an_accept_wins_nothing_more`, with the planted bug of this name.
 
-**Cost.** One more lookup for each shard of an accept. One that names a shard which its node has since acquired under a later id is taken for a copy, and wins nothing. The simulator's model had to learn that (seed 69).
+**Cost.** One more lookup for each shard of an accept. An accept wins nothing if a later acquire of one of its shards has overtaken it, and the model had to be taught that. One that names a shard which its node has since acquired under a later id is taken for a copy, and wins nothing. The simulator's model had to learn that (seed 69).
 
 **Wrong guess.** To spend the id in the log as soon as it wins anything. That changes how entries are applied, so servers of two versions would disagree, and it would refuse a node's earlier acquires that are still on their way.

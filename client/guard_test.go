@@ -277,7 +277,12 @@ func TestAGuardsPathLeadsWhereTheKernelWouldGo(t *testing.T) {
 	check(t, errors.Join(os.MkdirAll(root+"/srv/bin", 0o755), os.Symlink("srv/bin", root+"/link")))
 	guard, err := client.OpenGuard(root + "/link/../token")
 	check(t, err)
-	check(t, errors.Join(guard.Raise(9), guard.Close()))
+	defer guard.Close()
+	check(t, guard.Raise(9))
 	_, err = os.Stat(root + "/srv/token")
 	check(t, err)
+	check(t, errors.Join(os.MkdirAll(root+"/new/bin", 0o755), os.Remove(root+"/link"), os.Symlink("new/bin", root+"/link")))
+	if guard.Raise(10) == nil {
+		t.Error("it took a token that the next process will not see")
+	}
 }

@@ -71,28 +71,27 @@ func (g *Guard) Close() error {
 
 // realPath has the file's own name and directory, whatever link leads to it.
 func realPath(path string) (string, error) {
+	if end := strings.LastIndex(path, "/../"); end >= 0 { // What uses the result may clean it.
+		end += len("/..")
+		dir, err := filepath.EvalSymlinks(path[:end])
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, path[end:])
+	}
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return path, nil
 	}
 	return filepath.EvalSymlinks(path)
 }
 
-// absolute is filepath.Abs as the kernel would have it. That believes $PWD, and takes ".." for the undoing of a name, which may be a link.
+// absolute does not clean the path, nor believe $PWD, as filepath.Abs does: ".." is not the undoing of a name that is a link.
 func absolute(path string) (string, error) {
-	if !filepath.IsAbs(path) {
-		here, err := syscall.Getwd()
-		if err != nil {
-			return "", err
-		}
-		path = here + "/" + path
+	if filepath.IsAbs(path) {
+		return path, nil
 	}
-	end := strings.LastIndex(path, "/../")
-	if end < 0 {
-		return filepath.Clean(path), nil
-	}
-	end += len("/..")
-	dir, err := filepath.EvalSymlinks(path[:end])
-	return filepath.Join(dir, path[end:]), err
+	here, err := syscall.Getwd()
+	return here + "/" + path, err
 }
 
 func sameFile(a, b *os.File) bool {

@@ -9,7 +9,7 @@ writes 7 over the 9. After a restart token 8 is admitted too. And a process that
 
 **Fix.** The token is saved through the directory that has the lock (`tokenFile`). Before and after, the path must still lead to both, or the token is refused. A Guard is given out again only under a name that it saves to.
 A second tester switched a symbolic link to the directory, which had been resolved only once. Each path that the Guard was opened by is now followed afresh (`TestAGuardTakesNoTokenOnceALinkThatItWasOpenedByLeadsElsewhere`).
-A third opened `../token` from a directory that was a link. The `..` was taken off as text, so the token was kept apart from the data, and a lower one was honoured later. It now leads where the kernel would go (`TestAGuardsPathLeadsWhereTheKernelWouldGo`).
+A third opened `../token` from a directory that was a link. The `..` was taken off as text, so the token was kept apart from the data, and a lower one was honoured later. It now leads where the kernel would go, and afresh each time, which a fourth found that it did not at first (`TestAGuardsPathLeadsWhereTheKernelWouldGo`).
 
 **Tests.** `TestAGuardThatHasBeenDisplacedLowersNoToken` and `TestAGuardIsNotGivenOutUnderANameThatItDoesNotSaveTo` in `client`, and the planted bug `displaced-guard-saves`.
 

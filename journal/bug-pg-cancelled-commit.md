@@ -13,7 +13,7 @@ hands those calls to a listener, which is a new process, the postmaster's parent
 a standby has flushed that far. The server inherits the listener, so a parent that dies lets no call go on, and the kernel kills the postmaster. The monitor hook no longer has to hide the postmaster's death.
 
 **What a tester then found.** A role whose name has a newline hid the title's end from us, and lost the row; the test now has such a role. And the restart that lowers a limit waited for ever for our own probe, if no standby had yet connected.
-It now kills a server that has such a commit: `TestAcceptancePostgresLowersALimitWithNoStandby`.
+Another tester had it wait for an archive that hung, and for a standby that was lost. It now kills a server that is slow to stop, whatever for, at the price of a recovery: `TestAcceptancePostgresLowersALimitWithNoStandby` and `TestAcceptancePostgresLowersALimitThoughItsArchiveHangs`.
 
 **A wrong guess.** We had held that nothing outside PostgreSQL's process could close the hole. The last row below was nearly the cure: the log need not be read after it is written.
 

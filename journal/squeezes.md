@@ -159,4 +159,4 @@ jump between 1,500 and 4,300 a second in a small trial. Each step is now measure
 ## A planted bug that forty squeezes miss
 
 `no-window`, in which a node ignores its credit's window, breaks a rule only in a rare squeeze, and every change to the core draws those afresh. At `ff1a1f1` the first was the 83rd, so the forty that CI runs on the real code would not notice it.
-The planted bug therefore names the story `credit`, which always fails with it, and a hunt may now try 200 squeezes. That asks less of the search than before. A rule on each node's open calls would put that right.
+The planted bug therefore names the story `credit`, which always fails with it, and its hunt alone may now try 200 squeezes. That asks less of the search than before. A rule on each node's open calls would put that right.

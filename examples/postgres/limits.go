@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -74,19 +73,13 @@ func (n *node) lowerLimits(ctx context.Context) error {
 	})
 }
 
-// haltAlone is a fast shutdown for a primary that may have no standby. A commit would wait for one for ever, since a server that is
-// shutting down lets none in: see cancels.go. It is then killed.
+// haltAlone is a fast shutdown, and then a kill. The first may wait for ever: for the archive, for a standby that is lost, or for a
+// commit that needs one, since a server that is shutting down lets none in. See cancels.go.
 func (n *node) haltAlone(ctx context.Context) error {
-	for {
-		while, cancel := context.WithTimeout(ctx, answerTime)
-		err := n.halt(while, fast)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return err
-		}
-		pids, _ := n.processes() // halt says so, if they cannot be listed.
-		if slices.ContainsFunc(pids, func(pid int) bool { _, waiting := awaited(pid); return waiting }) {
-			return n.halt(ctx, killed)
-		}
+	while, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	if err := n.halt(while, fast); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+		return err
 	}
+	return n.halt(ctx, killed)
 }

@@ -885,3 +885,21 @@ func TestAcceptancePostgresFailsOverWhileACatalogIsLocked(t *testing.T) {
 	d.reignsBeginWhereTimelinesDo(next)
 	d.noRowIsLost(next.rows())
 }
+
+func TestAcceptancePostgresLowersALimitThoughItsArchiveHangs(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s", "PROMOTE_TIME=1h")
+	next := d.others(primary)[0]
+	d.appendSettings("max_connections = 50")
+	d.appendSettings("archive_mode = on")
+	d.appendSettings("archive_command = 'while [ -e ../hang ]; do sleep 0.1; done'")
+	d.crash(next)
+	d.start(next)
+	d.settled()
+	d.shell(next, "touch hang")
+	defer d.shell(next, "rm hang")
+	d.tenure("lease", "move", "postgres", next.name, "--no-wait").succeeds()
+	eventually(t, "it to lead with the lower limit", func() bool {
+		return slices.Equal(next.column("select current_setting('max_connections')::int where not pg_is_in_recovery()"), []int64{50})
+	})
+	d.commit(next)
+}

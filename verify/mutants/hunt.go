@@ -74,7 +74,11 @@ func simulate(b *bug) (how string, err error) {
 }
 
 func squeezeServers(b *bug) (how string, err error) {
-	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds), "--reached")
+	runs := *squeezeSeeds
+	if b.name == "no-window" { // Few squeezes show it, and so CI relies on its story. See journal/squeezes.md.
+		runs *= 5
+	}
+	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", runs), "--reached")
 	if err != nil {
 		return "", err
 	}

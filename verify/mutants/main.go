@@ -34,7 +34,7 @@ import (
 
 var (
 	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
-	squeezeSeeds  = flag.Int("squeezes", 200, "how many squeezes are tried before a bug counts as missed")
+	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
 	// It gains the time of the searches, which was not measured. It is off because only those show that the searches still find bugs. Turn it
 	// on after changing a story or a test. There is no journal entry.

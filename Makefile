@@ -6,6 +6,7 @@ INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get insta
 TIMEOUT := -timeout 40m
 
 .PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
+.PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -37,9 +38,19 @@ test:
 	go list -export -deps -test ./... >/dev/null
 	go test $(TIMEOUT) -p 1 -short -vet=off ./...
 
-test-all:
+# No test of the simulated packages is held to the real clock, so no crowding can fail one. All others count as timed, the longest first.
+SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models ./verify/sim/...
+TIMED = $$(go list ./verify/e2e ./... | grep -vxF "$$(go list $(SIMULATED))")
+
+test-all: test-simulated test-timed
+
+test-simulated:
+	go test $(TIMEOUT) $(SIMULATED)
+
+AT_ONCE ?= 1
+test-timed:
 	command -v python3 || $(INSTALL) python3
-	go test $(TIMEOUT) -p 1 ./...
+	go test $(TIMEOUT) -p $(AT_ONCE) $(TIMED)
 	go test -tags portable ./internal/server/sessions
 
 # More seeds than `test` has time for: about three minutes on 32 cores.
@@ -66,6 +77,9 @@ powercut:
 mutants:
 	go run ./verify/mutants
 
+mutants-simulated mutants-timed: mutants-%:
+	go run ./verify/mutants -only $*
+
 # An independent check of every promise, in two and a half minutes. It needs user namespaces, and root
 # if ip or nft is missing.
 SEED ?= 1
@@ -85,8 +99,13 @@ scenarios: build
 known: build
 	TENURE_KNOWN=all go test -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|LargeReadsAreAllAnswered' ./client ./verify/e2e
 
-race:
-	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 ./...
+race: race-simulated race-timed
+
+race-simulated:
+	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 $(SIMULATED)
+
+race-timed:
+	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 $(TIMED)
 
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
 PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -18,8 +17,7 @@ type hostileCommand struct {
 }
 
 func (c *hostileCommand) Run() error {
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(simHeapBytes)
+	collectSeldom()
 	clusters, failed, byKind := 0, 0, map[string][]hostile.Result{}
 	tell := func(r hostile.Result) {
 		clusters++

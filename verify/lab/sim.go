@@ -3,13 +3,17 @@ package lab
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"tenure/verify/sim"
 )
 
-// Runs make much garbage and keep almost nothing, so it is collected only at this size.
-const simHeapBytes = 512 << 20
+// collectSeldom suits runs that make much garbage and keep almost nothing.
+func collectSeldom() {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(max(4, runtime.GOMAXPROCS(0))) * 128 << 20)
+}
 
 type simCommand struct {
 	Seed      uint64 `default:"1" help:"The first seed."`
@@ -20,8 +24,7 @@ type simCommand struct {
 }
 
 func (c *simCommand) Run() error {
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(simHeapBytes)
+	collectSeldom()
 	if c.Digests {
 		for n, digest := range sim.Digests(c.Seed, int(c.Runs)) {
 			fmt.Printf("%d %016x\n", c.Seed+uint64(n), digest)

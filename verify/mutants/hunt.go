@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -45,15 +46,18 @@ func fail(program, pkg, test string) error {
 
 var failure = regexp.MustCompile(`(?m)^seed (\d+): at [\d.]+ s, ([^:]+):`)
 
-// search returns the first failure that a program prints. It starts from seed 1, so the seed is also about how many it took.
-func search(b *bug, pkg string, args ...string) (seed uint64, promise string, err error) {
+var errNoSeed = errors.New("no seed broke a promise")
+
+// search returns the first failure that a program prints. Hunts start from seed 1, so the seed is also about how many it took.
+func search(b *bug, cores int, pkg string, args ...string) (seed uint64, promise string, err error) {
 	err = b.withProgram(pkg, []string{"build"}, func(program string) error {
 		cmd := exec.Command(program, args...)
 		cmd.Dir = filepath.Dir(program) // Whatever it leaves is deleted with it.
+		cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
 		out, err := cmd.Output()
 		found := failure.FindSubmatch(out)
 		if found == nil {
-			return errors.Join(errors.New("no seed broke a promise"), err)
+			return cmp.Or(err, errNoSeed)
 		}
 		promise = string(found[2])
 		seed, err = strconv.ParseUint(string(found[1]), 10, 64)
@@ -62,15 +66,21 @@ func search(b *bug, pkg string, args ...string) (seed uint64, promise string, er
 	return seed, promise, err
 }
 
-func simulate(b *bug) (how string, err error) {
-	seed, promise, err := search(b, "cmd/tenure-lab", "sim", "--seed=1", fmt.Sprint("--runs=", *simSeeds))
-	if err != nil {
-		return "", err
-	}
-	if _, err := sim.Run(seed, nil, false); err != nil {
-		return "", fmt.Errorf("seed %d fails without the bug too: %w", seed, err)
-	}
-	return fmt.Sprintf("simulated seed %d breaks %q", seed, promise), nil
+// simulator hunts through a range of seeds.
+func simulator(first, last, cores int) hunter {
+	return hunter{cores: cores, find: func(b *bug) (how string, err error) {
+		seed, promise, err := search(b, cores, "cmd/tenure-lab", "sim", fmt.Sprint("--seed=", first), fmt.Sprint("--runs=", last-first+1))
+		switch {
+		case errors.Is(err, errNoSeed) && last < *simSeeds:
+			return "", errLater
+		case err != nil:
+			return "", err
+		}
+		if _, err := sim.Run(seed, nil, false); err != nil {
+			return "", fmt.Errorf("seed %d fails without the bug too: %w", seed, err)
+		}
+		return fmt.Sprintf("simulated seed %d breaks %q", seed, promise), nil
+	}}
 }
 
 func squeezeServers(b *bug) (how string, err error) {
@@ -78,7 +88,7 @@ func squeezeServers(b *bug) (how string, err error) {
 	if b.name == "no-window" { // Few squeezes show it, and so CI relies on its story. See journal/squeezes.md.
 		runs *= 5
 	}
-	seed, rule, err := search(b, "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", runs), "--reached")
+	seed, rule, err := search(b, runtime.GOMAXPROCS(0), "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", runs), "--reached")
 	if err != nil {
 		return "", err
 	}
@@ -91,6 +101,6 @@ func squeezeServers(b *bug) (how string, err error) {
 // cutPower cannot replay the seed without the bug. That the same search passes without it is for `make powercut` to show.
 func cutPower(b *bug) (how string, err error) {
 	parallel := 4 * min(powercutCores, runtime.GOMAXPROCS(0))
-	seed, promise, err := search(b, "verify/powercut/search", fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
+	seed, promise, err := search(b, runtime.GOMAXPROCS(0), "verify/powercut/search", fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
 	return fmt.Sprintf("power cuts of seed %d break %q", seed, promise), err
 }

@@ -21,6 +21,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -36,16 +37,37 @@ var (
 	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
 	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
-	// It gains the time of the searches, which was not measured. It is off because only those show that the searches still find bugs. Turn it
-	// on after changing a story or a test. There is no journal entry.
-	namedOnly = flag.Bool("stories", false, "run only the named stories and tests, and leave out the searches")
+	only          = flag.String("only", "", "hunt only by the `means` named: simulated (the simulator and squeezes), timed (tests and power cuts) or tests")
 )
+
+// Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
+const firstSeeds = 100
+
+// errLater leaves a bug to the next hunter.
+var errLater = errors.New("not found yet")
 
 // A hunter returns how it found a bug, or why it did not.
 type hunter struct {
-	hunts func(*bug) bool
 	find  func(*bug) (how string, err error)
 	cores int // That one hunt keeps busy, about.
+}
+
+// A pack hunts the bugs of one kind.
+type pack struct {
+	means   []string
+	hunts   func(*bug) bool
+	hunters []hunter
+}
+
+func packs() []pack {
+	all := runtime.GOMAXPROCS(0)
+	first := min(firstSeeds, *simSeeds)
+	return []pack{
+		{[]string{"timed", "tests"}, (*bug).namesTests, []hunter{{failNamedTests, 1}}},
+		{[]string{"simulated"}, (*bug).isForSimulator, []hunter{simulator(1, first, 1), simulator(first+1, *simSeeds, all)}},
+		{[]string{"simulated"}, (*bug).isForSqueezes, []hunter{{squeezeServers, all}}},
+		{[]string{"timed"}, (*bug).isForPowerCuts, []hunter{{cutPower, powercutCores}}},
+	}
 }
 
 func main() {
@@ -58,20 +80,21 @@ func main() {
 	if bugs, err = choose(bugs, flag.Args()); err != nil {
 		log.Fatal(err)
 	}
+	var hunted int
+	var found atomic.Int64
 	// One kind after another: the simulator would starve the power cuts, which run on the real clock.
-	hunters := []hunter{{(*bug).namesTests, failNamedTests, 1}}
-	if !*namedOnly {
-		hunters = append(hunters,
-			hunter{(*bug).isForSimulator, simulate, 2}, hunter{(*bug).isForSqueezes, squeezeServers, 4}, hunter{(*bug).isForPowerCuts, cutPower, powercutCores})
-	}
-	hunted, missed := 0, 0
-	for _, h := range hunters {
-		quarry := slices.DeleteFunc(slices.Clone(bugs), func(b *bug) bool { return !h.hunts(b) })
+	for _, p := range packs() {
+		if *only != "" && !slices.Contains(p.means, *only) {
+			continue
+		}
+		quarry := slices.DeleteFunc(slices.Clone(bugs), func(b *bug) bool { return !p.hunts(b) })
 		hunted += len(quarry)
-		missed += h.huntAll(quarry)
+		for _, h := range p.hunters {
+			quarry = h.huntAll(quarry, &found)
+		}
 	}
-	log.Printf("%d of %d hunts found their bug", hunted-missed, hunted)
-	if missed > 0 || hunted == 0 {
+	log.Printf("%d of %d hunts found their bug", found.Load(), hunted)
+	if int(found.Load()) != hunted || hunted == 0 {
 		log.Fatal("FAIL")
 	}
 }
@@ -94,22 +117,28 @@ func choose(bugs []*bug, names []string) (chosen []*bug, err error) {
 	return chosen, nil
 }
 
-func (h hunter) huntAll(bugs []*bug) int {
-	var missed atomic.Int64
+// huntAll counts the bugs that it finds, and returns those that it leaves for later.
+func (h hunter) huntAll(bugs []*bug, found *atomic.Int64) []*bug {
+	later := make([]*bug, len(bugs))
 	var hunts errgroup.Group
 	hunts.SetLimit(max(1, runtime.GOMAXPROCS(0)/h.cores))
-	for _, b := range bugs {
+	for i, b := range bugs {
 		hunts.Go(func() error {
 			began := time.Now()
 			how, err := h.find(b)
-			if err != nil {
-				missed.Add(1)
+			switch {
+			case errors.Is(err, errLater):
+				later[i] = b
+				return nil
+			case err != nil:
 				how = fmt.Sprint("NOT FOUND: ", err)
+			default:
+				found.Add(1)
 			}
 			fmt.Printf("%-36s %4.0f s  %s\n", b.name, time.Since(began).Seconds(), how)
 			return nil
 		})
 	}
 	_ = hunts.Wait() // A miss does not stop the rest.
-	return int(missed.Load())
+	return slices.DeleteFunc(later, func(b *bug) bool { return b == nil })
 }

@@ -30,6 +30,7 @@ import (
 // `make mutants` takes out, one at a time, the guard that each story is about, and requires it to fail.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		t.Parallel()
 		s := &script{t: t}
 		t.Cleanup(func() {
 			if t.Failed() {

@@ -156,7 +156,7 @@ plotted, would have been a small part of the truth. They are now folded like the
 With renewals by heartbeats the lab counts one heartbeat in each interval as a renewal of every lease, and all nodes' fall in the same second. Steps of 5 s therefore made a flat line
 jump between 1,500 and 4,300 a second in a small trial. Each step is now measured for two whole intervals.
 
-## A planted bug that forty squeezes miss
+## A planted bug that forty squeezes missed
 
-`no-window`, in which a node ignores its credit's window, breaks a rule only in a rare squeeze, and every change to the core draws those afresh. At `ff1a1f1` the first was the 83rd, so the forty that CI runs on the real code would not notice it.
-The planted bug therefore names the story `credit`, which always fails with it, and its hunt alone may now try 200 squeezes. That asks less of the search than before. A rule on each node's open calls would put that right.
+`no-window`, in which a node ignores its credit's window, broke a rule only in a rare squeeze, and every change to the core draws those afresh. At `ff1a1f1` the first was the 83rd, so the forty that CI runs on the real code would not notice it.
+For a while its hunt was allowed 200. The search now has a rule for it, "a node keeps to its window", and the hunt has forty again. The rule judges writes, whose request ids show from outside when each began. Reads pass the same gate, and the story `credit` covers both.

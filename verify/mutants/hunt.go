@@ -84,11 +84,7 @@ func simulator(first, last, cores int) hunter {
 }
 
 func squeezeServers(b *bug) (how string, err error) {
-	runs := *squeezeSeeds
-	if b.name == "no-window" { // Few squeezes show it, and so CI relies on its story. See journal/squeezes.md.
-		runs *= 5
-	}
-	seed, rule, err := search(b, runtime.GOMAXPROCS(0), "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", runs), "--reached")
+	seed, rule, err := search(b, runtime.GOMAXPROCS(0), "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds), "--reached")
 	if err != nil {
 		return "", err
 	}

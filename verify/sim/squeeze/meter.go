@@ -26,6 +26,7 @@ type Second struct {
 	Failed                 int // Those that ended in any other way.
 	Lapsed                 int // Leases on which their nodes had to stop acting.
 	Unled                  int // Shards, at the end.
+	Overdrawn              int // Writes that were begun with a full window.
 
 	// The longest that anything had waited, whether or not it ended in this second.
 	RenewalWait, SheddableWait, PatientWait time.Duration
@@ -41,6 +42,7 @@ type meter struct {
 	current Second
 	// Unfinished, and oldest first.
 	offered, renewals []offered
+	writers           map[*world.Node]*writer
 }
 
 type offered struct {
@@ -48,9 +50,51 @@ type offered struct {
 	at world.Time
 }
 
+// A writer is one node's writes. A write has begun once it has a request id.
+type writer struct {
+	unfinished []*holder.Op
+	begun      uint64 // The highest id, as of the last flush.
+}
+
+// overdrawn counts the writes that a flush both begins and sends, though the window of their session is full. One that is sent later
+// may have begun under a wider window.
+func (w *writer) overdrawn(n *world.Node, fx *holder.Effects) (writes int) {
+	for _, op := range fx.Started {
+		if op.Call.GetPut() != nil {
+			w.unfinished = append(w.unfinished, op)
+		}
+	}
+	w.unfinished = slices.DeleteFunc(w.unfinished, (*holder.Op).Done)
+	for _, send := range fx.Sends {
+		for _, call := range send.Calls.Calls {
+			if id, window := call.GetPut().GetRequestId(), n.Window(send.Session); id > w.begun && window > 0 && w.openBefore(id) >= window {
+				writes++
+			}
+		}
+	}
+	for _, op := range w.unfinished {
+		w.begun = max(w.begun, op.Call.GetPut().RequestId)
+	}
+	return writes
+}
+
+func (w *writer) openBefore(id uint64) (weight int) {
+	for _, op := range w.unfinished {
+		if other := op.Call.GetPut().RequestId; 0 < other && other < id {
+			weight += op.Call.Kind().Weight
+		}
+	}
+	return weight
+}
+
 func (r *run) startMeter() {
+	r.writers = map[*world.Node]*writer{}
 	r.OnFlush = func(n *world.Node, fx *holder.Effects) {
 		s := &r.current
+		if r.writers[n] == nil {
+			r.writers[n] = &writer{}
+		}
+		s.Overdrawn += r.writers[n].overdrawn(n, fx)
 		s.Dials += len(fx.Dials)
 		s.Messages += len(fx.Sends)
 		for _, send := range fx.Sends {

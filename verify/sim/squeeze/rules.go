@@ -11,13 +11,14 @@ import (
 const (
 	ruleBounded = "the work that waits is bounded"
 	ruleNoMore  = "slowness adds no load"
+	ruleWindow  = "a node keeps to its window"
 	ruleLeases  = "no healthy lease is lost"
 	rulePrompt  = "no write waits unseen"
 	ruleCalm    = "calm returns"
 )
 
 // Rules lists them.
-var Rules = []string{ruleBounded, ruleNoMore, ruleLeases, rulePrompt, ruleCalm}
+var Rules = []string{ruleBounded, ruleNoMore, ruleWindow, ruleLeases, rulePrompt, ruleCalm}
 
 const (
 	// All servers together may hold this many calls for each node: what it sends in the 2 s of the promise.
@@ -45,6 +46,9 @@ func (r *Result) judge() {
 		}
 		if times := float64(s.Messages+s.Dials) / calmRate; times > maxAmplification {
 			r.breaks(s, ruleNoMore, "nodes send %.2f times their calm rate", times)
+		}
+		if s.Overdrawn > 0 {
+			r.breaks(s, ruleWindow, "%d writes are added to full windows", s.Overdrawn)
 		}
 		if s.Lapsed > 0 && r.heartbeatsAfforded() >= r.Heartbeats {
 			r.breaks(s, ruleLeases, "the %d leases lapse %d times in all", r.Nodes*r.leasesEach(), r.Lapsed())

@@ -23,6 +23,7 @@ type Node struct {
 
 	holder   *holder.Node // Nil once it has ended.
 	sessions map[holder.SessionID]*session
+	windows  map[holder.SessionID]int
 	wakeAt   mono.Instant
 	known    *pb.Configuration
 
@@ -36,6 +37,7 @@ type Node struct {
 // name is left running.
 func (w *World) StartNode(cfg holder.Config, drift int64) *Node {
 	n := &Node{Machine: w.newMachine(cfg.Name), sessions: map[holder.SessionID]*session{}, number: int32(len(w.Nodes)), known: cfg.Known}
+	n.windows = map[holder.SessionID]int{}
 	cfg.MinTTL = MinTTL
 	n.SetDrift(drift)
 	n.logf("starts")
@@ -51,6 +53,9 @@ func (n *Node) Incarnation() uint64 { return n.incarnation }
 
 // Known is the configuration that the node would hand to its next process.
 func (n *Node) Known() *pb.Configuration { return n.known }
+
+// Window is that of the last credit that the node has read from a session. Zero is no limit.
+func (n *Node) Window(id holder.SessionID) int { return n.windows[id] }
 
 // Acting returns the leases that the application may act on at this instant.
 func (n *Node) Acting() []Tenure {
@@ -167,7 +172,10 @@ func (n *Node) dial(id holder.SessionID, s *Server) {
 	delivered := func(d *pb.Delivery) {
 		accepted = true
 		n.follow("<- session %d: %v", id, d)
-		n.Do(func(h *holder.Node, now mono.Instant) { h.Delivered(now, id, d) })
+		n.Do(func(h *holder.Node, now mono.Instant) {
+			n.windows[id] = int(d.Credit.GetWindow())
+			h.Delivered(now, id, d)
+		})
 	}
 	broke := func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Broke(now, id, errBroken) }) }
 	reached := func() {

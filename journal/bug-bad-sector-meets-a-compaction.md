@@ -11,7 +11,7 @@
 A third tester put the sector where a start or a client's read meets it, and the server stopped again. If a second reading of that file fails too, it now closes its ports and fetches another state, as for a bad checksum (`Dir.DoubtState`).
 But that verdict is not recorded, and if no state comes the server stops and keeps its data.
 
-**Tests.** `TestABadSectorThatACompactionMeetsStopsNothing` in `internal/storage/store`, and `TestABadSectorThatAStartMeetsIsMendedAndCondemnsNothing` in `internal/storage/datadir`.
+**Tests.** `TestABadSectorThatACompactionMeetsStopsNothing` in `internal/storage/store`, and `TestABadSectorThatAStartMeetsIsMendedAndCondemnsNothing` in `internal/storage/datadir`. `TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID` in `internal/server` does it with three real servers.
 
 **Cost.** Until the new state has come, other compactions wait up to a second each. If the states of all servers are unreadable for a time, they wait for each other for two minutes before they stop and can be restarted.
 A bad sector in the *log* still stops a server, and takes an operator to wipe it.

@@ -1,0 +1,103 @@
+//go:build linux
+
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"path"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/cli/operator"
+	"tenure/internal/server"
+	"tenure/internal/storage/disk/disktest"
+)
+
+// patience is how long a test waits for what should take a moment.
+const patience = 30 * time.Second
+
+// A machine has a disk on which the state's tables can be made unreadable, until they are deleted.
+type machine struct {
+	server.Options
+	unreadable atomic.Bool
+	stop       func()
+}
+
+func newMachine(name, address string) *machine {
+	m := &machine{}
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		const state = "dir/data/state"
+		switch {
+		case op.Path == state && (op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll):
+			m.unreadable.Store(false)
+		case op.Kind == errorfs.OpFileReadAt && path.Dir(op.Path) == state && path.Ext(op.Path) == ".sst" && m.unreadable.Load():
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))
+	m.Options = server.Options{Name: name, DataDir: "dir", Listen: address, Disk: disktest.On(files), Log: slog.New(slog.DiscardHandler)}
+	return m
+}
+
+// start returns a context that ends when the server has, and why.
+func (m *machine) start(t *testing.T) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	running, ended := context.WithCancelCause(context.Background())
+	go func() { ended(server.Run(ctx, m.Options)) }()
+	m.stop = func() { cancel(); <-running.Done() }
+	t.Cleanup(m.stop)
+	return running
+}
+
+// awaitMember returns the server's id, once it has applied something and follows a leader.
+func (m *machine) awaitMember(t *testing.T, running context.Context, o *operator.Operator) uint64 {
+	ctx, cancel := context.WithTimeout(running, patience)
+	defer cancel()
+	conn, err := o.Conn.Server(m.Listen)
+	disktest.Must(t, err)
+	for {
+		d, _ := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{}, grpc.WaitForReady(true))
+		if d.GetStage() == pb.Description_MEMBER && d.Leader != "" && d.Revision > 0 {
+			return d.Server.Id
+		}
+		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+			t.Fatalf("%s is no member: %v", m.Name, context.Cause(ctx))
+		}
+	}
+}
+
+func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testing.T) {
+	var addresses []string
+	var last *machine
+	var running context.Context
+	host := fmt.Sprintf("127.250.%d.%d", rand.N(256), 1+rand.N(254))
+	for i := range 3 {
+		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
+		last = newMachine(fmt.Sprint("s", i+1), addresses[i])
+		running = last.start(t)
+	}
+	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	_, err = o.Init(t.Context())
+	disktest.Must(t, err)
+	id := last.awaitMember(t, running, o)
+
+	last.stop()
+	last.unreadable.Store(true)
+	if now := last.awaitMember(t, last.start(t), o); now != id || last.unreadable.Load() {
+		t.Errorf("it had the id %x, and has %x; it has kept the bad state: %t", id, now, last.unreadable.Load())
+	}
+}

@@ -408,6 +408,63 @@ func TestALeaseThatResumesInDoubtIsLedOnceADemotionHasEnded(t *testing.T) {
 	a.prints("msg=leading")
 }
 
+// The second reign is waiting for that demotion when hold is told to end.
+func TestHoldBeginsNoPromotionOnceItHasBeenAskedToGo(t *testing.T) {
+	p := newPair(t)
+	const slowForTheWatchdog = `echo >>demotions; ! grep -aq '^tenure.watchdog' /proc/$(cut -d' ' -f4 /proc/$PPID/stat)/cmdline ||
+		{ touch slow; until [ -e leaving ]; do sleep 0.1; done; }`
+	a := p.node("a", "--promote", "[ ! -e leaving ] || touch late; [ -e begun ] || { touch begun; sleep 600; }", "--demote", slowForTheWatchdog,
+		"--promote-time=10m", "--ttl=14s", "--demote-time=6s")
+	watchdogs := map[int]bool{}
+	hasHad := func(count int) {
+		eventually(t, fmt.Sprint("watchdog number ", count), func() bool {
+			for pid, command := range descendants(a.cmd.Process.Pid) {
+				// A hook that it has yet to exec has its name too.
+				if ofHold := fmt.Sprintf("\nPPid:\t%d\n", a.cmd.Process.Pid); strings.HasPrefix(command, "tenure watchdog") && statusHas(pid, ofHold) {
+					watchdogs[pid] = true
+				}
+			}
+			return len(watchdogs) >= count
+		})
+	}
+	demotes := func(times int) {
+		before := len(must(os.ReadFile(p.path("demotions"))))
+		eventually(t, "more demotions", func() bool { return len(must(os.ReadFile(p.path("demotions")))) >= before+times })
+	}
+	p.comes("begun")
+	hasHad(1)
+	mend := p.lapse(a, "not leading")
+	p.comes("slow")
+	mend()
+	hasHad(2)
+	terminated(p, a)
+	demotes(2) // By then it has heard.
+	p.touch("leaving")
+	demotes(4)
+	if p.has("late") {
+		t.Error("it has begun a promotion on its way out")
+	}
+}
+
+func statusHas(pid int, text string) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have ended.
+	return strings.Contains(string(status), text)
+}
+
+// What the hook has left may be a part of the database that hangs, such as a command that archives its log.
+func TestAFinalStopSparesTheWaitForWhatAPromotionHasLeft(t *testing.T) {
+	p := newPair(t)
+	a := p.node("a", "--promote", "./db promote a; sleep 600 &", "--stop", "./db demote a; touch stopped", "--stop-is-final", "--promote-time=10m")
+	a.prints("msg=leading")
+	p.successor()
+	moved(p, a)
+	p.comes("b.leads")
+	if !p.has("stopped") {
+		t.Error("the lease was released with no stop")
+	}
+	p.neverBothLed()
+}
+
 func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	p := newPair(t)
 	server, pids := p.server()

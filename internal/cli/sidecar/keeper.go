@@ -235,7 +235,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	}()
 	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
 	// promote the database after the watchdog had stopped it.
-	if err := cmp.Or(k.obstacle(), lease.Err()); err != nil { // The declaration may have taken long.
+	if err := cmp.Or(k.obstacle(), lease.Err(), askedToGo(ctx, lease)); err != nil { // The declaration or the wait may have taken long.
 		return err
 	}
 	_, stirred := db.demotions.look()
@@ -278,6 +278,9 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 	for !over && (lease.Held() || !p.succeeded()) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()
+		if db.StopIsFinal && p.hookHasEnded() {
+			break // A stop does as well as their end. They have had a moment, so that it is seldom needed.
+		}
 	}
 	switch doubtful := !over || p.outOfSight(); {
 	case doubtful && db.StopIsFinal && p.hookHasEnded():

@@ -113,9 +113,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
-| [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
-| [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
@@ -136,13 +134,15 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
 | [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
-| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | partly fixed |
 
 ### Fixed
 
 | bug | what went wrong | now |
 |---|---|---|
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | fixed |
+| [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | fixed |
+| [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | fixed |
+| [pg-former-primary](bug-pg-former-primary.md) | a former primary answered beside its successor | fixed |
 | [pg-unstamped-copy](bug-pg-unstamped-copy.md) | a copy that had the last stamp passed for the data | fixed |
 | [pg-damaged-wal](bug-pg-damaged-wal.md) | a standby took a damaged record for the end of its WAL | fixed |
 | [large-writes-never-reach-the-leader](bug-large-writes-never-reach-the-leader.md) | a leader whose own link lost large packets stayed, if only small writes reached it | fixed |
@@ -270,6 +270,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-body-is-invalid](bug-late-body-is-invalid.md) | a JSON call whose body came late was refused for good | fixed |
 | [pg-apply-delay](bug-pg-apply-delay.md) | with `recovery_min_apply_delay`, no standby could seal | fixed |
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
+| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | fixed |
+| [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
+| [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
+| [promoted-on-the-way-out](bug-promoted-on-the-way-out.md) | `hold` began a promotion after it had been asked to go | fixed |
 | [promotion-outlives-the-fuse](bug-promotion-outlives-the-fuse.md) | with `hold` and its watchdog frozen, a promote hook went on and made a second primary | fixed |
 | [accept-takes-effect-twice](bug-accept-takes-effect-twice.md) | a repeated accept won a shard that its first copy had not | fixed |
 | [move-succeeds-too-early](bug-move-succeeds-too-early.md) | `tenure lease move` took the lease of a dead process for success | fixed |

@@ -30,6 +30,8 @@ Only the token protects such a database. The same holds for a machine that is pa
 |---|---|
 | `PR_SET_PDEATHSIG`; a PID namespace whose first process dies | only for a database that `hold` has started, and neither notices a freeze |
 | `cgroup.kill` | somebody has to write to it |
+| have the successor stop it, as by `ssh` | a promote hook can try. If it gets no answer, it is as in step 1 |
+| have each answer wait for a process of ours, as [PostgreSQL's do](bug-pg-frozen-postmaster.md) | only for a database that we have started, under a filter. Such a one has a process, and `--pids` cures it |
 | a watchdog device | there is one for the machine, it is root's, and it takes every other shard down |
 
 **The tests.** `TestTheKernelKillsADatabaseThatNothingIsLeftToStop` requires the process to be dead when its successor is promoted. Each case fails without `--pids`, and `fuse-has-no-timer` is the planted bug.

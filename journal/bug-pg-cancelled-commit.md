@@ -15,6 +15,11 @@ a standby has flushed that far. The server inherits the listener, so a parent th
 **What a tester then found.** A role whose name has a newline hid the title's end from us, and lost the row; the test now has such a role. And the restart that lowers a limit waited for ever for our own probe, if no standby had yet connected.
 Another tester had it wait for an archive that hung, and for a standby that was lost. It now kills a server that is slow to stop, whatever for, at the price of a recovery: `TestAcceptancePostgresLowersALimitWithNoStandby` and `TestAcceptancePostgresLowersALimitThoughItsArchiveHangs`.
 
+**Two holes that were left**, both known from reading. A superuser's `log_min_messages` above `warning`, for a role, a database or a session, took away the write, and `update_process_title = off` the title.
+The command line yields to all three. Now the parent changes who may set those two, in the postmaster's own table of settings, before there is a backend (`pins.go`): `set` is refused, and a role's setting is ignored with a warning.
+To look for such settings once a second would have missed a session's own, and come late for the rest. With the title off and the log silent, a cancel that is already pending makes no system call at all.
+And another version's memory cannot be read, so its commits were let go. `init` and `run` now refuse any version but 15, and a commit is held if the memory says nothing.
+
 **A wrong guess.** We had held that nothing outside PostgreSQL's process could close the hole. The last row below was nearly the cure: the log need not be read after it is written.
 
 | another cure | why not |
@@ -27,7 +32,8 @@ Another tester had it wait for an archive that hung, and for a standby that was 
 
 **The tests.** `TestAcceptancePostgresConfirmsNoCommitThatWasCancelled` in `verify/e2e` cancels once, cancels twenty times, and terminates. It fails without the fix.
 `TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds` also stops the server by hand, and kills the parent.
+`TestAcceptancePostgresConfirmsNoCancelledCommitWhateverASuperuserSets` showed all four of its rows without the pins. `TestAcceptancePostgresRefusesAnotherVersion` has a program that only says that it is 16.
 
 **The cost.** A cancel does not end a commit's wait. A primary with waiting commits and no standby is killed when its time to shut down is up. There is one more process, for which every line of the log waits,
-and whose death is the server's. `log_destination` and `log_min_messages` are fixed. It needs Linux 5.5, and no other seccomp listener above it. Only PostgreSQL 15's memory is read, so with another version the hole stays.
+and whose death is the server's. `log_destination` and `log_min_messages` are fixed, so no session can ask for debugging messages in the log. It needs Linux 5.5, no other seccomp listener above it, a `kernel.yama.ptrace_scope` of 0 or 1, and PostgreSQL 15.
 On a crowded machine [no cost to a failover could be seen](../docs/evidence/testing.md#postgresql).

@@ -1,6 +1,6 @@
 # pg-former-primary: a former primary answered beside its successor
 
-**Partly fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. A few sessions can outlast a postmaster that cannot die.
+**Fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it.
 
 It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` and the watchdog were killed or frozen together. Each defence needed one of our processes to run.
 

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -23,9 +24,10 @@ import (
 // postmaster's pipe, while its title still says which WAL it waits for. So filter.go has every such call wait for the server's parent,
 // which keeps that one waiting until a standby has the WAL.
 //
-// If the parent is frozen, so is whatever logs. If it dies, the kernel kills the postmaster.
+// If the parent is frozen, so is whatever logs or answers. If it dies, the kernel kills the postmaster.
 
-// loggedCancels are the settings on which that depends. They go on the command line, which `alter system` cannot override.
+// loggedCancels are the settings on which that depends. They go on the command line, which `alter system` cannot override,
+// and pins.go keeps a session from doing so.
 var loggedCancels = []string{"--log_destination=stderr", "--log_min_messages=warning", "--update_process_title=on"}
 
 // parent runs the server, and returns when that has no process left which might log.
@@ -38,6 +40,10 @@ func (n *node) parent(options []string) error {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
+	lease, leaseFile, err := newDeadline()
+	if err != nil {
+		return err
+	}
 	ended := make(chan error, 2)
 	go func() {
 		runtime.LockOSThread() // For good, since nothing else may run under the filter.
@@ -46,14 +52,14 @@ func (n *node) parent(options []string) error {
 			ended <- err
 			return
 		}
-		go func() { ended <- answerCalls(listener) }()
 		cmd := exec.Command(filepath.Join(n.Bin, "postgres"), options...)
 		// They begin at 3. The server has the listener too, since to close the last would end every wait.
-		cmd.ExtraFiles = append(make([]*os.File, optionsFD-4), listener, key)
+		cmd.ExtraFiles = append(make([]*os.File, deadlineFD-3), leaseFile, listener, key)
 		cmd.Stdout = os.Stdout
 		cmd.Stderr = os.Stderr
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 		if err = cmd.Start(); err == nil {
+			go func() { ended <- answerCalls(listener, cmd.Process.Pid, lease) }()
 			err = reapAll(cmd.Process.Pid)
 		}
 		ended <- err
@@ -78,13 +84,17 @@ func reapAll(postmaster int) (failure error) {
 
 // A call is a struct seccomp_notif.
 type call struct {
-	id  uint64
-	pid uint32
-	_   [68]byte
+	id     uint64
+	pid, _ uint32
+	number int32
+	_      [60]byte
 }
 
-// answerCalls returns only if the kernel cannot be asked.
-func answerCalls(listener *os.File) error {
+// answerCalls returns only if the server must not go on.
+func answerCalls(listener *os.File, postmaster int, lease deadline) error {
+	// So that we run on the caller's core. Linux before 6.6 refuses, and is only slower.
+	_ = unix.IoctlSetInt(int(listener.Fd()), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	pin := sync.OnceValue(func() error { return pinSettings(postmaster) })
 	for {
 		var c call
 		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c)); {
@@ -93,11 +103,26 @@ func answerCalls(listener *os.File) error {
 		case err != nil:
 			return fmt.Errorf("listen to the server's filter: %w", err)
 		}
-		if commit, waiting := awaited(int(c.pid)); waiting {
-			go c.holdUntilAcknowledged(listener, commit)
+		if int(c.pid) == postmaster { // It logs that it is starting before it listens.
+			if err := pin(); err != nil {
+				return err
+			}
+		}
+		c.answer(listener, lease)
+	}
+}
+
+func (c call) answer(listener *os.File, lease deadline) {
+	if c.number == unix.SYS_SENDTO {
+		if lease.hasPassed() {
+			_ = syscall.Kill(int(c.pid), syscall.SIGKILL) // So that its client does not wait. It may have ended.
 		} else {
 			c.allow(listener)
 		}
+	} else if commit, waiting := awaited(int(c.pid)); waiting {
+		go c.holdUntilAcknowledged(listener, commit)
+	} else {
+		c.allow(listener)
 	}
 }
 
@@ -127,7 +152,7 @@ func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
 			return false, nil // Its data has been renamed, so it is about to be killed.
 		}
 		defer detach(contents)
-		if end, known := acknowledged(contents); known && end < commit {
+		if end, known := acknowledged(contents); !known || end < commit {
 			return false, nil
 		}
 		c.allow(listener)

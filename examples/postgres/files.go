@@ -96,6 +96,9 @@ func savedRole() role {
 }
 
 func (n *node) initialize(ctx context.Context) error {
+	if err := n.checkVersion(ctx); err != nil {
+		return err
+	}
 	// pg_rewind needs the checksums.
 	if err := n.tool(ctx, "initdb", "--pgdata", dataDir, "--username", superuser(), "--auth", "trust", "--data-checksums"); err != nil {
 		return err

@@ -17,7 +17,8 @@ import (
 //   - Each child of the postmaster has the kernel send it SIGPWR when that dies, and catches the signal, so as to end when it
 //     next waits. It is told that it has set a handler, and has none. So the signal kills it, whatever it is doing: see fuse.go.
 //
-// The filter also has each write to the log, and each read of one byte, wait for the server's parent: see cancels.go.
+// The filter also has each write to the log, and each read of one byte, wait for the server's parent: see cancels.go. So does each
+// send to a socket: see deadline.go.
 //
 // This is no sandbox, so it does not ask of which architecture a call is.
 var filter = func() []unix.SockFilter {
@@ -45,6 +46,9 @@ var filter = func() []unix.SockFilter {
 		load(first), equals(uint32(unix.SIGPWR), 0, 3),
 		load(second), equals(0, 1, 0), // It only asks what the handler is.
 		answer(unix.SECCOMP_RET_ERRNO), // An error would end an archive_command that is written in Go.
+
+		load(call), equals(unix.SYS_SENDTO, 0, 1),
+		answer(unix.SECCOMP_RET_USER_NOTIF),
 
 		load(call), equals(unix.SYS_WRITE, 0, 3),
 		load(first), equals(uint32(unix.Stderr), 0, 1),

@@ -124,7 +124,7 @@ func (n *node) startFollowing(ctx context.Context, p primary, as alias) error {
 	return n.catchUp(ctx, p)
 }
 
-// keepFollowing restarts a standby that has died, and clones one for which the primary has not kept enough WAL.
+// keepFollowing restarts a standby that has died or needs higher limits, and clones one for which the primary has not kept enough WAL.
 func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	if err := n.start(ctx); err != nil {
 		return err
@@ -132,7 +132,13 @@ func (n *node) keepFollowing(ctx context.Context, p primary) error {
 	var replayed lsn
 	const starved = `select pg_last_wal_replay_lsn() - '0/0' from pg_stat_activity
 		where backend_type = 'startup' and wait_event = 'RecoveryRetrieveRetryInterval'`
-	err := ask(ctx, n.Address, starved, &replayed)
+	local := session{address: n.Address}
+	defer local.close()
+	err := local.ask(ctx, starved, &replayed)
+	if errors.Is(err, pgx.ErrNoRows) && n.isOutgrown(ctx, &local) {
+		slog.Info("restarting, with the primary's limits")
+		return n.restart(ctx, "")
+	}
 	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
 		replayed, err = n.replayed() // It may be mute for want of WAL.
 	}

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tenure/client"
 )
 
 // hold and its watchdog can be killed or frozen together, and so can we. So the monitor hook is also a fuse, which
@@ -19,7 +21,7 @@ import (
 //
 // The kernel also thaws a postmaster that has been sent SIGSTOP, so that it ends its backends. No signal does that for one
 // that a cgroup or a debugger has frozen. So hold is told of it, and has the kernel kill it. Its death kills every backend,
-// however new: see filter.go.
+// however new: see filter.go. If even that cannot die, its backends live, and answer nothing: see deadline.go.
 
 // maxPids is as many as hold takes.
 const maxPids = 128
@@ -81,12 +83,13 @@ func newFuse() (f fuse, err error) {
 	return f, nil
 }
 
-// reset sets the fuse to the next of hold's deadlines.
-func (f fuse) reset(deadlines io.Reader) error {
+// reset sets the fuse, and the server's deadline, to the next of hold's.
+func (f fuse) reset(deadlines io.Reader, server deadline) error {
 	var at int64
 	if _, err := fmt.Fscanln(deadlines, &at); err != nil {
 		return errors.Join(errors.New("tenure hold has died, or is too old to tell of the lease's deadline"), err)
 	}
+	server.extend(client.Instant(at))
 	when := unix.ItimerSpec{Value: unix.NsecToTimespec(max(at, 1))} // Zero would disarm it.
 	if _, _, errno := unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(f), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
 		return fmt.Errorf("set a timer: %w", errno)

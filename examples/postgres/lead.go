@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"syscall"
@@ -66,6 +67,9 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 	if _, err := n.hint(ctx); err != nil {
 		return err
 	}
+	if !n.reachesAPeer(ctx) {
+		return errors.New("neither of the other two can be reached, and they may do without this one")
+	}
 	// We seal last. If the old primary still runs, whoever seals first falls behind.
 	var theirs []promise
 	select {
@@ -108,6 +112,26 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		}
 		return n.beginReign(ctx, h, reign{Token: token, Start: ours.End})
 	})
+}
+
+// reachesAPeer tells a node that is cut off from one whose peers are starting or replaying, for which it must wait far longer.
+func (n *node) reachesAPeer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	failures := make(chan error, len(n.Peers))
+	for _, peer := range n.Peers {
+		go func() { failures <- until(ctx, func() (bool, error) { return reaches(ctx, peer), nil }) }()
+	}
+	return <-failures == nil // None fails before the time is up.
+}
+
+// reaches reports whether a machine answers, if only that it has no server yet.
+func reaches(ctx context.Context, address string) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // gatherPromises yields each peer's promise once it has sealed for the token.
@@ -177,7 +201,7 @@ func (n *node) endRecovery(ctx context.Context) error {
 	})
 }
 
-// monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse.
+// monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse and the deadline.
 func (n *node) monitor(ctx context.Context, token uint64) error {
 	pid, running := n.postmaster()
 	if !running {
@@ -191,15 +215,19 @@ func (n *node) monitor(ctx context.Context, token uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(shutDownWithUs(pid), fuse.reset(deadlines)); err != nil {
+	lease, err := deadlineOf(pid)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(shutDownWithUs(pid), fuse.reset(deadlines, lease)); err != nil {
 		return err
 	}
 	why := make(chan error, 3)
 	go func() { why <- awaitDeath(pid) }()
 	go func() {
-		err := fuse.reset(deadlines)
+		err := fuse.reset(deadlines, lease)
 		for err == nil {
-			err = fuse.reset(deadlines)
+			err = fuse.reset(deadlines, lease)
 		}
 		why <- err
 	}()

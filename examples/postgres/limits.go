@@ -27,7 +27,25 @@ var limits = map[string]string{
 var limitLine = regexp.MustCompile(`(?m)^(max_\w+) setting: +(\d+)$`)
 
 // raisedLimits are the options that a standby needs.
-func (n *node) raisedLimits(ctx context.Context) (options []string, err error) {
+func (n *node) raisedLimits(ctx context.Context) ([]string, error) {
+	return n.limitsAbove(ctx, n.setting)
+}
+
+// isOutgrown reports whether a standby has paused its replay because its primary has had a higher limit than it runs with. Only a restart
+// ends that pause, and until then it connects to no primary. A pause that somebody has asked for does not count.
+func (n *node) isOutgrown(ctx context.Context, local *session) bool {
+	if local.ask(ctx, "select where pg_is_wal_replay_paused()") != nil {
+		return false
+	}
+	lacking, _ := n.limitsAbove(ctx, func(ctx context.Context, name string) (value string, err error) { // We are soon asked again.
+		err = local.ask(ctx, "select current_setting('"+name+"')", &value)
+		return value, err
+	})
+	return len(lacking) > 0
+}
+
+// limitsAbove are those of the primary's, as options, that exceed some settings.
+func (n *node) limitsAbove(ctx context.Context, setting func(ctx context.Context, name string) (string, error)) (options []string, err error) {
 	control, err := n.output(ctx, "pg_controldata", dataDir)
 	if err != nil {
 		return nil, err
@@ -37,7 +55,7 @@ func (n *node) raisedLimits(ctx context.Context) (options []string, err error) {
 		if !isLimit {
 			continue
 		}
-		value, err := n.setting(ctx, name)
+		value, err := setting(ctx, name)
 		if err != nil {
 			return nil, err
 		}

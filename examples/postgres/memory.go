@@ -4,8 +4,10 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +28,20 @@ type memory struct {
 	Postmaster int `json:"postmaster"`
 }
 
-// The parts of PostgreSQL 15's layout that we read. The memory of any other version says nothing.
+// provenVersion is the only one whose memory we can read, and whose ways out of a commit's wait cancels.go is known to cover.
+const provenVersion = "15"
+
+// checkVersion fails for a PostgreSQL under which a committed row could be lost.
+func (n *node) checkVersion(ctx context.Context) error {
+	version, err := n.output(ctx, "postgres", "--version")
+	if err == nil && (!bytes.Contains(version, []byte("(PostgreSQL) "+provenVersion+".")) || strconv.IntSize != 64) {
+		err = fmt.Errorf("%s has %s. Only with PostgreSQL %s, for 64 bits, is it known that no committed row is lost: give its directory as --bin",
+			n.Bin, version, provenVersion)
+	}
+	return err
+}
+
+// The parts of its layout that we read.
 const (
 	indexAt, deviceAt, inodeAt = 32, 40, 48 // In PGShmemHeader.
 	nameSize                   = 48         // An entry of the index is a name, and then an address.

@@ -34,6 +34,9 @@ type runCommand struct {
 
 // run ends when hold has, which gives up the lease first.
 func (c *runCommand) run(ctx context.Context, n *node) error {
+	if err := n.checkVersion(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
 	ours, err := n.ownCharter(c.Shard)
 	if err != nil {
 		return err

@@ -514,6 +514,56 @@ func TestAcceptancePostgresConfirmsNoCommitThatWasCancelled(t *testing.T) {
 	check(t, errors.Join(<-answers, <-answers, <-answers))
 }
 
+// Either setting would let a cancel end a commit's wait unseen. Whether each way of changing it is refused does not matter.
+func TestAcceptancePostgresConfirmsNoCancelledCommitWhateverASuperuserSets(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s") // It gives way after three.
+	d.run(primary, "create role quiet login superuser", "create role untitled login superuser",
+		`insert into pg_db_role_setting values (0, 'quiet'::regrole, '{log_min_messages=panic}'), (0, 'untitled'::regrole, '{update_process_title=off}')`)
+	d.refuseStandbys(primary)
+	for row, way := range []struct{ user, statement string }{
+		{"quiet", "select"}, {"untitled", "select"},
+		{"postgres", "set log_min_messages = error"}, {"postgres", "set update_process_title = off"},
+	} {
+		session := must(primary.dial(t.Context(), "&dbname=postgres&user="+way.user))
+		defer session.Close(t.Context())
+		session.Exec(t.Context(), way.statement)
+		send(session, fmt.Sprintf("insert into writes values (%d)", -1-row))
+		eventually(t, "the commit to wait", func() bool {
+			return slices.Contains(primary.column(fmt.Sprintf(waitingFor, "SyncRep")), int64(session.PgConn().PID()))
+		})
+		d.run(primary, fmt.Sprintf("select pg_cancel_backend(%d)", session.PgConn().PID()))
+	}
+	time.Sleep(time.Second) // Long enough for them to be shown, if they were going to be.
+	equal(t, primary.column("select id from writes where id < 0 union all select 0"), []int64{0})
+}
+
+func TestAcceptancePostgresRefusesAnotherVersion(t *testing.T) {
+	d := newCluster(t).founded().newDatabase("pg", 101)
+	bin := d.path(d.nodes[0], "")
+	check(t, os.WriteFile(bin+"/postgres", []byte("#!/bin/sh\necho 'postgres (PostgreSQL) 16.15'\n"), 0o755))
+	for _, command := range []string{"init", "run"} {
+		start(t, d.script(d.nodes[0], command, "--bin", bin)).fails(`16.15. Only with PostgreSQL 15`)
+	}
+}
+
+// It is back before its lease has ended, has the most WAL, and can get no promise.
+func TestAcceptancePostgresDoesNotWaitForAHolderThatIsCutOffFromItsPeers(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s", "PROMOTE_TIME=1h")
+	table, host := fmt.Sprint("ip tenure", primary.group), strings.Split(primary.address, ":")[0]
+	d.diverge(primary)
+	d.crash(primary)
+	succeeding(t, "nft", fmt.Sprintf(`table %[1]s { chain out { type filter hook output priority 0;
+		meta skgid %[2]d tcp dport 15432 ip daddr != %[3]s drop;
+		meta skgid != %[2]d tcp dport 15432 ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, primary.group, host, applicationHost))
+	defer func() { check(t, exec.Command("nft", "delete table "+table).Run()) }()
+	d.start(primary)
+	primary.prints("msg=standing")
+	eventually(t, "it to give the shard up, unless it was too late to win it", func() bool {
+		return strings.Contains(primary.stderr.String(), "stepping down") || slices.ContainsFunc(d.others(primary), (*postgres).leads)
+	})
+	d.noRowIsLost(d.commit(d.others(primary)...).rows())
+}
+
 func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 	d, primary := idle(t, "TENURE_TTL=4s")
 	// Where the server's parent is spared, only a fuse can end the server.
@@ -616,9 +666,15 @@ func TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary(t *testing.T) {
 
 // freezeOurs stops tenure-postgres, hold, the watchdog and the hooks, and leaves PostgreSQL running.
 func (d *database) freezeOurs(n *postgres) {
+	d.freezeAllButTheParent(n)
+	n.signalBelow(syscall.SIGSTOP, d.dir+"/tenure-postgres parent")
+}
+
+// freezeAllButTheParent leaves a server that still answers.
+func (d *database) freezeAllButTheParent(n *postgres) {
 	n.signal(syscall.SIGSTOP)
 	for pid, command := range descendants(n.cmd.Process.Pid) {
-		if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") {
+		if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") && !strings.Contains(command, "tenure-postgres parent") {
 			syscall.Kill(pid, syscall.SIGSTOP) // It may have ended.
 		}
 	}
@@ -629,7 +685,7 @@ func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *tes
 	d, primary := idle(t, "TENURE_TTL=15s")
 	d.shell(primary, "mkfifo -m 666 pipe")
 	postmaster := int(primary.column(postmasterID)[0])
-	d.freezeOurs(primary)
+	d.freezeAllButTheParent(primary)
 	var sessions [3]*pgx.Conn
 	for i := range sessions {
 		sessions[i] = must(primary.connectApplication(t.Context()))
@@ -639,8 +695,23 @@ func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws(t *tes
 	send(busy, "select where pg_read_file('../pipe') is null")
 	check(t, syscall.Kill(int(frozen.PgConn().PID()), syscall.SIGSTOP))
 	check(t, trap(t, postmaster, 0))
+	d.freezeOurs(primary)
 	d.commit(d.others(primary)...)
 	d.noneReadsStale(primary, awake, frozen, busy)
+}
+
+// The session begins after hold's last look, and the debugger has asked to see the postmaster exit.
+func TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatCannotDie(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=15s")
+	postmaster := int(primary.column(postmasterID)[0])
+	d.freezeAllButTheParent(primary)
+	session := must(primary.connectApplication(t.Context()))
+	defer session.Close(t.Context())
+	check(t, trap(t, postmaster, unix.PTRACE_O_TRACEEXIT))
+	d.commit(d.others(primary)...)
+	if d.readsStale(session, func() {}) {
+		t.Error("the old primary answers as one, and lacks a row that its successor has committed")
+	}
 }
 
 func (d *database) noneReadsStale(n *postgres, awake, frozen, busy *pgx.Conn) {
@@ -652,6 +723,9 @@ func (d *database) noneReadsStale(n *postgres, awake, frozen, busy *pgx.Conn) {
 	}
 	if d.readsStale(busy, func() { d.shell(n, ": <>pipe") }) {
 		d.t.Error("a session that was busy has read stale rows")
+	}
+	for _, session := range []*pgx.Conn{awake, frozen, busy} { // Their silence may be only that of the server's parent, which is frozen.
+		eventually(d.t, "the session to die", func() bool { return !statusHas(int(session.PgConn().PID()), "VmSize") })
 	}
 }
 
@@ -751,6 +825,19 @@ func TestAcceptancePostgresLowersALimit(t *testing.T) {
 	}
 	d.startAll()
 	equal(t, d.settled().column("select current_setting('max_connections')::int"), []int64{50})
+	d.allAgree()
+}
+
+// As after a limit has been lowered, when one node still runs with the old one.
+func TestAcceptancePostgresFollowsAPrimaryThatHasAHigherLimit(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	next := d.others(primary)[0]
+	d.shell(next, "echo max_connections = 120 >>data/postgresql.conf")
+	d.crash(next)
+	d.start(next)
+	d.settled()
+	d.tenure("lease", "move", "postgres", next.name).succeeds()
+	d.commit(next)
 	d.allAgree()
 }
 

@@ -5,8 +5,10 @@ package e2e
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -814,7 +816,7 @@ func TestAcceptancePostgres(t *testing.T) {
 		m.kill()
 	}
 
-	t.Log("the third primary's hold, watchdog and postmaster are all frozen, and the kernel is kept from ending it, so nothing demotes it, and its sessions go on")
+	t.Log("the third primary's hold, watchdog and postmaster are all frozen, and the kernel and its parent are kept from ending it, so nothing demotes it, and its sessions go on")
 	session := must(third.node.connect(t.Context()))
 	defer session.Close(t.Context())
 	postmaster := int(third.node.column(postmasterID)[0])
@@ -825,6 +827,7 @@ func TestAcceptancePostgres(t *testing.T) {
 	third.node.signal(syscall.SIGSTOP)
 	_, free := third.node.jamFuse()
 	defer free()
+	liftDeadline(t, postmaster)
 	fourth := d.primaryAfter(third.token)
 	check(t, session.QueryRow(within(t, patience), "select where not pg_is_in_recovery()").Scan())
 	check(t, syscall.Kill(postmaster, syscall.SIGCONT))
@@ -867,6 +870,14 @@ func (n *postgres) jamFuse() (tied []int, free func()) {
 			unix.Close(fd)
 		}
 	})
+}
+
+// liftDeadline lets a server answer for ever.
+func liftDeadline(t *testing.T, postmaster int) {
+	const deadlineFD = 97
+	f := must(os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", postmaster, deadlineFD), os.O_WRONLY, 0))
+	defer f.Close()
+	check(t, binary.Write(f, binary.NativeEndian, int64(math.MaxInt64)))
 }
 
 func (d *database) noRowIsLost(rows []int64) {

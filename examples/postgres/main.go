@@ -13,6 +13,8 @@
 //	role.conf      whom it follows, or under which token it leads
 //	rewinding      if present, pg_rewind may have left the data in pieces. So says data/rewinding, for a copy of that alone
 //	doubt          if present, the data may be an old copy
+//	servers.json   Tenure's id and servers, as hold has last known them
+//	watch.json     the same, for this program
 //	options        the server's command line. Its processes are known by having this open
 package main
 

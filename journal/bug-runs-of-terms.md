@@ -1,12 +1,22 @@
-# runs-of-terms: a sick server is elected again and again beside a slow voter
+# runs-of-terms: a sick server was elected again and again beside a slow voter
 
-**Open, and no fix has been tried.** Found by the hostile search, from seed 3,000,000 at `dcd5e6f`. That run was meant for 100,000 seeds, and was stopped after some 36,000. Five clusters had 13 or 14 terms, and two had
-[sick leaders in a row](bug-sick-leaders-in-a-row.md). No data is lost. The search stops at the broken rule, so how long such a run would go on is not known.
+**Fixed.** Found by the hostile search, in five clusters of some 36,000 seeds from 3,000,000 at `dcd5e6f`. Each had 13 or 14 terms. No data was lost.
 
-**How it shows.** Of three servers, the leader loses its large packets, and one sound voter's syncs take 1.5 to 1.9 s. In seeds 3009107 and 3030038 the sick server takes office every 0.4 s or so, and is at once accused again.
+**How it showed.** Of three servers, the leader lost large packets or was slow, and another's syncs took about a second. The failing leader took office every 0.4 s or so, in every second term, and was at once accused again.
 
-**The cause, as far as the traces show.** The other sound server needs the slow one's vote, which takes a sync. Before that has come, the sick server takes its turn, and wins with the quick vote that only it can get.
+**Cause.** There were two.
 
-In seed 3031643 a server in a crash loop is elected instead, whenever it has caught up. Seeds 3013248 and 3035722 were not traced.
+- *The leader outran its successor.* A candidate takes no more of the old term's entries, and asks for votes only when its own is on disk. The leader learnt of its end from that request, and went on proposing until then. The third
+  server took those entries, so both had a longer log than the candidate, and only the old leader could be elected.
+- *A limit fell on a wait that had been within it.* A leader is allowed the time of the quickest majority. When a quick follower came back from a reboot, the time that work had waited for the slow one was held against the leader
+  before the quick one could be sent that work.
 
-**The test.** `TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter` in `verify/sim/hostile`.
+**Fix.** A leader proposes nothing while it backs another server, or while a majority without it has ceased to follow and one of them can be elected (`Decision.Yield`). It goes on renewing. And the watch on a leader begins again,
+once in each wait, when a quick disk comes into touch (`Judge.excuse`).
+
+**Tests.** `TestAFailingLeaderDoesNotOutrunItsSuccessor`, `TestALeaderIsNotDeposedByTheReturnOfAQuickFollower` and the seeds in `TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter`, all in `verify/sim/hostile`.
+
+**Cost.** Writes stop one sync sooner before such an election. A sick leader has half a second more if a quick server returns just then.
+
+**Wrong guesses.** That the sick server won with a quick vote that only it could get: it won by its log. To step down on hearing of a candidate would have stopped renewals a sync sooner. To begin the watch again at every fall of the limit left a
+leader with a hung disk in office for good, beside a follower that ran in slices (seed 3716). To yield only on giving a pre-vote was a round trip late on long links (seed 4226).

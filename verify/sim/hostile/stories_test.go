@@ -491,7 +491,7 @@ func fourSickInARow(t *testing.T, seed uint64, sick world.Link) time.Duration {
 
 func TestFourSickLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 6; seed++ {
+	for seed := uint64(1); seed <= 10; seed++ {
 		if outage := fourSickInARow(t, seed, choked); outage > world.Promptly {
 			t.Errorf("seed %d: no write for %v", seed, outage)
 		}
@@ -541,7 +541,46 @@ func requireSeeds(bug interface{ Errorf(string, ...any) }, seeds ...uint64) {
 
 func TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter(t *testing.T) {
 	t.Parallel()
-	requireSeeds(known.Bug(t, "runs-of-terms"), 3009107, 3030038)
+	requireSeeds(t, 4226, 3009107, 3030038, 3013248, 3031643, 3035722)
+}
+
+// The leader's entries still arrive, and its successor takes longer to store its own vote than they are apart.
+func TestAFailingLeaderDoesNotOutrunItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		c := serving(t, seed, 3)
+		leader := c.fallsIll(c.Leader())[0]
+		for _, s := range c.sound {
+			s.SlowSyncs(exactly(2 * writeEvery))
+		}
+		c.Run(3 * time.Second)
+		c.troubleBegins()
+		for _, s := range c.sound {
+			*s.To(&leader.Machine) = choked
+		}
+		if c.Run(5 * time.Second); c.Leader() == leader || c.term() > c.termBefore+1 {
+			t.Errorf("seed %d: %v was the sick one, and %v leads after %d terms", seed, leader, c.Leader(), c.term()-c.termBefore)
+		}
+	}
+}
+
+// Work waits for the slow follower while the quick one reboots. It returns at each moment of that wait in turn.
+func TestALeaderIsNotDeposedByTheReturnOfAQuickFollower(t *testing.T) {
+	t.Parallel()
+	for away := 300 * ms; away < 1500*ms; away += 100 * ms {
+		c := serving(t, 1, 3)
+		followers := slices.DeleteFunc(slices.Clone(c.Servers), func(s *world.Server) bool { return s == c.Leader() })
+		c.Latency = exactly(20 * ms)
+		followers[0].SlowSyncs(exactly(time.Second))
+		c.Run(8 * time.Second)
+		c.troubleBegins()
+		followers[1].PowerOff()
+		c.Run(away)
+		followers[1].Start()
+		if c.Run(2 * time.Second); c.term() > c.termBefore {
+			t.Errorf("after %v away, %d terms have begun", away, c.term()-c.termBefore)
+		}
+	}
 }
 
 func TestTwoLossyLeadersInARowCostNoMoreThanThePromise(t *testing.T) {

@@ -37,7 +37,7 @@ import (
 
 const (
 	nobody = 0
-	// After an accusation, those that have been accused are benched for this part of our patience.
+	// After an accusation, those that have been accused, or lose large packets, are benched for this part of our patience.
 	benchedFor = 5
 )
 
@@ -117,6 +117,7 @@ type Decision struct {
 	Accused  uint64 // Just now, if anybody.
 	Campaign uint64 // The term to stand in, or zero.
 	StepDown bool
+	Yield    bool // We lead, and should propose nothing.
 }
 
 // A Judge is the little that the decision remembers. The zero Judge is ready to use.
@@ -144,6 +145,8 @@ type Judge struct {
 type account struct {
 	// For how long it has kept us waiting, and how much of that we have run for and backed it.
 	owed, watched time.Duration
+	// What it was last allowed for disks.
+	disks time.Duration
 	// The term that it was in when we accused it, or zero if we have not.
 	accusedIn uint64
 }
@@ -168,6 +171,7 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 	switch {
 	case role == wire.Gossip_LEADER:
 		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings() || j.inTheWay(v)
+		d.Yield = d.PreVote != 0 || deserted(v)
 	case backed.ID == self.ID:
 		self.PreVote = d.PreVote
 		d.Campaign = j.campaign(v)
@@ -175,6 +179,12 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 		d.Claim = wire.Gossip_FOLLOWER
 	}
 	return d
+}
+
+// deserted reports whether the others are about to elect one of themselves.
+func deserted(v View) bool {
+	left := func(h Health) bool { return h.ID != v.self().ID && h.Willing && h.Claim != wire.Gossip_FOLLOWER }
+	return v.majority(left) && slices.ContainsFunc(v.Servers[1:], Health.available)
 }
 
 // inTheWay reports whether we get nothing done as leader, and keep a restarted server from voting for anybody else. It must
@@ -214,7 +224,7 @@ func (j *Judge) choose(v View) Health {
 
 func (j *Judge) benched(v View, h Health) bool {
 	awaited := v.Now < min(j.benchedUntil, j.followedAt.Add(j.patience(v)/benchedFor))
-	return awaited && h.Claim == wire.Gossip_ELECTABLE && j.accounts[h.ID].accusedIn != 0
+	return awaited && h.Claim == wire.Gossip_ELECTABLE && (j.accounts[h.ID].accusedIn != 0 || h.Choked)
 }
 
 // compare puts first the server that we would rather back.
@@ -285,6 +295,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	limit := j.limit(v, backed)
 	if j.backed.ID != nobody && limit != membership.Forever {
 		j.debit(backed, passed, ran)
+		j.excuse(v, backed)
 	}
 	for _, h := range v.Servers {
 		j.credit(v, h)
@@ -398,6 +409,17 @@ func (j *Judge) debit(h Health, passed, ran time.Duration) {
 	}
 	a.owed += passed
 	a.watched += ran
+	j.enter(h.ID, a)
+}
+
+// excuse begins the watch on a leader again when a quick disk comes into touch. Work that has waited for a slow one has
+// yet to be sent there. We must have watched all of that wait, or a server that came and went would excuse it for ever.
+func (j *Judge) excuse(v View, h Health) {
+	a, disks := j.accounts[h.ID], v.disksFor(h)
+	if j.sitting(h) && disks < a.disks-v.Stall && a.owed <= min(a.disks, a.watched+v.Stall/4) {
+		a.watched = 0
+	}
+	a.disks = disks
 	j.enter(h.ID, a)
 }
 

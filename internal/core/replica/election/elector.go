@@ -140,6 +140,10 @@ func (e *Elector) leaving(id uint64) bool {
 	return s == nil || s.Leaving
 }
 
+// Yielding reports whether a leader must propose no more, since another server is about to stand. A candidate takes none of its
+// entries, and would lose to the logs that had taken some while it stored its own vote.
+func (e *Elector) Yielding() bool { return e.decision.Yield }
+
 // Turn is higher for a server that has been accused more recently.
 func (e *Elector) Turn(id uint64) uint64 { return e.judge.turns[id] }
 

@@ -173,7 +173,7 @@ func (t *Term) Tick() {
 	t.reshape.reconsider = true
 }
 
-// WithdrawRefused drops what a step or a transfer has kept out of the log until its call was refused. The
+// WithdrawRefused drops what a step, a transfer or an election has kept out of the log until its call was refused. The
 // refusal said that the call had no effect.
 func (t *Term) WithdrawRefused() {
 	t.reshape.withdrawRefused()
@@ -191,7 +191,7 @@ func (t *Term) Flush() {
 	t.desk.enrol()
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
-	if !t.transfer.underWay() && !t.reshape.proposed {
+	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed {
 		t.proposals.flush(t.desk.office)
 		t.reshape.advance()
 	}

@@ -128,7 +128,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node goes from one stuck follower to another | open |
-| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | open |
+| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |

@@ -137,7 +137,7 @@ func (g *Gauge) UsuallySlower(id uint64) bool {
 	if g.UsualSync(id) <= timing.Stall {
 		return false
 	}
-	quickest := g.quickest(g.UsualSync)
+	quickest := g.quickest(g.Delay) // When all disks turn slow, one median moves first.
 	return quickest != membership.Forever && g.UsualSync(id) > timing.Stall+2*quickest
 }
 

@@ -24,13 +24,11 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 		return nil, nil, refusal
 	}
 	from, change := asVoters(Outgoing(s.Config())), s.Change()
-	up := func(id uint64) bool {
-		// The voters wanted were looked for just now. One that died a moment ago still passes for live.
-		if slices.ContainsFunc(to, func(s *pb.Server) bool { return s.Id == id }) {
-			return slices.ContainsFunc(sightings, func(seen Sighting) bool { return seen.Found.GetServer().GetId() == id })
-		}
-		return live(id)
+	// The voters wanted were looked for just now. One that died a moment ago still passes for live, and one that was found may take no part.
+	found := func(id uint64) bool {
+		return slices.ContainsFunc(sightings, func(seen Sighting) bool { return seen.Found.GetServer().GetId() == id })
 	}
+	up := func(id uint64) bool { return (found(id) || !contains(to, id)) && (live(id) || !contains(from, id)) }
 	answer := &pb.ReshapeResponse{
 		Change: &pb.Change{From: from, To: to},
 		Before: tolerance(up, from), During: tolerance(up, from, to), After: tolerance(up, to),
@@ -51,8 +49,8 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 	case change == nil && sameIDs(from, to):
 		answer.Change.Phase = pb.Change_DONE
 		return answer, nil, nil
-	case Margin(up, to) < 0:
-		return nil, nil, pb.Refuse(pb.Reason_INVALID, "only %d of the %d voters wanted are up, which is no majority", count(to, up), len(to))
+	case Margin(found, to) < 0:
+		return nil, nil, pb.Refuse(pb.Reason_INVALID, "only %d of the %d voters wanted are up, which is no majority", count(to, found), len(to))
 	case r.DryRun:
 		return answer, nil, nil
 	}

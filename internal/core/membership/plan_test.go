@@ -138,3 +138,11 @@ func TestVotersThatHaveJustDiedDoNotCountAsUp(t *testing.T) {
 		t.Errorf("got %v and %v, want a refusal: the leader still takes s2 and s3 for live, but they did not answer", step, refusal)
 	}
 }
+
+func TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart(t *testing.T) {
+	seen := []Sighting{member(1), member(2), member(3)}
+	answer, _, refusal := founded(1, 2, 3, 4, 5).Plan(&pb.ReshapeRequest{DryRun: true}, seen, among(1, 2, 4, 5))
+	if refusal != nil || answer.After.Servers != 0 || len(answer.Warnings) != 1 {
+		t.Errorf("got %v and %v, want that none may fail afterwards, and a warning", answer, refusal)
+	}
+}

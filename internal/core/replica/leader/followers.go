@@ -164,13 +164,23 @@ func (f *followers) badLinks(id uint64, bad func(a, b uint64) bool) (others []*p
 func (f *followers) missing(a, b uint64) bool { return !f.Peers.Linked(a, b) }
 func (f *followers) useless(a, b uint64) bool { return f.missing(a, b) || f.Peers.LosesLarge(a, b) }
 
-// tolerated counts one end of each bad link as having failed already, so that the rest all reach each other.
+// tolerated counts one end of each bad link as having failed already, so that the rest all reach each other. It takes the
+// server with the most such links first, or one that reached nobody could be counted in place of all the others.
 func (f *followers) tolerated() int {
-	sound := func(id uint64) bool {
-		return f.keepsUp(id) && !slices.ContainsFunc(f.badLinks(id, f.useless), func(s *pb.Server) bool { return s.Id < id })
+	config, failed := f.State.Members.Config(), map[uint64]bool{}
+	bad := func(s *pb.Server) int {
+		return len(f.badLinks(s.Id, func(a, b uint64) bool { return !failed[a] && !failed[b] && f.useless(a, b) }))
 	}
-	return max(0, membership.Margin(sound, membership.Deciders(f.State.Members.Config())...))
+	for {
+		worst := slices.MaxFunc(config.Servers, func(a, b *pb.Server) int { return bad(a) - bad(b) })
+		if bad(worst) == 0 {
+			return max(0, membership.Margin(func(id uint64) bool { return f.keepsUp(id) && !failed[id] }, membership.Deciders(config)...))
+		}
+		failed[worst.Id] = true
+	}
 }
+
+func (f *followers) takesPart(id uint64) bool { return f.Peers.Live(id) && !f.deaf(id) }
 
 // deaf reports whether we hear a server that does not hear us. While nothing is written, its lag would not show that.
 func (f *followers) deaf(id uint64) bool {
@@ -187,7 +197,7 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	commit := f.Raft.Hard().GetCommit()
 	lag, _ := f.lag(stored)
 	p := &pb.Progress{
-		Id: s.Id, Name: s.Name, Live: f.Peers.Live(s.Id) && !f.deaf(s.Id), Deaf: f.deaf(s.Id), Download: g.GetDownload(),
+		Id: s.Id, Name: s.Name, Live: f.takesPart(s.Id), Deaf: f.deaf(s.Id), Download: g.GetDownload(),
 		Lag: durationpb.New(lag), LagEntries: commit - min(stored, commit),
 		Ready: health.MayVote(f.Env.Now) || s.Role == pb.Voter && health.KeepingUp(),
 	}

@@ -145,6 +145,13 @@ func (p *proposals) step(step *wire.Step) {
 	p.record(nil, 0)
 }
 
+// empty proposes an entry that does nothing, and returns its index.
+func (p *proposals) empty() uint64 {
+	p.Raft.Propose(nil)
+	p.record(nil, 0)
+	return p.entries[len(p.entries)-1].index
+}
+
 func (p *proposals) record(calls []*requests.Call, bytes int) {
 	index := p.State.Applied.Index + uint64(len(p.entries)) + 1
 	p.entries = append(p.entries, entry{index, p.Env.Now, calls, bytes})

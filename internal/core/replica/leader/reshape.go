@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica/requests"
 	"tenure/internal/core/wire"
@@ -20,6 +21,8 @@ type reshaper struct {
 	proposed   bool // The last entry proposed is a step, and is not yet applied.
 	steppedAt  mono.Instant
 	reconsider bool
+	// The entry that both majorities must acknowledge before the point of no return, or zero while the change is not ready for that.
+	trial uint64
 
 	// An operator's step and its call, from being decided until being applied.
 	step   *wire.Step
@@ -37,17 +40,33 @@ func (r *reshaper) advance() {
 	case r.reconsider && r.Env.Since(r.steppedAt) >= r.Linger:
 		r.reconsider = false
 		step, handOver := r.State.Members.Next(r.Env.Now, r.Env.ID, r.followers.health)
-		if handOver {
+		switch tried := r.tried(step); {
+		case handOver:
 			r.transfer.handOver(r.Env.Since(r.steppedAt))
-		} else if step != nil {
+		case step != nil && tried:
 			r.propose(step)
 		}
 	}
 }
 
+// tried holds back the step into the joint configuration until both majorities have stored an entry that is no older than the
+// decision to take it. While nothing is written, a server that can store nothing has no lag, and so seems to keep up.
+func (r *reshaper) tried(step *wire.Step) bool {
+	if step.GetKind() != wire.Step_ENTER {
+		r.trial = 0
+		return true
+	}
+	if r.trial == 0 {
+		r.trial = r.proposals.empty()
+	}
+	change := r.State.Members.Change()
+	return membership.Margin(func(id uint64) bool { return r.Raft.Progress(id).Match >= r.trial }, change.From, change.To) >= 0
+}
+
 func (r *reshaper) propose(step *wire.Step) {
 	r.proposals.step(step)
 	r.proposed = true
+	r.trial = 0
 	change := step.Change
 	if step.Kind == wire.Step_BEGIN {
 		change = step.Config + 1
@@ -98,7 +117,7 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	case c.GetCancel() != nil:
 		return r.cancel(c)
 	}
-	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, r.Peers.Live)
+	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, r.followers.takesPart)
 	switch {
 	case refusal != nil:
 		return refusal.Answer()

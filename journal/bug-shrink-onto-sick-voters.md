@@ -1,0 +1,17 @@
+# shrink-onto-sick-voters: a change passed the point of no return though its new majority could store nothing
+
+**Fixed.** Found by a tester who had not written the code. No data was lost.
+
+**How it showed.** Two of five voters had hung logs, or heard nobody, while only renewals went on. `tenure cluster remove` of two others entered the joint configuration within 10 ms. Nothing could then commit or be cancelled, and with deaf
+voters the leases lapsed. A change that was rightly waiting did the same at the next election. The dry run counted on a deaf voter, and the status could count three failures for it.
+
+**Cause.** A voter kept up if it had no lag, and on a quiet log nobody has any. A removal has no newcomer, and so no probation in which the first step could be missed. A new leader knows of no lag at first.
+
+**Fix.** Once a change is found ready, the leader proposes an empty entry, and enters only when a majority of each set has stored it (`reshaper.tried`). The dry run counts a member only if it takes part. The status counts as failed
+the server with the most bad links first.
+
+**Tests.** The story `shrink_onto_sick_voters`, with the planted bug `entered-untried`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+
+**Cost.** One more commit in each change. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
+
+**Wrong guess.** That it was enough to have stored the change's first step. That may be hours old, if the change has waited for a newcomer.

@@ -8,7 +8,6 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
-	"tenure/verify/known"
 )
 
 // writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
@@ -155,7 +154,6 @@ func TestASuspectedSessionIsTriedAgainInANewTerm(t *testing.T) {
 }
 
 func TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime(t *testing.T) {
-	bug := known.Bug(t, "two-stuck-followers")
 	for seed := range uint64(30) {
 		w, err := newWorld(seed, Config{Servers: []string{"s2"}})
 		if err != nil {
@@ -164,7 +162,7 @@ func TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime(t *testing.T) {
 		w.advance(10 * time.Millisecond)
 		w.states["s2"], w.states["s3"] = choked, choked
 		if longest := w.writeThrough(12*time.Second, func(server string) bool { return server == "s1" }); longest > timing.Promise {
-			bug.Errorf("seed %d: a write waited %v", seed, longest)
+			t.Errorf("seed %d: a write waited %v", seed, longest)
 		}
 	}
 }

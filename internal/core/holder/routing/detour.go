@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tenure/internal/core/holder/calls"
@@ -29,12 +30,16 @@ const (
 	minDetour, maxDetour = 10 * time.Second, 20 * time.Second
 )
 
-// A detour is about one server's link to one leader, and so ends with the term.
+// A detour is about servers' links to one leader, and so ends with the term.
 type detour struct {
 	termBegan mono.Instant // What a probe waited before this is put down to the election.
-	around    uint64       // The server that is avoided, or zero.
-	until     mono.Instant
+	around    []avoided    // Were it only the last, going round a second stuck follower would lead back to the first.
 	starvedAt mono.Instant // Since when the follower that relays has been starved alone, or zero.
+}
+
+type avoided struct {
+	server uint64
+	until  mono.Instant
 }
 
 // A sounding is the last probe that was sent after a late call.
@@ -45,7 +50,13 @@ type sounding struct {
 	hastens mono.Instant
 }
 
-func (r *Router) avoids(server uint64) bool { return server == r.detour.around }
+func (r *Router) avoids(server uint64) bool {
+	return slices.ContainsFunc(r.detour.around, func(a avoided) bool { return a.server == server })
+}
+
+func (d *detour) readmit(server uint64) {
+	d.around = slices.DeleteFunc(d.around, func(a avoided) bool { return a.server == server })
+}
 
 // beginTerm ends any detour. But if the last leader was replaced while calls waited, its links may be why, and those calls have
 // no time left to find that out by way of it.
@@ -60,9 +71,7 @@ func (r *Router) beginTerm(now mono.Instant, leader uint64) {
 // tendDetour ends a detour that has had its time, and begins one if the follower that relays is stuck.
 func (r *Router) tendDetour(now mono.Instant) {
 	d := &r.detour
-	if d.around != 0 && r.alarm.Due(now, d.until) {
-		d.around = 0
-	}
+	d.around = slices.DeleteFunc(d.around, func(a avoided) bool { return r.alarm.Due(now, a.until) })
 	s := r.carrier[relayed]
 	if s == nil || r.leads(s) || !r.starvedAlone(s) {
 		d.starvedAt = 0
@@ -108,12 +117,16 @@ func (r *Router) compareSoundings(now mono.Instant, s, other *session) {
 			other.sounding = sounding{probe: r.probe(now, other), at: now}
 		}
 	case r.alarm.Due(now, other.sounding.at.Add(soundAfter+other.roundTrip())):
+		d.readmit(other.view.Server) // It has answered, and may be the only way left.
 		r.goRound(now, s.view.Server)
 	}
 }
 
 func (r *Router) goRound(now mono.Instant, server uint64) {
-	r.detour = detour{termBegan: r.detour.termBegan, around: server, until: now.Add(r.between(minDetour, maxDetour))}
+	d := &r.detour
+	d.readmit(server)
+	d.around = append(d.around, avoided{server, now.Add(r.between(minDetour, maxDetour))})
+	d.starvedAt = 0
 }
 
 // starvedAlone reports whether the session's server asks for a gap, while another could take its calls and none sets any limit.
@@ -124,13 +137,14 @@ func (r *Router) starvedAlone(s *session) bool {
 }
 
 // alternative returns a session that is above suspicion and could take the calls of s, or nil. There is none while servers
-// are short of CPU. A narrow window is no such sign: a stuck follower's calls narrow it too.
+// are short of CPU. A narrow window is no such sign: a stuck follower's calls narrow it too. The leader's is the best, since another
+// follower may be stuck as well.
 func (r *Router) alternative(s *session) (found *session) {
 	if r.squeezed() {
 		return nil
 	}
 	for _, other := range r.open {
-		if other != s && other.healthy() && !other.trial.open {
+		if other != s && other.healthy() && !other.trial.open && (found == nil || !r.leads(found)) {
 			found = other
 		}
 	}

@@ -131,6 +131,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | fixed |
 | [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
+| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
+| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | open |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
@@ -281,3 +283,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [move-succeeds-too-early](bug-move-succeeds-too-early.md) | `tenure lease move` took the lease of a dead process for success | fixed |
 | [old-nodes-cannot-bid](bug-old-nodes-cannot-bid.md) | after the servers' upgrade, Go nodes with no `Position` were never given a shard | fixed |
 | [replace-only-removes](bug-replace-only-removes.md) | replacing a server with one that was a voter already removed a voter | fixed |
+| [refused-bid-counts](bug-refused-bid-counts.md) | a bid that was refused could win its node the shard | fixed |
+| [settled-without-an-id](bug-settled-without-an-id.md) | `settled_below` was ignored in a write with no request id | fixed |
+| [drain-gets-old-counts](bug-drain-gets-old-counts.md) | on slow disks `tenure node drain` could be given an earlier drain's counts | fixed |

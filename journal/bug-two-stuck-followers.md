@@ -1,11 +1,13 @@
-# two-stuck-followers: a new Go node goes from one stuck follower to another
+# two-stuck-followers: a new Go node went from one stuck follower to another
 
-**Open, and no fix has been tried.** Found by a tester who had not written the code. It is what [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) leaves. No data is lost.
+**Fixed.** Found by a tester who had not written the code. It is what [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) left. No data was lost.
 
-**How it shows.** Two followers of five servers lose large packets, and twelve nodes start. In 4 rounds of 17 one node's writes were refused for 4 to 6 s, while the leader served others. With one such follower none was.
+**How it showed.** Two followers of five servers lose large packets, and twelve nodes start. In 4 rounds of 17 one node's writes were refused for 4 to 6 s, while the leader served others. With one such follower none was.
 
-**The cause, by reading.** The node goes round the first follower, and then dials its own, which is the second. `Router.alternative` may pick a stuck follower to compare with, and a detour avoids only one server, so going round the second readmits the first.
+**Cause.** The node went round the first follower, and then dialed its own, which was the second. `Router.alternative` could pick a stuck follower to compare with, and a detour avoided only one server, so going round the second readmitted the first.
 
-**A cure to try.** Compare with the leader's session if there is one, and avoid a set of servers.
+**Fix.** A follower is compared with the leader's session if there is one, and each server that is gone round is avoided for a time of its own. One that answers a comparison's probe is readmitted.
 
-**The test.** `TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime` in `internal/core/holder`.
+**Test.** `TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime` in `internal/core/holder`.
+
+**Cost.** None was found. A node's writes still wait for about 0.7 s at each stuck follower that it tries.

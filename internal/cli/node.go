@@ -47,6 +47,10 @@ type nodeDrain struct {
 }
 
 func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	before, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
 	left, err := o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, Undo: c.Undo})
 	switch {
 	case err != nil:
@@ -56,7 +60,7 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 	case c.NoWait:
 		return p.print(left, fmt.Sprintf("%s is draining: it holds %s, %d of them stranded", c.Node, count(left.Leases, "shard"), left.Stranded))
 	}
-	if left, err = c.await(ctx, p, o, left); err != nil {
+	if left, err = c.await(ctx, p, o, before.Revision, left); err != nil {
 		return err
 	}
 	if left.Leases > 0 {
@@ -66,9 +70,11 @@ func (c *nodeDrain) Run(ctx context.Context, p *program, o *operator.Operator) e
 }
 
 // await returns when the node holds only shards that have nowhere to go. To be released is not enough for the rest: one that all the others
-// decline comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read; and it is
-// dated before the first, so that it cannot override an undo.
-func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, left *pb.DrainResponse) (*pb.DrainResponse, error) {
+// decline comes back, just as somebody switches the node off. Only Drain can count those. It is logged, so the routine check is a read.
+//
+// It is dated before the first, so that it cannot override an undo. And that date is this command's own: on slow disks a server keeps an
+// answer for an equal request, and an earlier command's could say that the node holds nothing.
+func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator, began uint64, left *pb.DrainResponse) (*pb.DrainResponse, error) {
 	progress := narrator{program: p}
 	movedAt := time.Now()
 	for askedAt := time.Now(); left.Leases > left.Stranded || left.Leases == 0 && left.Vacant > 0; {
@@ -95,7 +101,7 @@ func (c *nodeDrain) await(ctx context.Context, p *program, o *operator.Operator,
 		left.Leases = page.Nodes[0].Leases
 		if emptied || time.Since(askedAt) > time.Second {
 			vacant := left.Vacant
-			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, IfNoneSince: new(uint64)}); err != nil {
+			if left, err = o.Nodes.Drain(ctx, &pb.DrainRequest{Node: c.Node, IfNoneSince: &began}); err != nil {
 				return nil, err
 			}
 			if left.Vacant < vacant {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/cli/operator"
@@ -33,9 +34,52 @@ func (u *undoneAfterAList) Drain(_ context.Context, r *pb.DrainRequest, _ ...grp
 
 func TestAWaitingDrainOverridesNoUndo(t *testing.T) {
 	nodes, p := &undoneAfterAList{drained: true}, &program{stderr: io.Discard, Timeout: time.Minute}
-	_, err := (&nodeDrain{Node: "a"}).await(t.Context(), p, &operator.Operator{Nodes: nodes}, &pb.DrainResponse{Leases: 1})
+	_, err := (&nodeDrain{Node: "a"}).await(t.Context(), p, &operator.Operator{Nodes: nodes}, 1, &pb.DrainResponse{Leases: 1})
 	if err == nil || nodes.drained {
 		t.Errorf("the drain ends with %v, and the node is drained: %v", err, nodes.drained)
+	}
+}
+
+// keptAnswer is a cluster on slow disks, which has kept the answer to a request of an earlier drain. The node has been let back since,
+// and has had a shard, which nobody will take.
+type keptAnswer struct {
+	pb.NodeServiceClient
+	earlier *pb.DrainRequest
+}
+
+func (*keptAnswer) List(context.Context, *pb.ListNodesRequest, ...grpc.CallOption) (*pb.ListNodesResponse, error) {
+	return &pb.ListNodesResponse{Nodes: []*pb.ListNodesResponse_Node{{Drained: true}}}, nil
+}
+
+func (k *keptAnswer) Drain(_ context.Context, r *pb.DrainRequest, _ ...grpc.CallOption) (*pb.DrainResponse, error) {
+	switch {
+	case r.IfNoneSince == nil:
+		return &pb.DrainResponse{Leases: 1}, nil
+	case k.earlier == nil:
+		k.earlier = r
+		return nil, context.Canceled
+	case proto.Equal(r, k.earlier):
+		return &pb.DrainResponse{}, nil
+	}
+	return &pb.DrainResponse{Vacant: 1}, nil
+}
+
+type risingRevision struct {
+	pb.ClusterServiceClient
+	revision uint64
+}
+
+func (r *risingRevision) Status(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusResponse, error) {
+	r.revision++
+	return &pb.StatusResponse{Revision: r.revision}, nil
+}
+
+func TestAWaitingDrainIsNotGivenTheCountsOfAnEarlierOne(t *testing.T) {
+	p, o := &program{stdout: io.Discard, stderr: io.Discard}, &operator.Operator{Cluster: &risingRevision{}, Nodes: &keptAnswer{}}
+	for _, which := range []string{"the interrupted", "the later"} {
+		if (&nodeDrain{Node: "a"}).Run(t.Context(), p, o) == nil {
+			t.Errorf("%s drain has succeeded", which)
+		}
 	}
 }
 

@@ -104,9 +104,9 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 	case *Call_Check:
 		return ValidName("shard", r.Check.GetShard())
 	case *Call_Put:
-		return cmp.Or(validPair(r.Put), validKey(r.Put.GetKey()), atMost("bytes in the value", len(r.Put.GetValue()), MaxValueBytes))
+		return cmp.Or(validPair(r.Put), validKey(r.Put.GetKey()), validSettling(r.Put), atMost("bytes in the value", len(r.Put.GetValue()), MaxValueBytes))
 	case *Call_Delete:
-		return cmp.Or(validPair(r.Delete), validKey(r.Delete.GetKey()))
+		return cmp.Or(validPair(r.Delete), validKey(r.Delete.GetKey()), validSettling(r.Delete))
 	case *Call_GetMeta:
 		return cmp.Or(ValidName("shard", r.GetMeta.GetShard()), validKey(r.GetMeta.GetKey()))
 	case *Call_ListMeta:
@@ -195,6 +195,19 @@ func validShards[T any](items []T, shard func(T) string, limit int) *Refusal {
 		}
 	}
 	return atMost("shards", len(items), limit)
+}
+
+type settling interface {
+	GetRequestId() uint64
+	GetSettledBelow() uint64
+}
+
+// validSettling refuses what the state would not keep to: it settles nothing beyond a write's own id, and so nothing for a write that has none.
+func validSettling(r settling) *Refusal {
+	if r.GetSettledBelow() > r.GetRequestId() {
+		return Refuse(Reason_INVALID, "settled_below is %d, and needs a request_id of at least that", r.GetSettledBelow())
+	}
+	return nil
 }
 
 func validKey(key string) *Refusal {

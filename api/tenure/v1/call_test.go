@@ -69,6 +69,20 @@ func TestAPositionNeedsADate(t *testing.T) {
 	}
 }
 
+// It would be acknowledged, and a late copy of a request that it had settled would take effect all the same.
+func TestAWriteCannotSettleMoreThanTheStateWould(t *testing.T) {
+	for id, valid := range map[uint64]bool{0: false, 6: false, 7: true, 8: true} {
+		for _, call := range []*Call{
+			CallOf(&PutRequest{Shard: "a", Node: "n", Key: "k", RequestId: id, SettledBelow: 7}),
+			CallOf(&DeleteRequest{Shard: "a", Node: "n", Key: "k", RequestId: id, SettledBelow: 7}),
+		} {
+			if refusal := call.Validate(); (refusal == nil) != valid {
+				t.Errorf("{%v} is answered with %v", call, refusal)
+			}
+		}
+	}
+}
+
 func TestANodeCannotRegisterWhatWouldSteerATerminal(t *testing.T) {
 	for text, valid := range map[string]bool{"": true, "rack 7, Zürich": true, "\x1b[2J": false, "a\nb": false, "a\tb": false, "\u009b2J": false, "\u202e": false} {
 		for _, r := range []*RegisterRequest{{Node: "n", Address: text}, {Node: "n", Zone: text}} {

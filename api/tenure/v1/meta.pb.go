@@ -38,7 +38,7 @@ type PutRequest struct {
 	// Once the incarnation has ended, a copy may be STALE_INCARNATION though the first took effect.
 	RequestId uint64 `protobuf:"varint,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. The node wants no more answers to requests below this id, so late copies of them are
-	// refused and their outcomes forgotten.
+	// refused and their outcomes forgotten. It may not be above request_id.
 	SettledBelow  uint64 `protobuf:"varint,9,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -126,10 +126,11 @@ func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
 	return !d.office.Late(d.now(), d.office.Node(node)) && d.chooser.Permits(d.now(), shard, node)
 }
 
-// bid acts at once, since an invitation gives no rights. Only the answer waits for a batch.
+// bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
 func (d *desk) bid(c *requests.Call) {
-	if n, refusal := d.office.Current(c.Actor()); refusal == nil {
+	if n, refusal := d.office.Current(c.Actor()); refusal == nil && !d.seenAhead(c) {
 		d.chooser.Bid(d.now(), n, c.GetBid().Bids)
+		c.InDoubt = true
 	}
 }
 
@@ -249,6 +250,9 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Accept, *pb.Call_Stand:
 		d.recallOrPropose(c)
 	case *pb.Call_Bid:
+		if !c.InDoubt { // Its revision had to be checked first.
+			d.bid(c)
+		}
 		d.Requests.Answer(c, &pb.Answer{})
 	case *pb.Call_Release:
 		d.proposeUnless(c, d.office.Fence(req.Release))

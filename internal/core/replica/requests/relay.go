@@ -50,7 +50,7 @@ func laneOf(class pb.Class) wire.Lane {
 func (t *Table) forward(c *Call) {
 	t.tickets++
 	c.ticket = t.tickets
-	c.InDoubt = c.Kind.Is(pb.Logged)
+	c.InDoubt = c.Kind.Is(pb.Logged) || c.GetBid() != nil
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
 	e := t.peers.Envelope(t.role.Leader, laneOf(c.Kind.Class), c.SizeVT())

@@ -44,7 +44,7 @@ type Call struct {
 	Arrived  mono.Instant
 	Unary    bool
 	Reshape  *Request // Only for a reshape.
-	// A copy has been proposed or relayed, and might take effect without our hearing of it.
+	// A copy has been proposed or relayed, and might take effect without our hearing of it. Or it is a bid that has been counted.
 	InDoubt bool
 
 	from Origin

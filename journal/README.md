@@ -119,7 +119,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [drained-acquirer](bug-drained-acquirer.md) | a holder that does not stand cannot take back a shard that its drain left unled | partly fixed |
+| [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |

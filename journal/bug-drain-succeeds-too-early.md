@@ -8,7 +8,7 @@
 
 **Fix.** The answer to a drain counts the vacant shards that the node would be given as the last resort, and the command waits until there are none. One that comes back is reported as stranded.
 
-A third tester drained a holder that had acquired its shard, and did not stand. The shard could not come back, so the command succeeded while it was unled. The count now includes those too. [Some of that is left](bug-drained-acquirer.md).
+A third tester drained a holder that had acquired its shard, and did not stand. The shard could not come back, so the command succeeded while it was unled. The count now includes those too. [It can come back now](bug-drained-acquirer.md).
 That tester also paused the drained node, for which nothing was counted while it was silent. Now it is. And by reading, the command's repeated drains could override an `--undo`; they now change nothing (`TestAWaitingDrainOverridesNoUndo`).
 
 **Tests.** `TestADrainDoesNotSucceedWhileItsShardMayComeBack`, `TestADrainDoesNotSucceedWhileASilentNodeIsTheLastResort` and `TestADrainDoesNotSucceedWhileAShardThatWasAcquiredIsUnled` in `verify/e2e`.

@@ -1117,7 +1117,7 @@ type DrainResponse struct {
 	// would when they were last yielded.
 	Leases   uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
 	Stranded uint32 `protobuf:"varint,2,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	// How many vacant shards it would be given, were no other candidate to take them, or has released and does not stand for.
+	// How many vacant shards it would be given or could acquire again, were no other candidate to take them.
 	Vacant        uint32 `protobuf:"varint,3,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

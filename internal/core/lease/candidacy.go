@@ -49,7 +49,9 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	}
 	for _, c := range r.Candidacies {
 		id := t.useShard(c.Shard)
-		t.touch(id)
+		if t.touch(id).LeftBy == n.ID {
+			t.unmarkLeft(id)
+		}
 		t.editPage(n, t.enter(n, id, c))
 	}
 	return nil
@@ -91,6 +93,7 @@ func (t *Table) withdraw(n *Node, id ShardID) {
 }
 
 func (t *Table) withdrawAll(n *Node) {
+	t.unmarkAllLeft(n)
 	t.prefetch(n.Stands)
 	for len(n.Stands) > 0 {
 		t.withdraw(n, n.Stands[len(n.Stands)-1])

@@ -118,7 +118,7 @@ func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
 	}
 	var all victims
 	for _, n := range o.NodesFrom("") {
-		if (forget || len(n.Stands) > 0) && o.evictable(n) {
+		if (forget || len(n.Stands)+len(n.left) > 0) && o.evictable(n) {
 			all.consider(n)
 		}
 	}
@@ -139,7 +139,7 @@ func (o *Office) proposeEvict(all victims, forget bool) bool {
 	}
 	m, stands := &wire.Evict{Forget: forget}, 0
 	for i, n := range all {
-		stands += len(n.Stands)
+		stands += len(n.Stands) + len(n.left)
 		if i > 0 && (stands > maxEvictedStands || n.Drained != all[0].Drained) {
 			break
 		}

@@ -10,12 +10,18 @@ import "slices"
 //   - a move outlives its holder, and neither a move nor a drain is dated;
 //   - a node has no share, and only its last registrations are remembered.
 
+// remembersLeaving is the first of the rules under which a drained holder's release is remembered (left.go).
+const remembersLeaving = 2
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
-func (t *Table) GoBy(rules uint32) { t.former = rules == 0 }
+func (t *Table) GoBy(rules uint32) { t.rules = rules }
+
+// former reports whether the command was logged under format 5.
+func (t *Table) former() bool { return t.rules == 0 }
 
 // date is what a move or a drain is remembered by.
 func (t *Table) date() uint64 {
-	if t.former {
+	if t.former() {
 		return 0
 	}
 	return t.Revision()

@@ -30,7 +30,7 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 		return pb.Refuse(pb.Reason_TOO_OLD, "request %d may be a copy of one whose lease has ended; ask with a new id", r.RequestId)
 	case t.Embargoed():
 		return pb.Refuse(pb.Reason_RESERVED, "the cluster was restored, and grants nothing until every earlier lease has run out").After(time.Second)
-	case n.Drained && (s.Candidate(n.ID) == nil || t.former && t.hasUndrained(s)): // Whether a candidate is the last resort, only the leader can tell.
+	case n.Drained && (!s.FallsBackOn(n.ID) || t.former() && t.hasUndrained(s)): // Whether it is the last resort, only the leader can tell.
 		return pb.Refuse(pb.Reason_RESERVED, "node %s is drained", n.Name)
 	}
 	return t.roomForLease(n, s)
@@ -70,6 +70,7 @@ func (t *Table) acquire(now mono.Instant, r *pb.AcquireRequest) *pb.Answer {
 
 // grant gives a vacant shard to a node, under the present revision.
 func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireRequest) Token {
+	t.unmarkLeft(id)
 	t.hold(id, n, Token(t.revision))
 	s := t.editShard(id)
 	s.incarnation = n.newest()
@@ -98,7 +99,7 @@ func (t *Table) accept(now mono.Instant, r *pb.AcceptRequest) *pb.Answer {
 		switch s := t.Shard(id); {
 		case s.wonBy(n, r):
 			tokens[i] = uint64(s.Token)
-		case s.Token == 0 && !s.unused() && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
+		case s.Token == 0 && len(s.Candidates) > 0 && !n.suspected() && t.refuseAcquire(n, s, terms) == nil:
 			t.revision++
 			tokens[i] = uint64(t.grant(now, id, n, terms))
 		}
@@ -116,7 +117,9 @@ func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
 		return refusal
 	}
 	id := t.ShardNamed(r.Shard)
-	t.vacate(id, t.Shard(id).Holder)
+	holder := t.nodes[t.Shard(id).Holder]
+	t.vacate(id, holder.ID)
+	t.leave(id, holder)
 	return nil
 }
 
@@ -129,7 +132,7 @@ func (t *Table) vacate(id ShardID, releaser NodeID) {
 	if s.revoked {
 		releaser = n.ID // It too should come last in the choice of a successor.
 	}
-	if releaser == 0 && !t.former {
+	if releaser == 0 && !t.former() {
 		s.Successor = 0 // The holder has died, and so has finished nothing for that node. Another may be further ahead.
 	}
 	t.changes.Vacated[id] = releaser

@@ -70,7 +70,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 	t.withdrawAll(n)
 
 	recent, retired := n.remembering(r, t.Revision())
-	if t.former {
+	if t.former() {
 		retired = nil
 	}
 	t.editNode(n).Node = &wire.Node{

@@ -44,7 +44,7 @@ func (t *Table) roomForNode(name string) *pb.Refusal {
 // roomForLease counts those of the node's earlier incarnations too, or it could have a share for each.
 func (t *Table) roomForLease(n *Node, s *Shard) *pb.Refusal {
 	switch {
-	case len(n.Held) >= t.limits.share && !t.former:
+	case len(n.Held) >= t.limits.share && !t.former():
 		return overShare(n, "leases", t.limits.share)
 	case s.unused():
 		return t.roomForShards(1)
@@ -83,7 +83,7 @@ func (t *Table) roomForCandidacies(n *Node, candidacies []*pb.Candidacy) *pb.Ref
 	switch {
 	case added == 0:
 		return nil
-	case len(n.Stands)+added > t.limits.share && !t.former:
+	case len(n.Stands)+added > t.limits.share && !t.former():
 		return overShare(n, "candidacies", t.limits.share)
 	case t.candidacies+added > t.limits.candidacies:
 		return full("candidacies", t.limits.candidacies)

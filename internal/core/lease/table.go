@@ -65,6 +65,7 @@ type Node struct {
 	tokenSum uint64   // Of the current incarnation's leases.
 	usable   int      // How many those are.
 	revoked  tokenSet // Those of Held that are.
+	left     map[ShardID]bool
 	dirty    bool
 
 	// The rest is not replicated.
@@ -75,12 +76,13 @@ type Node struct {
 	visit   visit
 }
 
-// A Shard is in the Table while it has a holder or a candidate. Other packages only read it.
+// A Shard is in the Table while it has a holder or a candidate, or has been left (left.go). Other packages only read it.
 type Shard struct {
 	Name       string
 	Token      Token // Zero while vacant.
 	Holder     NodeID
 	Successor  NodeID
+	LeftBy     NodeID
 	Candidates []Candidate
 
 	incarnation Incarnation
@@ -109,7 +111,8 @@ type Candidate struct {
 //
 //   - a shard has a token just if it has a holder, and is then in tokens and in that node's Held;
 //   - no token is above the revision;
-//   - a node is among a shard's Candidates just if the shard is in its Stands.
+//   - a node is among a shard's Candidates just if the shard is in its Stands;
+//   - a node has left a shard just if it is its LeftBy. The shard is then vacant, and the node is not among its Candidates.
 type Table struct {
 	revision  Revision
 	restored  restoration
@@ -122,7 +125,7 @@ type Table struct {
 	candidacies int
 	revoked     int // Of the leases.
 	limits      limits
-	former      bool // The command that is being applied was logged under format 5.
+	rules       uint32 // Under which the command that is being applied was logged.
 
 	office     *Office // Nil unless this server leads.
 	dirtyPages []page
@@ -171,6 +174,7 @@ func NewTable(head *wire.Head) *Table {
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
+		rules:      wire.Rules,
 	}
 }
 
@@ -180,6 +184,13 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	s := t.Shard(id)
 	s.Successor = t.nodeIDs[record.Successor]
 	s.movedAt = record.MovedAt
+	if record.LeftBy != "" {
+		n := t.NodeNamed(record.LeftBy)
+		if n == nil || record.Token != 0 {
+			return false
+		}
+		t.markLeft(id, n)
+	}
 	if record.Token == 0 {
 		return true
 	}
@@ -269,7 +280,7 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	return nil
 }
 
-func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 }
+func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 }
 
 // heldBy reports whether the node's current incarnation may use the lease.
 func (s *Shard) heldBy(n *Node) bool { return s.grantedTo(n) && !s.revoked }
@@ -308,6 +319,6 @@ func (t *Table) record(s *Shard) *wire.Shard {
 	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt,
+		MovedAt: s.movedAt, LeftBy: t.name(s.LeftBy),
 	}
 }

@@ -187,7 +187,8 @@ func (c *Chooser) bidFor(shards []lease.ShardID, n lease.NodeID) []*vacancy {
 // nobody could be. A candidate that lives and never answers must not keep the shard from everybody, itself included.
 func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.NodeID) bool {
 	v := c.vacancies.at(shard)
-	if s, n := c.office.Shard(shard), c.office.Node(node); s.Candidate(node) != nil && c.office.Draining(n) && !c.lastResort(now, s) {
+	s := c.office.Shard(shard)
+	if s.FallsBackOn(node) && c.office.Draining(c.office.Node(node)) && !c.lastResort(now, s) {
 		return false
 	}
 	if b := v.bid(node); b.mayAccept() {
@@ -195,7 +196,10 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 		b.accepted = true
 		return true
 	}
-	return v != nil && v.ignored || !c.hasOther(now, c.office.Shard(shard))
+	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
+		return true // It is never canvassed, so it has to ask.
+	}
+	return v != nil && v.ignored || !c.hasOther(now, s)
 }
 
 // Invites reports whether an invitation that the node was sent for the shard still stands.
@@ -289,7 +293,7 @@ func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Ca
 	return (!n.Drained || c.lastResort(now, s)) && c.office.Live(now, n)
 }
 
-// lastResort reports whether a shard may go to a drained candidate: it is vacant, and no other can take it or has been willing to.
+// lastResort reports whether a shard may go to a drained node that stands for it or has left it: it is vacant, and no other can take it or has been willing to.
 // Its holder may have yielded to a node that then died, declined or was drained, and a drain must not leave it unled.
 func (c *Chooser) lastResort(now mono.Instant, s *lease.Shard) bool {
 	if s.Token != 0 {

@@ -34,8 +34,6 @@ type node struct {
 
 	recheck, retell, drain walk
 	drainAt                mono.Instant // When it may next be asked to drain.
-	// The shards that it has released while drained, and does not stand for. A drain takes off those that have a holder again.
-	left []lease.ShardID
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.

@@ -107,7 +107,6 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 		v = &vacancy{name: s.Name, shard: id, releaser: releaser, since: c.office.Revision()}
 		v.bids = v.room[:0]
 		c.vacancies.add(v)
-		c.noteLeft(v)
 	}
 	v.ignored = false // It may have a new candidate.
 	if vacated || len(v.bids) > 0 {

@@ -13,7 +13,6 @@ import (
 	"tenure/internal/core/lease"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 const tick = 5 * time.Millisecond
@@ -432,8 +431,8 @@ func TestADrainedCandidateIsTheLastResortIfTheOthersAreDead(t *testing.T) {
 	f.expect("n1 invite a")
 }
 
-func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
-	bug := known.Bug(t, "drained-acquirer")
+// yielded is a fleet in which n1 had acquired "a", and has released it for a drain. Only n2 stands for it.
+func yielded(t *testing.T) *fleet {
 	f := newFleet(t)
 	f.acquire("n1", "a")
 	f.stand(&pb.Candidacy{Shard: "a"}, "n2")
@@ -442,11 +441,37 @@ func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
 	f.expect("n1 yield 1")
 	f.release("a")
 	f.expect("n2 canvass a")
+	return f
+}
+
+func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
+	f := yielded(t)
 	if f.decline("n2", "a"); !f.permits("a", "n1") {
-		bug.Errorf("the shard is kept for a candidate that declines")
+		t.Errorf("the shard is kept for a candidate that declines")
 	}
 	if f.elect(); f.chooser.Unsettled(f.office.NodeNamed("n1")) == 0 {
-		bug.Errorf("a new leader takes the drain to be over")
+		t.Errorf("a new leader takes the drain to be over")
+	}
+	f.expect("n2 canvass a")
+	if f.decline("n2", "a"); !f.permits("a", "n1") || f.permits("a", "n3") {
+		t.Errorf("a new leader does not keep the shard for the node that left it")
+	}
+	f.acquire("n1", "a")
+	f.run(minRespite - tick)
+	f.expect()
+}
+
+func TestAShardGoesBackToADrainedAcquirerOnlyAsTheLastResort(t *testing.T) {
+	f := yielded(t)
+	if f.permits("a", "n1") {
+		t.Error("it need not wait for the canvass")
+	}
+	f.decline("n2", "a")
+	f.run(retryAfter + gatherTime + tick)
+	f.expect("n2 canvass a")
+	f.bid("a", 0, 1)
+	if f.expect("n2 invite a"); f.permits("a", "n1") {
+		t.Error("it goes before a candidate that has become willing")
 	}
 }
 

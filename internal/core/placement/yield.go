@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"tenure/internal/core/lease"
@@ -48,29 +47,12 @@ func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	return stranded
 }
 
-// noteLeft takes a new vacancy. A drained node is no last resort for a shard that it only acquired, but its drain must still await a successor.
-func (c *Chooser) noteLeft(v *vacancy) {
-	if v.releaser == 0 {
-		return
-	}
-	if record := c.office.Node(v.releaser); record != nil && record.Drained && c.office.Shard(v.shard).Candidate(v.releaser) == nil {
-		n := c.node(v.releaser)
-		n.left = append(n.left, v.shard)
-	}
-}
-
-// Unsettled counts the vacant shards of which a drained node is the last resort, or that it has left to candidates that are not taking them.
-// It may be silent: it is the last resort again with its next heartbeat.
+// Unsettled counts the vacant shards of which a drained node is the last resort. It may be silent: it is the last resort again with its next heartbeat.
 func (c *Chooser) Unsettled(n *lease.Node) (vacant int) {
 	if !n.Drained {
 		return 0
 	}
-	left := &c.node(n.ID).left
-	*left = slices.DeleteFunc(*left, func(id lease.ShardID) bool {
-		v := c.vacancies.at(id)
-		return v == nil || v.releaser != n.ID
-	})
-	vacant = len(*left)
+	vacant = n.Left()
 	for _, id := range n.Stands {
 		if s := c.office.Shard(id); s.Token == 0 && !s.Candidate(n.ID).Unfit {
 			vacant++

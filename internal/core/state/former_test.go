@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
@@ -74,5 +75,26 @@ func TestALogOfTheFormerFormatDoesWhatItDid(t *testing.T) {
 	}))
 	if got := fmt.Sprintf("%.8x", digest.Sum(nil)); got != "9e24a7b202761eac" {
 		t.Errorf("the records differ from those of a server that applied the log before it was upgraded: %s", got)
+	}
+}
+
+func TestAReleaseOfFormat6LeavesADrainedNodeNoRight(t *testing.T) {
+	for rules, granted := range map[uint32]bool{1: false, wire.Rules: true} {
+		s := &server{t: t, disk: founded(t)}
+		s.restart()
+		do := func(r proto.Message) *pb.Answer {
+			cmd := &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}}
+			return s.commit(raftpb.EntryNormal, &wire.Batch{Rules: rules, Commands: []*wire.Command{cmd}})[0]
+		}
+		n1, n2 := do(&pb.RegisterRequest{Node: "n1"}).GetRegister().Incarnation, do(&pb.RegisterRequest{Node: "n2"}).GetRegister().Incarnation
+		acquire := &pb.AcquireRequest{Node: "n1", Incarnation: n1, Shard: "a", Ttl: durationpb.New(pb.MinTTL)}
+		token := do(acquire).GetAcquire().Token
+		do(&pb.StandRequest{Node: "n2", Incarnation: n2, Candidacies: []*pb.Candidacy{{Shard: "a"}}})
+		do(&pb.DrainRequest{Node: "n1"})
+		do(&pb.ReleaseRequest{Node: "n1", Incarnation: n1, Shard: "a", Token: token})
+		s.restart()
+		if answer := do(acquire); (answer.GetRefusal() == nil) != granted {
+			t.Errorf("under rules %d the acquire is answered {%v}", rules, answer)
+		}
 	}
 }

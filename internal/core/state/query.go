@@ -39,7 +39,7 @@ func PageSize(limit uint32) int {
 	return int(min(limit, pb.MaxPage))
 }
 
-// ListLeases returns a page of the shards that have a holder or a candidate.
+// ListLeases returns a page of the shards that are in the table.
 func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
 	page := &pb.ListLeasesResponse{}
 	err := scan(r, shardPrefix+req.Prefix, shardPrefix+req.After, func(s *wire.Shard) bool {

@@ -13,11 +13,11 @@ import (
 
 // Version is the version of what servers send each other. A peer's greeting carries it, and one that
 // differs is refused. A data directory and a backup have numbers of their own.
-const Version = 6
+const Version = 7
 
 // Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
 // batches that have an earlier one doing as they did.
-const Rules = 1
+const Rules = 2
 
 // A Lane is one of the connections between two servers. Each has its own queue, so that a heartbeat
 // never waits behind a megabyte of entries.

@@ -74,8 +74,9 @@ func TestWhatIsVouchedForSurvivesAPowerCut(t *testing.T) {
 
 func TestADirectoryOfTheFormerFormatOrWithNoMarkerIsTakenUp(t *testing.T) {
 	for name, change := range map[string]func(vfs.FS) error{
-		"former": func(fs vfs.FS) error { return fs.Rename("dir/"+marker(Format), "dir/"+marker(formerFormat)) },
-		"both":   func(fs vfs.FS) error { return fs.Link("dir/"+marker(Format), "dir/"+marker(formerFormat)) },
+		"oldest": func(fs vfs.FS) error { return fs.Rename("dir/"+marker(Format), "dir/"+marker(oldestFormat)) },
+		"former": func(fs vfs.FS) error { return fs.Rename("dir/"+marker(Format), "dir/"+marker(Format-1)) },
+		"both":   func(fs vfs.FS) error { return fs.Link("dir/"+marker(Format), "dir/"+marker(oldestFormat)) },
 		"none":   func(fs vfs.FS) error { return fs.Remove("dir/" + marker(Format)) },
 	} {
 		mem, want := worked(t)

@@ -15,14 +15,21 @@ import (
 
 const (
 	// Format is the version of what this program writes in a data directory.
-	Format = 6
-	// formerFormat is read too. Its log's entries have no links, and stay as they are until they are cut.
-	formerFormat = 5
+	Format = 7
+	// Those from oldestFormat on are read too. The entries of its log have no links, and stay as they are until they are cut.
+	oldestFormat = 5
 
 	formatPrefix = "tenure-format-"
 )
 
 func marker(format int) string { return fmt.Sprint(formatPrefix, format) }
+
+func formerMarkers() (names []string) {
+	for format := oldestFormat; format < Format; format++ {
+		names = append(names, marker(format))
+	}
+	return names
+}
 
 // locks holds the lock on each of a directory's markers, by name. There are two while its format changes.
 type locks map[string]io.Closer
@@ -63,10 +70,10 @@ func (d *Dir) markers() ([]string, error) {
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
 	var markers []string
 	for _, name := range names {
-		if name == marker(Format) || name == marker(formerFormat) {
+		if name == marker(Format) || slices.Contains(formerMarkers(), name) {
 			markers = append(markers, name)
 		} else if version, ok := strings.CutPrefix(name, formatPrefix); ok {
-			return nil, fmt.Errorf("%s is in format %s, and this program knows only formats %d and %d: run the version of Tenure that wrote it", d.root, version, formerFormat, Format)
+			return nil, fmt.Errorf("%s is in format %s, and this program knows only formats %d to %d: run the version of Tenure that wrote it", d.root, version, oldestFormat, Format)
 		}
 	}
 	switch {
@@ -107,13 +114,18 @@ func (d *Dir) lockMarker(name string) error {
 // upgrade marks the directory as of this Format, before anything is written in it that an earlier program would
 // misread. Such a program refuses it from the moment that the new marker is there.
 func (d *Dir) upgrade() error {
-	if d.lock[marker(formerFormat)] == nil {
-		return nil
-	}
 	if d.lock[marker(Format)] == nil {
 		if err := d.lockMarker(marker(Format)); err != nil {
 			return err
 		}
 	}
-	return d.disk.FS.Remove(d.path(marker(formerFormat)))
+	for _, name := range formerMarkers() {
+		if d.lock[name] == nil {
+			continue
+		}
+		if err := d.disk.FS.Remove(d.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

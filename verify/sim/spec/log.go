@@ -202,12 +202,13 @@ func (s *Spec) deregister(p process, r *pb.DeregisterRequest) outcome {
 }
 
 func (s *state) use(shard string) {
-	if _, leased := s.leases[shard]; !leased && !s.hasCandidates(shard) {
+	if !s.inUse(shard) {
 		s.movedAt[shard] = s.revision
 	}
 }
 
 func (s *state) withdrawAll(node string) {
+	maps.DeleteFunc(s.leftBy, func(_, by string) bool { return by == node })
 	for c := range s.unfit {
 		if c.node == node {
 			s.withdraw(c)
@@ -241,6 +242,9 @@ func (s *Spec) stand(p process, r *pb.StandRequest) outcome {
 	for _, c := range r.Candidacies {
 		st.use(c.Shard)
 		st.unfit[candidacy{c.Shard, p.name}] = c.Unfit
+		if st.leftBy[c.Shard] == p.name {
+			delete(st.leftBy, c.Shard)
+		}
 	}
 	return outcome{true, succeeded}
 }
@@ -257,14 +261,15 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 	switch {
 	case !slices.Contains(asked, shard) || !st.current(p) || leased:
 		s.violate(rightGrant, "{%v} won %s in the state %#v", call, shard, *st)
-	case st.nodes[p.name].drained && !stands:
-		s.violate(rightGrant, "{%v} won %s for a drained node that is not even a candidate", call, shard)
+	case st.nodes[p.name].drained && !stands && st.leftBy[shard] != p.name:
+		s.violate(rightGrant, "{%v} won %s for a drained node that neither stands for it nor has left it", call, shard)
 	case id != 0 && id <= s.spent(p, shard):
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
 	st.use(shard)
 	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false}
 	delete(st.successors, shard)
+	delete(st.leftBy, shard)
 	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), grantedOn: id, toldTo: id}
 	s.noteAcquire(p, shard, id)
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: token, Lease: st.describe(shard)})
@@ -310,7 +315,11 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 	if reason := s.latest().fence(p, r.Shard, r.Token); reason != 0 {
 		return refusedAs(reason)
 	}
-	s.vacate(r.Shard, s.latest().revision)
+	st := s.latest()
+	s.vacate(r.Shard, st.revision)
+	if _, stands := st.unfit[candidacy{r.Shard, p.name}]; st.nodes[p.name].drained && !stands && st.hasCandidates(r.Shard) {
+		st.leftBy[r.Shard] = p.name
+	}
 	return outcome{true, succeeded}
 }
 
@@ -413,11 +422,11 @@ func written(revision uint64) func(*pb.Answer) bool {
 
 func (s *Spec) move(r *pb.MoveRequest) outcome {
 	st := s.latest()
-	l, leased := st.leases[r.Shard]
+	l := st.leases[r.Shard]
 	unfit, stands := st.unfit[candidacy{r.Shard, r.Node}]
 	holds := l.by.name == r.Node && st.current(l.by) && !l.revoked
 	switch {
-	case !leased && !st.hasCandidates(r.Shard):
+	case !st.inUse(r.Shard):
 		return refusedAs(pb.Reason_NOT_FOUND)
 	case r.IfNoneSince != nil && st.movedAt[r.Shard] > *r.IfNoneSince:
 		if next := st.successors[r.Shard]; next == r.Node || next == "" && holds {

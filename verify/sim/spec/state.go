@@ -20,6 +20,7 @@ type state struct {
 	nodes      map[string]node
 	leases     map[string]held    // By shard.
 	successors map[string]string  // By shard.
+	leftBy     map[string]string  // By shard: the drained node that released it without standing for it.
 	movedAt    map[string]uint64  // By shard: its last move, or when it came into use.
 	unfit      map[candidacy]bool // It has every candidacy.
 	values     map[key]value
@@ -60,11 +61,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
 }
 
 func actor(call *pb.Call) process {
@@ -238,6 +239,11 @@ func (s *state) hasCandidates(shard string) bool {
 	return false
 }
 
+func (s *state) inUse(shard string) bool {
+	_, leased := s.leases[shard]
+	return leased || s.hasCandidates(shard) || s.leftBy[shard] != ""
+}
+
 func (s *state) describe(shard string) *pb.Lease {
 	l, leased := s.leases[shard]
 	described := &pb.Lease{Shard: shard, Holder: l.by.name, Token: l.token, Address: l.address, Successor: s.successors[shard], Revoked: l.revoked}
@@ -273,7 +279,7 @@ func page(names []string, r listRequest) (listed []string, next string) {
 }
 
 func (s *state) listLeases(r *pb.ListLeasesRequest) *pb.ListLeasesResponse {
-	shards := slices.Collect(maps.Keys(s.leases))
+	shards := slices.AppendSeq(slices.Collect(maps.Keys(s.leases)), maps.Keys(s.leftBy))
 	for c := range s.unfit {
 		shards = append(shards, c.shard)
 	}

@@ -46,8 +46,10 @@ func (g *grant) endCurrent(cause error) {
 		g.stopping = append(g.stopping, g.current)
 		g.current = nil
 	}
-	g.stopping = slices.DeleteFunc(g.stopping, func(l *Lease) bool { return l.Remaining() == 0 })
+	g.stopping = slices.DeleteFunc(g.stopping, (*Lease).over)
 }
+
+func (l *Lease) over() bool { return l.Remaining() == 0 }
 
 // awaitStopped returns nil once none of the Leases has time remaining, or once the Node has ended
 // and can release nothing.
@@ -94,7 +96,7 @@ func (n *Node) changeLease(e LeaseEvent) {
 	case Released:
 		n.voidGrant(token)
 	case Lost: // If it has time left it has been revoked, and is waited out. So its holder may have the margin.
-		g.retire(ErrStaleToken)
+		n.lost = append(slices.DeleteFunc(n.lost, (*Lease).over), g.retire(ErrStaleToken)...)
 		n.forgetGrant(token)
 	case Dropped: // Nothing is released, so each Lease keeps its deadline.
 		g.endCurrent(n.core.Err())

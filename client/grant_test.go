@@ -38,14 +38,14 @@ func (w *releaseWatch) Finished(*client.Op)     {}
 func (w *releaseWatch) Lease(client.LeaseEvent) {}
 
 func (w *releaseWatch) Started(op *client.Op) {
-	if op.Call.GetRelease() == nil {
+	if op.Call.GetRelease() == nil && op.Call.GetDeregister() == nil {
 		return
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, l := range w.leases {
 		if left := l.Remaining(); left > 0 {
-			w.t.Errorf("token %d is being released, and a Lease says that it has %v", l.Token(), left)
+			w.t.Errorf("{%v} is sent, and a Lease of token %d says that it has %v", op.Call, l.Token(), left)
 		}
 	}
 	w.released <- client.Now()
@@ -93,6 +93,48 @@ func TestCloseLeavesEveryHolderItsMargin(t *testing.T) {
 			acquire(t, c.join(t, client.Config{Name: "b"}), "s")
 		})
 	}
+}
+
+// A tripwire is a releaseWatch that ends a context as an acquire of one shard is about to leave, and ignores that shard.
+type tripwire struct {
+	*releaseWatch
+	shard  string
+	cancel func()
+}
+
+func (w tripwire) Started(op *client.Op) {
+	if op.Call.GetAcquire().GetShard() == w.shard {
+		w.cancel()
+	} else if op.Call.GetRelease().GetShard() != w.shard {
+		w.releaseWatch.Started(op)
+	}
+}
+
+// What releases that one would release a revoked lease too, whose holder has its margin.
+func TestCloseReleasesWhatAnAcquireThatWasGivenUpHasWon(t *testing.T) {
+	c := newCluster(t)
+	ctx, cancel := context.WithCancel(patient(t))
+	watch := newReleaseWatch(t)
+	node := c.join(t, client.Config{Name: "a", TTL: time.Minute, Margin: time.Second, Tuning: client.Tuning{Observer: tripwire{watch, "s", cancel}}})
+	revoked := watch.show(acquire(t, node, "r"))
+	_, err := c.Leases.Revoke(patient(t), &pb.RevokeRequest{Shard: "r", Token: revoked.Token()})
+	check(t, err)
+	receive(t, revoked.Context().Done())
+
+	c.silence(c.founders...)
+	if _, err := node.Acquire(ctx, "s"); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("the acquire ends with %v", err)
+	}
+	c.silence()
+	late := &pb.AcquireRequest{Node: "a", Incarnation: node.Incarnation(), Shard: "s", Ttl: durationpb.New(time.Minute)}
+	for err = client.ErrNoAnswer; errors.Is(err, client.ErrNoAnswer); { // Its sessions may have to be opened again.
+		err = node.Close(patient(t))
+	}
+	check(t, err)
+	if _, err := c.Leases.Acquire(patient(t), late); pb.RefusalOf(err).GetReason() != pb.Reason_STALE_INCARNATION {
+		t.Errorf("after Close a copy of the acquire ends with %v", err)
+	}
+	acquire(t, c.join(t, client.Config{Name: "b"}), "s")
 }
 
 // The margin is longer than a test's patience.

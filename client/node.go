@@ -43,6 +43,7 @@ type Node struct {
 	sessions   map[holder.SessionID]*session
 	waiting    map[*Op]*waiter
 	grants     map[holder.Token]*grant
+	lost       []*Lease                 // Those of no grant, whose holders may still be acting.
 	handlers   map[string]chan struct{} // By shard: closed when its latest OnLease has returned.
 	lastChange change
 	closing    bool
@@ -139,7 +140,8 @@ func (n *Node) Err() error { return context.Cause(n.life) }
 // Close leaves in good order, so that other nodes need not wait for a ttl. It withdraws the node's
 // candidacies and ends its leases. Their holders then have [Config.Margin] to stop, and can cut that
 // short with [Lease.Release]. After that, and once calls of OnLease have returned and open requests have
-// finished, it releases the leases. If ctx ends first, what is not yet released runs out by itself.
+// finished, it releases the leases. If an Acquire has ever failed in doubt, it also deregisters the incarnation, which
+// releases whatever that may have won. If ctx ends first, what is not yet released runs out by itself.
 // It returns nil only if every lease has been released, and any error matches [ErrOutcomeUnknown]. After [ErrNoAnswer]
 // the closing goes on until ctx ends: call Close again to wait for it.
 //
@@ -151,6 +153,7 @@ func (n *Node) Close(ctx context.Context) error {
 	n.step(func(now Instant) {
 		n.closing = true
 		n.core.WithdrawAll(now)
+		stopping = slices.Clone(n.lost)
 		for _, g := range n.grants {
 			stopping = append(stopping, g.retire(ErrClosed)...)
 		}

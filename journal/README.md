@@ -286,3 +286,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [refused-bid-counts](bug-refused-bid-counts.md) | a bid that was refused could win its node the shard | fixed |
 | [settled-without-an-id](bug-settled-without-an-id.md) | `settled_below` was ignored in a write with no request id | fixed |
 | [drain-gets-old-counts](bug-drain-gets-old-counts.md) | on slow disks `tenure node drain` could be given an earlier drain's counts | fixed |
+| [close-leaves-a-stray](bug-close-leaves-a-stray.md) | `Close` succeeded just after an `Acquire` was given up, and the node held the shard for a ttl | fixed |

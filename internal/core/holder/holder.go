@@ -68,6 +68,7 @@ const (
 	withdrawn       // It takes no new shards.
 	finishing       // It waits for its open calls.
 	releasing       // It waits for its releases.
+	leaving         // It waits for the end of its incarnation, if it has asked for that.
 	ended
 )
 
@@ -296,7 +297,7 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 }
 
 func (n *Node) superseded(op *Op) bool {
-	if op.Answer.GetRefusal().GetReason() != pb.Reason_STALE_INCARNATION {
+	if op.Answer.GetRefusal().GetReason() != pb.Reason_STALE_INCARNATION || n.state == leaving {
 		return false
 	}
 	name, incarnation := op.Call.Actor()
@@ -314,6 +315,8 @@ func (n *Node) finished(now mono.Instant, op *Op) {
 		n.grants.Acquired(now, op)
 	case calls.ToRelease:
 		n.grants.Released(op)
+	case calls.ToDeregister:
+		n.grants.Deregistered(op)
 	case calls.ToStand:
 		n.candidacy.Stood(op)
 	case calls.ToBid:
@@ -358,7 +361,7 @@ func (n *Node) WithdrawAll(now mono.Instant) {
 }
 
 // Close ends the Node in good order: it withdraws, lets its open calls finish, releases its leases,
-// and ends with ErrClosed. The application must have stopped acting on them.
+// and ends with ErrClosed. The application must have stopped acting on them, and on those that it has lost.
 func (n *Node) Close(now mono.Instant) {
 	n.WithdrawAll(now)
 	n.state = max(n.state, finishing)
@@ -370,6 +373,10 @@ func (n *Node) windDown(now mono.Instant) {
 		n.grants.ReleaseAll(now)
 	}
 	if n.state == releasing && n.calls.Idle() {
+		n.state = leaving
+		n.grants.ReleaseStrays(now)
+	}
+	if n.state == leaving && n.calls.Idle() {
 		n.end(now, ErrClosed)
 	}
 }

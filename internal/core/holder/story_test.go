@@ -181,7 +181,7 @@ func (s *story) answerCall() {
 	answer := &pb.Answer{}
 	if s.d.HasArg("token") {
 		answer = grant(s.number("token"))
-	} else if s.word(0) == "heartbeat" {
+	} else if s.word(0) == "heartbeat" && !s.d.HasArg("refuse") {
 		answer = nil
 	} else if s.d.HasArg("tokens") {
 		answer.Response = &pb.Answer_Accept{Accept: &pb.AcceptResponse{Tokens: s.numbers("tokens")}}

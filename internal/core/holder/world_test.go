@@ -248,6 +248,8 @@ func describe(call *pb.Call) string {
 		return fmt.Sprintf("accept %s id=%d", strings.Join(r.Accept.Shards, ","), r.Accept.RequestId)
 	case *pb.Call_Release:
 		return fmt.Sprintf("release %s#%d", r.Release.Shard, r.Release.Token)
+	case *pb.Call_Deregister:
+		return "deregister"
 	case *pb.Call_Put:
 		return fmt.Sprintf("put %s id=%d settled_below=%d", r.Put.Key, r.Put.RequestId, r.Put.SettledBelow)
 	case *pb.Call_GetMeta:

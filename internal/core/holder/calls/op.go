@@ -81,6 +81,7 @@ const (
 	ToAcquire
 	ToAccept
 	ToRelease
+	ToDeregister
 	ToStand
 	ToBid
 	ToProbe // It is about one stream, so it is never started, sent again or finished.
@@ -91,7 +92,7 @@ func PurposeOf(op *Op) Purpose { return op.purpose }
 // persistent calls are never given up, because the node must come to know their outcome. An accept that was
 // given up would be granted all the same, and its shards would be unled until those leases ended.
 func (p Purpose) persistent() bool {
-	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToStand
+	return p == ToRegister || p == ToAccept || p == ToRelease || p == ToDeregister || p == ToStand
 }
 
 // routine calls never run out, so a node is idle whatever becomes of them.

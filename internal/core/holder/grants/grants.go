@@ -38,6 +38,8 @@ type Broker struct {
 	releases    map[leases.Token]*calls.Op // The latest of each token that has been surrendered, and is not known to be dead.
 	accepting   bool
 	lastRequest uint64
+	// A shard may have been granted that is in no Book, or may yet be. Heartbeats find those, but only for as long as the node runs.
+	strays bool
 }
 
 // An acquisition is the wish for a shard. It may take several calls.
@@ -202,6 +204,7 @@ func (b *Broker) Acquired(now mono.Instant, call *calls.Op) {
 		if token != 0 {
 			a.doubt() // Whoever still waits was not given the grant, which has taken effect all the same.
 		}
+		b.strays = b.strays || token == 0 && call.Unaccounted || a.untaken != 0 && !a.wanted()
 		if a.wanted() {
 			b.ask(now, a)
 		} else {
@@ -306,8 +309,31 @@ func (b *Broker) ReleaseAgain(now mono.Instant, token leases.Token) *calls.Op {
 	return b.Release(now, leases.Lease{Shard: last.Call.GetRelease().Shard, Token: token})
 }
 
-// Unconfirmed counts the tokens that have been surrendered, and are not known to be dead.
-func (b *Broker) Unconfirmed() int { return len(b.releases) }
+// Unconfirmed counts the tokens that have been surrendered, and are not known to be dead. Any strays count as one.
+func (b *Broker) Unconfirmed() int {
+	if b.strays {
+		return len(b.releases) + 1
+	}
+	return len(b.releases)
+}
+
+// ReleaseStrays is the last call of a node that may have any. Only the end of its incarnation keeps an acquire that is still on its way
+// from being granted. That releases revoked leases too, so nobody may be acting under one.
+func (b *Broker) ReleaseStrays(now mono.Instant) {
+	if b.strays {
+		b.calls.Start(now, calls.NewOp(calls.ToDeregister, pb.CallOf(&pb.DeregisterRequest{
+			Node: b.calls.Node(), Incarnation: uint64(b.calls.Incarnation()), Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true},
+		})))
+	}
+}
+
+// Deregistered takes that call, which has finished.
+func (b *Broker) Deregistered(op *calls.Op) {
+	if op.Err == nil {
+		b.strays = false
+		clear(b.releases)
+	}
+}
 
 // ReleaseAll releases every lease in the Book, and those whose release was refused.
 func (b *Broker) ReleaseAll(now mono.Instant) {

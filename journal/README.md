@@ -287,3 +287,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [settled-without-an-id](bug-settled-without-an-id.md) | `settled_below` was ignored in a write with no request id | fixed |
 | [drain-gets-old-counts](bug-drain-gets-old-counts.md) | on slow disks `tenure node drain` could be given an earlier drain's counts | fixed |
 | [close-leaves-a-stray](bug-close-leaves-a-stray.md) | `Close` succeeded just after an `Acquire` was given up, and the node held the shard for a ttl | fixed |
+| [one-session-and-two-frozen](bug-one-session-and-two-frozen.md) | a frozen minority cost a node that had just joined its lease | fixed |

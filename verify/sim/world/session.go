@@ -161,6 +161,9 @@ func (p *pipe) advance() {
 func (s *Server) open(from *Machine, reached func(), delivered func(*pb.Delivery), broke func()) *session {
 	s.w.sessions++
 	c := &session{id: s.w.sessions, server: s, up: pipe{from: from, to: &s.Machine}, down: pipe{from: &s.Machine, to: from}, delivered: delivered, broke: broke}
+	if s.held && s.Up() && s.host.poller == nil && !from.To(&s.Machine).Cut {
+		c.down.send(reached) // A frozen server's kernel accepts it.
+	}
 	c.up.send(func() {
 		if !s.Up() {
 			c.close()

@@ -284,10 +284,14 @@ func (r *Router) abandonDials() {
 	}
 }
 
-// handshakesAtOnce is one, unless two servers have fallen silent together. A third may then be frozen with them, and its
+// handshakesAtOnce is one, unless two servers have fallen silent together, or the only one that the node had. The next may then be frozen too, and its
 // kernel accepts connections as a busy server's does. No more than three of seven can be, and the node needs two sessions anyway.
+// A lease that is about to lapse cannot wait for any.
 func (r *Router) handshakesAtOnce() int {
-	if r.count(func(s *session) bool { return s.suspected }) >= 2 {
+	switch suspected := r.count(func(s *session) bool { return s.suspected }); {
+	case r.rescuing:
+		return calls.MaxStreams
+	case suspected >= 2, suspected == 1 && r.need == needAny && !r.squeezed():
 		return 2
 	}
 	return 1
@@ -368,7 +372,7 @@ func (r *Router) standing(server *pb.Server) int {
 		return 1
 	case server.Leaving:
 		return 2
-	case r.need == needBetter && server.Id == r.leader:
+	case r.need != needRefuge && server.Id == r.leader: // It is worth a session in any case, and does not fail with a follower.
 		return 5
 	case r.need == needBetter && server.Id == r.follower:
 		return 4

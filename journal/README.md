@@ -122,6 +122,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
+| [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |

@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +69,35 @@ func TestABurstOfWritesWithinTheWindowIsNotRefused(t *testing.T) {
 	bug := known.Bug(t, "large-writes-refused")
 	if count := refused(256 << 10); count > 0 {
 		bug.Errorf("%d large writes were refused", count)
+	}
+}
+
+// Nobody renews between a leader's loss and its successor's election, and each vote waits for the sync that is under way, and then for its own.
+func TestALeaseOutlastsAnElectionOnVerySlowDisks(t *testing.T) {
+	t.Parallel()
+	lapses := func(sync time.Duration) (lapsed bool) {
+		s := newStory(t)
+		startSteadyHolder(s.World, holder.Config{Name: "n", Known: s.Config(), TTL: 3 * time.Second}, true)
+		s.OnFlush = func(_ *Node, fx *holder.Effects) {
+			lapsed = lapsed || slices.ContainsFunc(fx.Leases, func(e holder.LeaseEvent) bool { return e.Change == holder.Lapsed })
+		}
+		for _, server := range s.Servers {
+			server.SlowSyncs(Range{sync, sync})
+		}
+		if s.Run(sync + 3*time.Second); lapsed {
+			t.Errorf("syncs of %v have cost a lease with no election", sync)
+		}
+		s.Leader().PowerOff()
+		s.await("a leader", 10*sync, func() bool { return s.Leader() != nil })
+		if s.Run(time.Second); len(s.Nodes[0].Acting()) == 0 {
+			t.Errorf("with syncs of %v the lease has not resumed", sync)
+		}
+		return lapsed
+	}
+	if lapses(500 * time.Millisecond) {
+		t.Error("a lease of six syncs has lapsed")
+	}
+	if bug := known.Bug(t, "election-outlasts-a-lease"); lapses(2 * time.Second) {
+		bug.Errorf("a lease of 3 s has lapsed")
 	}
 }

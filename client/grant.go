@@ -96,7 +96,8 @@ func (n *Node) changeLease(e LeaseEvent) {
 	case Released:
 		n.voidGrant(token)
 	case Lost: // If it has time left it has been revoked, and is waited out. So its holder may have the margin.
-		n.lost = append(slices.DeleteFunc(n.lost, (*Lease).over), g.retire(ErrStaleToken)...)
+		g.retire(ErrStaleToken)
+		n.lost = append(slices.DeleteFunc(n.lost, (*Lease).over), g.stopping...)
 		n.forgetGrant(token)
 	case Dropped: // Nothing is released, so each Lease keeps its deadline.
 		g.endCurrent(n.core.Err())

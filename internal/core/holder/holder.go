@@ -338,7 +338,7 @@ func (n *Node) registered(now mono.Instant, op *Op) {
 }
 
 func (n *Node) renewed(now mono.Instant, op *Op) {
-	if op.Answer != nil && op.Err != nil {
+	if op.Answer != nil && op.Err != nil && n.state != leaving {
 		n.out.Troubles = append(n.out.Troubles, fmt.Errorf("a heartbeat was refused: %w", op.Err))
 	}
 	resumed, orphans := n.heartbeats.Finished(now, op)

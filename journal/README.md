@@ -134,6 +134,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | open |
+| [refused-transfer-happens](bug-refused-transfer-happens.md) | a transfer that was refused took effect afterwards | fixed |
+| [image-keeps-its-id](bug-image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |

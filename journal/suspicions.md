@@ -26,7 +26,7 @@ To [forget a dead node](bug-dead-nodes-use-the-limits.md) deletes the outcomes o
 | a tail from a server with no commit hint makes two majorities | [The fix](bug-two-majorities.md) reads the commit index from the entries, and uses no hint |
 | a snapshot drops a recovering server's confirmations | They are asked for again, and its bar and its spent term go with its `Trust`. Without a bar it votes for nobody, so at worst it [waits](bug-reboot-beside-a-dead-server.md) |
 | an envelope from a server's earlier boot counts as a restart | Still so. We counted 18,074 returns to a boot already met in 1,000 seeds, and no promise was broken. Such gossip was true when it was sent, and answers a census only if it names the asker's boot and question. It can cost elections |
-| a clone of a member runs beside it | A running clone is outside the assumptions. It was seen to mislead the status about lag, and no more |
+| a clone of a member runs beside it | It misled the status, and could depose its original. [Fixed](bug-image-keeps-its-id.md) |
 | a server whose checkpoint fails goes on voting | A vote rests on the log. [The scrub](bug-swap-meets-old-rot.md) now finds a missing file, and fetches a state |
 | a founder that is restored again after `init` is never repaired | Reproduced. It is "not heard from", and another `init` changes nothing. A `reshape` that names it brings it in with the cluster's state, and not its seed. Were seeded spares taken unasked, an old cluster could take a new one's founders. The manual now says so |
 | a backup from a leader whose clock was ahead cannot be restored until that date | So it is. Nothing tells which of two clocks is wrong, and to guess could issue tokens twice. The manual now says to check the date |

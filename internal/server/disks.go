@@ -73,6 +73,7 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.watchRoom)
 	h.workers.Go(h.reclaim)
 	h.workers.Go(h.scrub)
+	h.workers.Go(h.seekOriginal)
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.

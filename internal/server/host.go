@@ -304,6 +304,25 @@ func (h *host) receive(e *wire.Envelope) {
 	}
 }
 
+// seekOriginal asks who is at our address, for as long as nobody confirms our disk. An image of a running server's volume passes for its own
+// disk anywhere. But the others answer it at that server's address, so it would never hear their verdict.
+func (h *host) seekOriginal() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-time.After(2 * timing.RestartGrace):
+		}
+		d := h.status.Load().Description
+		own := d.Configuration.Server(d.Server.GetId())
+		if d.Stage != pb.Description_VERIFYING || own == nil {
+			return
+		}
+		found := h.links.Who(h.ctx, own.RaftAddress)
+		h.post(func(r *replica.Replica, _ mono.Instant) { r.AtOwnAddress(found) })
+	}
+}
+
 // fail ends the replica for a fault of its disk. Nothing that waited for the disk is acknowledged.
 func (h *host) fail(doing string, err error) {
 	h.post(func(*replica.Replica, mono.Instant) { h.finish(&ending{fault: fmt.Errorf("%s: %w", doing, err)}) })

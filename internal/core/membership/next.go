@@ -89,11 +89,15 @@ func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) He
 	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from, to) >= 0
 }
 
-// replaceLost swaps each server that lost its data for the spare in its place.
+// replaceLost swaps each server that lost its data for the spare in its place. Operators go by names, so it takes no namesake of another.
 func (s State) replaceLost(servers []*pb.Server, health func(id uint64) Health) []*pb.Server {
 	to := slices.Clone(servers)
 	for i, server := range servers {
-		if spare := health(server.Id).Spare; spare != nil && s.Config().Server(spare.Id) == nil {
+		spare := health(server.Id).Spare
+		namesake := func(other *pb.Server) bool {
+			return other.Name == spare.Name && other.Id != server.Id && other.Id != spare.Id
+		}
+		if spare != nil && s.Config().Server(spare.Id) == nil && !slices.ContainsFunc(to, namesake) {
 			to[i] = spare.ReachedAt(server.Address)
 		}
 	}

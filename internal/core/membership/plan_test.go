@@ -97,6 +97,8 @@ func TestNext(t *testing.T) {
 	const now = mono.Instant(time.Hour)
 	steady, recent, down := Health{}, Health{KeepingUpSince: now.Add(-ProbationTime + 1)}, Health{KeepingUpSince: mono.Never}
 	wiped := Health{KeepingUpSince: mono.Never, Spare: server(9)}
+	misnamed := Health{KeepingUpSince: mono.Never, Spare: server(9)}
+	misnamed.Spare.Name = "s1"
 	states := founded(1, 2, 3).reshaped(2, 3, 4)
 	for _, c := range []struct {
 		name   string
@@ -107,6 +109,7 @@ func TestNext(t *testing.T) {
 	}{
 		{"a dead server is never removed unasked", settled, 1, map[uint64]Health{3: down}, "nothing"},
 		{"a wiped one is repaired", settled, 1, map[uint64]Health{3: wiped}, "BEGIN [1 2 9]"},
+		{"not with another voter's namesake", settled, 1, map[uint64]Health{3: misnamed}, "nothing"},
 		{"one spare cannot stand in for two", settled, 1, map[uint64]Health{2: wiped, 3: wiped}, "nothing"},
 		{"the newcomer has settled", catchingUp, 1, map[uint64]Health{4: steady, 3: recent}, "ENTER []"},
 		{"it has only just caught up", catchingUp, 1, map[uint64]Health{4: recent}, "nothing"},

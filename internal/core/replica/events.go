@@ -145,6 +145,9 @@ func (r *Replica) Introduced(now mono.Instant, found *pb.Description) {
 	}
 }
 
+// AtOwnAddress takes what has answered at this server's address since this replica began, which may be nil.
+func (r *Replica) AtOwnAddress(found *pb.Description) { r.life.AtOwnAddress(found) }
+
 // Appended notes that the oldest n Appends are synced.
 func (r *Replica) Appended(now mono.Instant, n int) {
 	r.env.Now = now

@@ -54,6 +54,7 @@ func (l *Links) serve(socket *callers.Conn) {
 	}
 	switch {
 	case errors.Is(err, io.EOF): // A check that the port is open, or a dial that was overtaken.
+	case err != nil && g.GetVersion() == wire.Version && g.To == 0: // Only Who.
 	case err != nil:
 		l.warn("refused a connection to the Raft port", "from", socket.RemoteAddr().String(), "error", err)
 	case g.Snapshot:

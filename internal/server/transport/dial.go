@@ -60,6 +60,16 @@ func (l *Links) DialSnapshot(ctx context.Context, id uint64, address string) (ne
 	return c.Conn, nil
 }
 
+// Who describes the server at a Raft address, or returns nil.
+func (l *Links) Who(ctx context.Context, address string) *pb.Description {
+	c, err := l.dial(ctx, address, &wire.Greeting{}) // It is meant for nobody, so anybody is a stranger.
+	if err == nil {
+		c.socket.Close()
+	}
+	stranger, _ := errors.AsType[strangerError](err)
+	return stranger.found
+}
+
 // A SnapshotDialer is as much of Links as a download needs.
 type SnapshotDialer interface {
 	DialSnapshot(ctx context.Context, id uint64, address string) (net.Conn, error)

@@ -132,12 +132,15 @@ func (t *transferrer) advance() {
 }
 
 // decide serves an operator's request, or returns nil. The call then stays open until another leader is known.
+// Once a voter may have been told to campaign the call cannot be refused, since that message may yet arrive.
 func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 	name, only := c.GetTransfer().Name, uint64(raft.None)
 	if name != "" {
 		voters := slices.Concat(membership.Deciders(t.State.Members.Config())...)
 		i := slices.IndexFunc(voters, func(s *pb.Server) bool { return s.Name == name })
-		if i < 0 {
+		if i < 0 && c.InDoubt {
+			return nil
+		} else if i < 0 {
 			return pb.Refuse(pb.Reason_INVALID, "no voter is named %q", name).Answer()
 		}
 		only = voters[i].Id
@@ -146,7 +149,7 @@ func (t *transferrer) decide(c *requests.Call) *pb.Answer {
 	switch {
 	case only == t.Env.ID:
 		return t.Requests.WhoLeads()
-	case to == raft.None && t.Env.Since(c.Arrived) > timing.CallTimeout/2:
+	case to == raft.None && !c.InDoubt && t.Env.Since(c.Arrived) > timing.CallTimeout/2:
 		return pb.Refuse(pb.Reason_NO_QUORUM, "the voter to hand over to is down or behind").After(t.Requests.Policy.RetryHint()).Answer()
 	}
 	t.start(to, "an operator asked")

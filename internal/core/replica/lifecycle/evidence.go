@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/wire"
@@ -60,6 +61,13 @@ func (l *Life) Examine(m *raftpb.Message, inOffice bool) {
 	// has heard of them in a hint answers with its commit index.
 	case l.raft.AcknowledgesUnsent(m) && inOffice:
 		l.quarantine(m.GetFrom(), fmt.Sprintf("it had sent entry %d, and its log now ends at %d", m.GetIndex(), last))
+	}
+}
+
+// AtOwnAddress finds out an image of a server that is still running. The stage never goes back, so that answer was not ours.
+func (l *Life) AtOwnAddress(found *pb.Description) {
+	if l.stage == pb.Description_VERIFYING && found.GetStage() == pb.Description_MEMBER && found.Server.GetId() == l.env.ID {
+		l.quarantine(l.env.ID, "this is a copy of its disk, since it is serving under the same id")
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"strings"
 	"syscall"
 	"testing"
@@ -52,7 +54,8 @@ func survivor(t testing.TB, valueSize int) *vfs.MemFS {
 	}
 	mem := vfs.NewCrashableMem()
 	dir := found(t, disktest.On(mem), "old", "old-cluster")
-	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(11))}, entries, true))
+	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(3))}, entries[:6], true))
+	must(t, dir.Log().Append(&raftpb.HardState{Term: new(uint64(3)), Commit: new(uint64(11))}, entries[6:], true))
 	must(t, dir.Store().Update(func(w state.Writer) error { return state.Replay(w, entries[:6]) }))
 	must(t, dir.Close())
 	return mem
@@ -238,6 +241,40 @@ func TestRecoverPassesOverABadSectorButNotOverAWrongPermission(t *testing.T) {
 		r, err := Recover(disktest.On(fs), "old", "", new(bytes.Buffer), takenAt)
 		if passed := err == nil && r.Keys == 10 && r.LogDamage != ""; passed != (refusal == syscall.EIO) {
 			t.Errorf("with %v it recovered %+v (%v)", refusal, r, err)
+		}
+	}
+}
+
+func TestABadSectorCostsARecoveryOnlyTheEntriesThatItNeedsFromThere(t *testing.T) {
+	mem := survivor(t, 40_000)
+	want, _ := recovered(t, mem)
+	for _, part := range []string{"a write-ahead file", "a table"} {
+		for damage, d := range disktest.BadSectors(t, mem, "old/data/log", 15) {
+			// The state has the first four values, of ten sectors each.
+			needless := strings.Contains(damage, "sector 0 ") || strings.Contains(damage, "sector 30 ")
+			if r, _ := recovered(t, d.FS); r.Digest != want.Digest && (needless || r.LogDamage == "") {
+				t.Errorf("with the entries in %s, %s: recovered %+v", part, damage, r)
+			}
+		}
+		dir, err := datadir.Open(disktest.On(mem), "old") // Which flushes.
+		must(t, err)
+		must(t, dir.Close())
+		for _, path := range disktest.Files(t, mem, "old/data/log") {
+			if strings.HasSuffix(path, ".log") { // Pebble keeps it for reuse, with the entries in it.
+				must(t, errors.Join(mem.Remove(path), disktest.On(mem).SyncDir("old/data/log")))
+			}
+		}
+	}
+}
+
+func TestARecoveryFromADamagedStateIsWholeOrFails(t *testing.T) {
+	mem := survivor(t, 3000)
+	want, _ := recovered(t, mem)
+	for _, disks := range []iter.Seq2[string, disk.Disk]{disktest.Rot(t, mem, "old/data/state", 10), disktest.BadSectors(t, mem, "old/data/state", 1)} {
+		for damage, d := range disks {
+			if r, err := Recover(d, "old", "", io.Discard, takenAt); err == nil && r.Digest != want.Digest {
+				t.Errorf("%s: recovered %+v", damage, r)
+			}
 		}
 	}
 }

@@ -72,7 +72,7 @@ func siftTable(f vfs.File, starts [][]byte, use func(Sifted)) error {
 	}
 	defer table.Close()
 	for _, start := range starts {
-		if err = siftTableFrom(table, start, use); !errors.Is(Judge(err), ErrCorrupt) {
+		if err = siftTableFrom(table, start, use); !errors.Is(Judge(err), ErrCorrupt) && BadSector(err) == "" {
 			break
 		}
 	}
@@ -112,11 +112,15 @@ const (
 	wholeChunk, firstChunk, middleChunk, lastChunk = 9, 10, 11, 12
 )
 
-func siftWriteAhead(f vfs.File, number uint32, use func(Sifted)) error {
+func siftWriteAhead(f vfs.File, number uint32, use func(Sifted)) (refused error) {
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
 	var batch []byte // Nil unless every chunk so far of a batch was good.
 	block := make([]byte, blockSize)
-	for {
-		n, err := io.ReadFull(f, block)
+	for at := int64(0); at < info.Size(); at += blockSize {
+		n, err := f.ReadAt(block, at)
 		for rest := block[:n]; len(rest) >= chunkHeaderSize; {
 			var kind byte
 			var payload []byte
@@ -134,10 +138,11 @@ func siftWriteAhead(f vfs.File, number uint32, use func(Sifted)) error {
 				batch = nil
 			}
 		}
-		if err != nil {
-			return err
+		if err != nil && !errors.Is(err, io.EOF) { // A bad sector costs the rest of its block, and no more.
+			batch, refused = nil, err
 		}
 	}
+	return refused
 }
 
 // nextChunk gives a kind of zero to one that is damaged, or is left from the file's use under an earlier number. It never

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +22,8 @@ type Sighting struct {
 func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uint64) bool) (*pb.ReshapeResponse, *wire.Step, *pb.Refusal) {
 	to, refusal := s.resolve(sightings)
 	if refusal != nil {
-		return nil, nil, refusal
+		// Voters that were worked out from an earlier configuration may have been removed or switched off since, which is no fault of the caller's.
+		return nil, nil, cmp.Or(s.refuseStale(r), refusal)
 	}
 	from, change := asVoters(Outgoing(s.Config())), s.Change()
 	// The voters wanted were looked for just now. One that died a moment ago still passes for live, and one that was found may take no part.
@@ -44,8 +46,8 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 		return nil, nil, pb.Refuse(pb.Reason_CHANGE_IN_FLIGHT, "change %d, to %s, is in phase %v; wait for it or cancel it", change.Id, names(change.To), change.Phase)
 	case change != nil && change.Phase != pb.Change_CATCHING_UP:
 		return nil, nil, pb.Refuse(pb.Reason_OVERLOADED, "the repair of a server is about to end").After(retrySoon)
-	case r.IfConfig != 0 && r.IfConfig != s.Config().Number:
-		return nil, nil, pb.Refuse(pb.Reason_CONFLICT, "the configuration is number %d, not %d; look at the cluster's status again", s.Config().Number, r.IfConfig)
+	case s.refuseStale(r) != nil:
+		return nil, nil, s.refuseStale(r)
 	case change == nil && sameIDs(from, to):
 		answer.Change.Phase = pb.Change_DONE
 		return answer, nil, nil
@@ -60,6 +62,13 @@ func (s State) Plan(r *pb.ReshapeRequest, sightings []Sighting, live func(id uin
 }
 
 const retrySoon = 100 * time.Millisecond
+
+func (s State) refuseStale(r *pb.ReshapeRequest) *pb.Refusal {
+	if r.IfConfig == 0 || r.IfConfig == s.Config().Number {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_CONFLICT, "the configuration is number %d, not %d; look at the cluster's status again", s.Config().Number, r.IfConfig)
+}
 
 func (s State) resolve(sightings []Sighting) ([]*pb.Server, *pb.Refusal) {
 	var to []*pb.Server

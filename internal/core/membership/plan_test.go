@@ -56,6 +56,8 @@ func TestPlan(t *testing.T) {
 		{"a removed server that has not heard", states[done], seen{member(1), member(2), member(3)}, 0, "INVALID: s3 was removed"},
 		{"a cancelled learner that has not heard", states[settled], seen{member(1), member(2), member(4)}, 0, "OVERLOADED"},
 		{"a stale if-config", states[done], seen{member(1), member(2), spare(5)}, 1, "CONFLICT"},
+		{"a stale if-config with a voter that has been removed since", states[done], seen{member(1), member(3), spare(5)}, 3, "CONFLICT"},
+		{"a stale if-config with one that has been switched off too", states[done], seen{member(1), silent(3), spare(5)}, 3, "CONFLICT"},
 		{"a second change", states[catchingUp], seen{member(1), member(2), spare(5)}, 0, "CHANGE_IN_FLIGHT"},
 		{"a second change at the last moment", states[leaving], seen{member(1), member(2), spare(5)}, 0, "CHANGE_IN_FLIGHT"},
 		{"a retry", states[joint], seen{member(4), member(1), member(2)}, 1, "change 2 is JOINT"},

@@ -27,6 +27,14 @@ func (t *Table) date() uint64 {
 	return t.Revision()
 }
 
+// Heir is the node that a move entitles to the shard without a canvass, or zero. A move with no date may have outlived its holder.
+func (s *Shard) Heir() NodeID {
+	if s.movedAt == 0 {
+		return 0
+	}
+	return s.Successor
+}
+
 func (t *Table) hasUndrained(s *Shard) bool {
 	return slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return !c.Unfit && !t.Node(c.Node).Drained })
 }

@@ -220,7 +220,7 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 	// An operator's choice needs no canvass: the holder has finished its work for that very node, or the operator has
 	// revoked it. A lease that ends in any other way takes its move with it.
-	if b := c.bidOf(now, v, s, s.Candidate(s.Successor), invited); b != nil && b.running() {
+	if b := c.bidOf(now, v, s, s.Candidate(s.Heir()), invited); b != nil && b.running() {
 		c.enter(now, v, b, invited)
 		return
 	}

@@ -379,6 +379,21 @@ func TestAMoveEndsWithAHolderThatDidNotYield(t *testing.T) {
 	}
 }
 
+func TestAMoveThatOutlivedItsHolderUnderFormat5SkipsNoCanvass(t *testing.T) {
+	f := held(t)
+	f.office.GoBy(0)
+	f.silent = []string{"n1"}
+	f.apply(pb.CallOf(&pb.MoveRequest{Shard: "a", Node: "n3"}))
+	f.apply(pb.CallOf(&pb.DeregisterRequest{Node: "n1", Incarnation: f.incarnation("n1"), Release: &pb.DeregisterRequest_ReleaseAll{ReleaseAll: true}}))
+	f.office.GoBy(wire.Rules)
+	f.elect()
+	f.run(gatherTime + tick)
+	f.bid("a", 0, 1000, 5)
+	if f.takeNotices(); f.permits("a", "n3") || !f.permits("a", "n2") {
+		t.Errorf("the notices are %v, want n2 to be invited", f.told)
+	}
+}
+
 // drainedInVain has the drained n1 yield "a", and get it back since the others decline.
 func (f *fleet) drainedInVain() {
 	f.t.Helper()

@@ -12,8 +12,10 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -56,12 +58,42 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 30 * time.Second,
 	}
-	listener = s.callers.Listen(listener)
+	listener = curtListener{s.callers.Listen(listener)}
 	if s.Certs != nil {
 		listener = tls.NewListener(listener, s.Certs.ServerConfig())
 	}
 	go h.Serve(listener)
 	return func() { h.Close() }
+}
+
+type curtListener struct{ net.Listener }
+
+func (l curtListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &curtConn{Conn: conn}, nil
+}
+
+// A curtConn hangs up on a caller whose time has run out. net/http would take half a line for a whole one, and answer 400, which
+// is final, to a caller that may only have been paused.
+type curtConn struct {
+	net.Conn
+	interrupted atomic.Bool // The deadline was past when it was set, which is how net/http ends a read of its own.
+}
+
+func (c *curtConn) SetReadDeadline(t time.Time) error {
+	c.interrupted.Store(!t.IsZero() && t.Before(time.Now()))
+	return c.Conn.SetReadDeadline(t)
+}
+
+func (c *curtConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.interrupted.Load() {
+		c.Close()
+	}
+	return n, err
 }
 
 // againstRebinding keeps web pages from a server in plain text that counts on being on loopback. A site can point its own

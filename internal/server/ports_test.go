@@ -116,3 +116,25 @@ func TestUnfinishedRequestsAreBoundedOverAllConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestThatStallsInTheMiddleOfALineIsNotRefusedAsInvalid(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	listener := r.listen()
+	defer r.startHTTP(listener)()
+	stalled := map[string]net.Conn{"POST /v1/lea": nil, "POST /v1/lease/get HTTP/1.1\r\nHo": nil}
+	for head := range stalled {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		disktest.Must(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, head)
+		disktest.Must(t, err)
+		stalled[head] = conn
+	}
+	for head, conn := range stalled {
+		disktest.Must(t, conn.SetReadDeadline(time.Now().Add(handshakeTimeout+patience)))
+		if answer, err := io.ReadAll(conn); len(answer) > 0 || err != nil {
+			t.Errorf("%q is answered with %q (%v)", head, answer, err)
+		}
+	}
+}

@@ -57,25 +57,25 @@ func (g *Gauge) Stop() { g.stopping = true }
 
 func (g *Gauge) Stopping() bool { return g.stopping }
 
-// logWait counts reads too. A leader that cannot read its log for a follower may commit nothing, and then
-// have nothing to write.
-func (g *Gauge) logWait() time.Duration { return max(g.raft.SyncWait(), g.raft.FetchWait()) }
-
-// Wait is how long the disk has kept us waiting for anything.
+// Wait is how long the disk has kept us waiting for anything that a follower needs of it too.
 func (g *Gauge) Wait() time.Duration {
 	if g.raft == nil {
 		return 0
 	}
-	return max(g.logWait(), g.state.Wait())
+	return max(g.raft.SyncWait(), g.state.Wait())
 }
 
-// Stalled is Wait, with an allowance for a store that is working off a burst.
-func (g *Gauge) Stalled() time.Duration { return max(g.logWait(), g.state.Stalled()) }
+// Stalled is Wait for a leader, with an allowance for a store that is working off a burst. It counts reads of the log too: a leader that
+// cannot read for a follower may commit nothing, and then have nothing to write. Such a server can still vote and store, so
+// a read counts nowhere else. It would earn the leader time wherever its disk was needed, and then keep it from voting for a better one.
+func (g *Gauge) Stalled() time.Duration {
+	return max(g.raft.SyncWait(), g.raft.FetchWait(), g.state.Stalled())
+}
 
 // Stuck tells a log that has stopped from one that is slow. When all disks turn slow together, none has a past to go by, but the rest of
 // a majority is no quicker. If each then withdrew in its turn, every election would be spoilt until all had learnt.
 func (g *Gauge) Stuck() bool {
-	if g.logWait() <= tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning())) {
+	if g.raft.SyncWait() <= tolerable(max(g.UsualSync(g.env.ID), g.syncs.twiceRunning())) {
 		return false
 	}
 	for _, own := range []time.Duration{membership.Forever, 0} { // A majority without us, or else one that needs us.
@@ -86,7 +86,7 @@ func (g *Gauge) Stuck() bool {
 			return g.Delay(id)
 		})
 		if others != membership.Forever {
-			return g.logWait() > tolerable(others)
+			return g.raft.SyncWait() > tolerable(others)
 		}
 	}
 	return true

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/server/transport"
 	"tenure/internal/storage/snapshot"
 )
@@ -37,13 +39,13 @@ func (s *server) condemn(corruption error) {
 
 // serveOrMend returns errStateDamaged both when it has found damage and when it has mended it.
 func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
-	if !s.dir.OnlyStateDamaged() {
-		if err := s.serve(ctx); !s.dir.DoubtState(err) {
+	if !s.dir.OnlyStateDamaged() && !s.dir.OnlyDoubted() {
+		if err := s.serve(ctx); !s.dir.Doubt(err) {
 			return err
 		}
 	}
 	damage := s.dir.Quarantined()
-	if mayMend {
+	if mayMend && s.dir.OnlyStateDamaged() {
 		s.Log.Error("this server's state is damaged; it will be down until it has fetched another, and keep its id. Check its disk", "damage", damage)
 		err := s.mend(ctx)
 		if err == nil || ctx.Err() != nil {
@@ -51,11 +53,39 @@ func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
 		}
 		s.Log.Error("the damaged state cannot be replaced", "error", err)
 	}
-	if s.dir.OnlyDoubted() {
-		return errors.New(damage)
+	if s.dir.OnlyDoubted() && !s.dispensable(ctx) {
+		return fmt.Errorf("%s; the data is kept, since no majority of the voters is there with its own", damage)
 	}
 	s.dir.Quarantine(damage)
 	return s.serve(ctx)
+}
+
+// dispensable reports whether a majority of the voters is running on its data without this server, which may then give up its id
+// for a sector that it cannot read. Its own ports are closed, so of two that ask at once, at least one misses the other. A volume
+// that fails under every server therefore never costs a majority its data.
+func (s *server) dispensable(ctx context.Context) bool {
+	for config := s.dir.LastKnown(); config != nil; {
+		found := make([]*pb.Description, len(config.Servers))
+		var looking sync.WaitGroup
+		for i, other := range config.Servers {
+			looking.Go(func() { found[i] = s.sight(ctx, other.Address).Found })
+		}
+		looking.Wait()
+		newest, running := config, map[uint64]bool{}
+		for _, d := range found {
+			if theirs := d.GetConfiguration(); theirs.GetClusterId() == config.ClusterId {
+				running[d.Server.GetId()] = d.Stage == pb.Description_MEMBER || d.Stage == pb.Description_VERIFYING
+				if theirs.Number > newest.Number {
+					newest = theirs
+				}
+			}
+		}
+		if newest == config {
+			return membership.IsQuorum(config, func(id uint64) bool { return running[id] })
+		}
+		config = newest
+	}
+	return false
 }
 
 func (s *server) mend(ctx context.Context) error {

@@ -199,3 +199,48 @@ func TestADamagedStateDoesNotCostABareMajority(t *testing.T) {
 		})
 	}
 }
+
+// unreadable puts a file in the place of each that matches, of which every read gives EIO.
+func (m *member) unreadable(pattern string) (mend func()) {
+	paths := must(filepath.Glob(filepath.Join(m.dir, "data", pattern)))
+	kept := m.t.TempDir()
+	for _, path := range paths {
+		check(m.t, os.Rename(path, filepath.Join(kept, filepath.Base(path))))
+		check(m.t, os.Symlink("/proc/self/mem", path))
+	}
+	return func() {
+		for _, path := range paths {
+			check(m.t, os.Rename(filepath.Join(kept, filepath.Base(path)), path))
+		}
+	}
+}
+
+func TestAServerThatCannotReadItsLogRejoinsOnlyIfAMajorityHasItsData(t *testing.T) {
+	t.Parallel()
+	for part, pattern := range map[string]string{"log": "log/MANIFEST-*", "identity": "identity"} {
+		t.Run(part, func(t *testing.T) {
+			c := newCluster(t).steady().founded()
+			c.settles(c.servers...)
+			damaged, other := c.servers[0], c.servers[1]
+			id := damaged.describe().Server.Id
+			damaged.kill()
+			other.kill()
+			mend := damaged.unreadable(pattern)
+			damaged.launch()
+			equal(t, damaged.exitCode(), 1)
+			mend()
+			damaged.start()
+			equal(t, damaged.describe().Server.Id, id)
+
+			other.start()
+			c.settles(c.servers...)
+			damaged.kill()
+			damaged.unreadable(pattern)
+			damaged.start()
+			c.settles(c.servers...)
+			if damaged.describe().Server.Id == id {
+				t.Error("it has kept its id")
+			}
+		})
+	}
+}

@@ -254,11 +254,14 @@ func (c *cluster) spares(n int) []*member {
 
 // start runs the server with its usual command line, and returns once it answers.
 func (m *member) start() {
-	t := m.cluster.t
-	t.Helper()
-	m.process = launch(t, m.cluster.env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
-		"--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs)
+	m.cluster.t.Helper()
+	m.launch()
 	m.describe()
+}
+
+func (m *member) launch() {
+	m.process = launch(m.cluster.t, m.cluster.env, "serve", "--name", m.name, "--zone", "zone-"+m.name,
+		"--data-dir", m.dir, "--listen", m.address(), "--certs", m.certs)
 }
 
 // wipe kills the server, and starts it again on an empty directory.

@@ -18,7 +18,7 @@ func TestFullSizeWorkloadsKeepTheirLimits(t *testing.T) {
 		t.Skip("it needs root, and 32 quiet cores")
 	}
 	for _, workload := range []string{"squeeze.yaml", "storm-many-shards.yaml", "fleet/lossy-leader.yaml",
-		"fleet/throttled-leader-lost.yaml", "fleet/slow-syncs.yaml", "fleet/slow-follower-leader-lost.yaml"} {
+		"fleet/throttled-leader-lost.yaml", "fleet/slow-syncs.yaml", "fleet/slow-follower-leader-lost.yaml", "machines/slow-servers.yaml"} {
 		lab := exec.Command("bin/tenure-lab", "run", "workloads/"+workload, "--style", "riding", "--sample", "100")
 		lab.Dir = "../.."
 		out, err := lab.CombinedOutput()

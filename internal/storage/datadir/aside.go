@@ -104,7 +104,9 @@ func (d *Dir) holdsNothing() (bool, error) {
 		return false, err
 	}
 	log, err := raftlog.OpenReadOnly(d.disk, d.path(dataDir, logDir))
-	if err != nil {
+	if disk.BadSector(err) != "" {
+		return false, nil
+	} else if err != nil {
 		return false, unlessDamage(err)
 	}
 	_, last := log.Bounds()

@@ -92,7 +92,7 @@ func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	}
 	dir.watch.witness = cmp.Or[Witness](witness, noWitness{})
 	err = dir.start()
-	if errors.Is(err, disk.ErrCorrupt) || dir.DoubtState(err) {
+	if errors.Is(err, disk.ErrCorrupt) || dir.Doubt(err) {
 		// Only in memory: a directory that is a copy can still be vouched for.
 		dir.verdict.Store(new(err.Error()))
 		dir.onlyCopied = errors.Is(err, errCopied)

@@ -53,8 +53,9 @@ func (d *Dir) prepare(staged string, log *raftlog.Log, applied uint64) error {
 		err = d.catchUp(staged, log, head.Applied.GetIndex()+1, applied)
 	}
 	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, state.ErrCorrupt) {
-		// The fault is the snapshot's, so the error must not pass for a verdict on this directory.
-		return errors.Join(fmt.Errorf("%w: %v", ErrUnusable, err), d.remove(staged))
+		// The fault is the snapshot's, so the error must not pass for a verdict on this directory. Its list of files goes too, or the
+		// next fetch would ask for the very same.
+		return errors.Join(fmt.Errorf("%w: %v", ErrUnusable, err), d.remove(staged), d.remove(d.DownloadDir()))
 	}
 	return err
 }
@@ -67,6 +68,9 @@ func (d *Dir) vet(staged string, log *raftlog.Log, applied uint64) (*wire.Head, 
 	if err != nil {
 		return nil, err
 	}
+	if err := d.checkCluster(staged); err != nil {
+		return nil, err
+	}
 	if base, _ := log.Bounds(); head.Applied.GetIndex() < base.Index {
 		return nil, disk.Corruptf("it is at entry %d, and the log starts after %d", head.Applied.GetIndex(), base.Index)
 	}
@@ -74,6 +78,21 @@ func (d *Dir) vet(staged string, log *raftlog.Log, applied uint64) (*wire.Head, 
 		return head, checkHolds(log, head)
 	}
 	return head, nil
+}
+
+// checkCluster refuses the store of another cluster than the one that this server has joined. A greeting does not rule that out: a
+// source keeps its checkpoints when it changes clusters, and a download outlasts a restart that has forgotten the invitation.
+func (d *Dir) checkCluster(staged string) error {
+	s, err := store.OpenReadOnly(d.disk, staged)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	theirs, err := state.ClusterID(s)
+	if ours := d.identity.Load().Configuration; err == nil && ours != nil && theirs != ours.ClusterId {
+		return disk.Corruptf("it is of cluster %s, and this server is of %s", theirs, ours.ClusterId)
+	}
+	return err
 }
 
 // catchUp applies entries to a staged store, so that no install takes a state back. One that is fetched in place of

@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
 	"tenure/internal/storage/disk"
+	"tenure/internal/storage/store"
 )
 
 // Quarantined says why the data must not be used under its id again, or is empty. The way on from
@@ -26,11 +30,12 @@ func (d *Dir) Damaged() <-chan struct{} { return d.damaged }
 
 // Quarantine records a verdict against the data, so that it holds even if the process dies before
 // SetAside. It is safe while the log and the store are in use. The first reason is the one kept, unless
-// that was against the state alone.
+// that was against the state alone, or only a doubt.
 func (d *Dir) Quarantine(reason string) {
 	d.quarantining.Lock()
 	defer d.quarantining.Unlock()
-	if d.onlyState.Swap(false) {
+	if d.onlyState.Swap(false) || d.onlyDoubted {
+		d.onlyDoubted = false
 		d.verdict.Store(&reason)
 	} else if !d.verdict.CompareAndSwap(nil, &reason) {
 		return
@@ -73,27 +78,42 @@ func (d *Dir) condemnState(damage error) {
 	d.signalDamage()
 }
 
-// DoubtState reports whether an error is of a bad sector in the state, which a second reading meets too. That is then the verdict, so that
-// Mend can be tried. But it is not recorded, and must not lead to a quarantine: a volume may fail for a time under every server.
-func (d *Dir) DoubtState(err error) bool {
+// Doubt reports whether an error is of a bad sector in the data, which a second reading meets too. That is then the verdict, so that
+// Mend can be tried if it is in the state. But it is not recorded, and is not enough for SetAside: a volume may fail for a time under every server.
+func (d *Dir) Doubt(err error) bool {
 	path := disk.BadSector(err)
-	if path == "" || d.disk.FS.PathDir(path) != d.path(dataDir, stateDir) || disk.BadSector(d.readThrough(path)) == "" {
+	if !strings.HasPrefix(path, d.path(dataDir)+"/") || disk.BadSector(d.readThrough(path)) == "" {
 		return false
 	}
 	d.quarantining.Lock()
 	defer d.quarantining.Unlock()
 	if d.verdict.CompareAndSwap(nil, new(err.Error())) {
-		d.onlyState.Store(true)
+		d.onlyState.Store(d.disk.FS.PathDir(path) == d.path(dataDir, stateDir))
 		d.onlyDoubted = true
 	}
 	return d.onlyDoubted
 }
 
-// OnlyDoubted reports whether the verdict is DoubtState's.
+// OnlyDoubted reports whether the verdict is Doubt's.
 func (d *Dir) OnlyDoubted() bool {
 	d.quarantining.Lock()
 	defer d.quarantining.Unlock()
 	return d.onlyDoubted
+}
+
+// LastKnown returns the configuration that the server last heard of, or nil. If its identity cannot be read it goes by the state,
+// which is then not open.
+func (d *Dir) LastKnown() *pb.Configuration {
+	if identity := d.Identity(); identity.Id != 0 {
+		return identity.Configuration
+	}
+	s, err := store.OpenReadOnly(d.disk, d.path(dataDir, stateDir))
+	if err != nil {
+		return nil
+	}
+	defer s.Close()
+	config, _ := state.Config(s)
+	return config
 }
 
 func (d *Dir) readThrough(path string) error {

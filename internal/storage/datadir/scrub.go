@@ -58,9 +58,9 @@ func (d *Dir) Scrub(ctx context.Context) error {
 
 // hurryScrub leaves the verdict to the scrub. A volume may fail for a moment under every server, and none must give up its state for that.
 func (d *Dir) hurryScrub(err error) {
-	d.disk.Log.Warn("a compaction cannot read the state", "error", err.Error()) // Without its stack.
 	select {
 	case d.unreadable <- struct{}{}:
+		d.disk.Log.Warn("a compaction cannot read the state", "error", err.Error()) // Without its stack.
 	default:
 	}
 }

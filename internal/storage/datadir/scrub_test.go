@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 )
@@ -137,7 +139,7 @@ func TestABadSectorThatAStartMeetsIsMendedAndCondemnsNothing(t *testing.T) {
 	if got := markOf(t, dir); got != want {
 		t.Fatalf("the directory is at %+v, want %+v", got, want)
 	}
-	if dir.DoubtState(&fs.PathError{Op: "read", Path: "dir/data/state/LOCK", Err: syscall.EIO}) {
+	if dir.Doubt(&fs.PathError{Op: "read", Path: "dir/data/state/LOCK", Err: syscall.EIO}) {
 		t.Error("one failure of a file that can be read is taken for a bad sector")
 	}
 	must(t, dir.Close())
@@ -187,5 +189,47 @@ func TestAnInstallNeitherTakesAStateBackNorChangesItsHistory(t *testing.T) {
 			t.Errorf("a state of %q gave %v, and took the directory from %+v to %+v", history, err, before, markOf(t, dir))
 		}
 		must(t, dir.Close())
+	}
+}
+
+func TestAStateOfAnotherClusterIsNotInstalled(t *testing.T) {
+	for cluster, want := range map[string]error{"ours": nil, "another": ErrUnusable} {
+		d := disktest.On(vfs.NewMem())
+		dir := open(t, d, "dir")
+		must(t, dir.SaveIdentity(&wire.Identity{Id: dir.Identity().Id, Configuration: &pb.Configuration{ClusterId: cluster}}))
+		if err := dir.Install(stage(t, dir, 5, 1)); !errors.Is(err, want) || (dir.Store() == nil) != (want != nil) {
+			t.Errorf("at a newcomer to %q, the install gave %v", cluster, err)
+		}
+		if left, _ := d.Exists(dir.DownloadDir()); left {
+			t.Errorf("a newcomer to %q would resume the same download", cluster)
+		}
+		must(t, dir.Close())
+	}
+}
+
+func TestABadSectorAnywhereIsHarmlessOrADoubtThatIsNotRecorded(t *testing.T) {
+	mem, want := worked(t)
+	for damage, d := range disktest.BadSectors(t, mem, "dir/data", 1) {
+		d.Fatal = func(err error) { t.Errorf("%s: %v", damage, err); select {} }
+		dir, err := Open(d, "dir")
+		if err != nil {
+			t.Errorf("%s: %v", damage, err)
+			continue
+		}
+		if got, err := summarize(t, dir); got != want && !dir.Doubt(err) && !dir.OnlyDoubted() {
+			t.Errorf("%s: the directory holds %+v (%v)", damage, got, err)
+		} else if got != want && dir.OnlyStateDamaged() != strings.HasPrefix(damage, "dir/data/state/") {
+			t.Errorf("%s: the wrong part is doubted", damage)
+		}
+		if recorded, _ := d.Exists("dir/data/quarantined"); recorded {
+			t.Errorf("%s: it is condemned", damage)
+		}
+		if dir.OnlyDoubted() {
+			must(t, dir.SetAside(damage))
+			if dir.OnlyDoubted() || len(dir.Asides()) != 1 || dir.Identity().Id == want.id {
+				t.Errorf("%s: it is no spare, or has kept nothing: %v", damage, dir.Asides())
+			}
+		}
+		_ = dir.Close()
 	}
 }

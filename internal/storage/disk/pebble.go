@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -151,7 +152,9 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 // itself, and the server would then die at every start, without ever setting its data aside.
 func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := p.FS.Open(path, options...)
-	if filepath.Ext(path) != valuesExt {
+	if err == nil && filepath.Ext(path) == tableExt {
+		return pacedTable{f}, nil
+	} else if filepath.Ext(path) != valuesExt {
 		return f, err
 	}
 	if err == nil {
@@ -165,4 +168,16 @@ func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 		p.disk.corrupt(err)
 	}
 	return nil, err
+}
+
+// A pacedTable pauses after a read that fails. Pebble reads each table's figures once it has opened, and begins again
+// at once for as long as one cannot be read, which would take a core until the state had been replaced.
+type pacedTable struct{ vfs.File }
+
+func (t pacedTable) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.File.ReadAt(p, offset)
+	if BadSector(err) != "" {
+		time.Sleep(10 * time.Millisecond) // No more, since Close waits for a round of all the tables.
+	}
+	return n, err
 }

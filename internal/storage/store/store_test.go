@@ -310,3 +310,34 @@ func TestASmallValueIsReadWithoutItsLargeNeighbour(t *testing.T) {
 		t.Errorf("%d bytes have been read", cached)
 	}
 }
+
+// Pebble reads each table's figures after it has opened, and begins again at once for as long as one fails.
+func TestATableThatCannotBeReadIsNotTriedWithoutAPause(t *testing.T) {
+	mem := vfs.NewMem()
+	mostlyGarbage(t, mem)
+	d := disktest.On(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && bytes.Contains(debug.Stack(), []byte("scanReadStateTableStats")) {
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	})))
+	const tries = 50
+	failed := make(chan error, tries)
+	d.Unreadable = func(err error) {
+		select {
+		case failed <- err:
+		default:
+		}
+	}
+	o := options(d)
+	began := time.Now()
+	db, err := d.OpenPebble("state", o)
+	must(t, err)
+	defer db.Close()
+	for range tries {
+		<-failed
+	}
+	if took := time.Since(began); took < tries*5*time.Millisecond {
+		t.Errorf("%d tries took %v", tries, took)
+	}
+}

@@ -291,3 +291,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [drain-gets-old-counts](bug-drain-gets-old-counts.md) | on slow disks `tenure node drain` could be given an earlier drain's counts | fixed |
 | [close-leaves-a-stray](bug-close-leaves-a-stray.md) | `Close` succeeded just after an `Acquire` was given up, and the node held the shard for a ttl | fixed |
 | [one-session-and-two-frozen](bug-one-session-and-two-frozen.md) | a frozen minority cost a node that had just joined its lease | fixed |
+| [foreign-snapshot](bug-foreign-snapshot.md) | nothing kept a server from installing another cluster's state | fixed |
+| [bad-sector-in-the-log](bug-bad-sector-in-the-log.md) | one sector of the log that could not be read stopped a server at every start | fixed |
+| [recover-stops-at-a-bad-sector](bug-recover-stops-at-a-bad-sector.md) | `recover` dropped intact writes that came after a sector which it did not need | fixed |
+| [move-outlives-an-upgrade](bug-move-outlives-an-upgrade.md) | a move whose holder had died under format 5 still gave the shard to a replica that was behind | fixed |
+| [edit-blames-a-removed-server](bug-edit-blames-a-removed-server.md) | an edit that raced a change was refused for naming a server that it had not named | fixed |
+| [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |

@@ -11,7 +11,7 @@ Credit follows what waits in a server, and nothing waits there when packets are 
 
 **What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 
-**Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays the six workloads of one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
+**Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays those seven workloads on one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
 
 **The fixes have made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone. Writes
 and reads wait while the lost zone's shards are granted again, and again while its nodes return. `bae732d` fails it too, so at least part of the cause is in the fixes before that. It has not been traced.

@@ -8,7 +8,7 @@
 manifest is damaged, or if a write-ahead file has a bad chunk anywhere, and on a quiet cluster that file holds hours of applied entries.
 
 **The fix.** `disk.Sift` reads whatever checks out in each table and write-ahead file, with no manifest. `raftlog.Salvage` keeps the last entry written at each index, and goes forward from the state's for as long as each was written after the one
-before it and links to it. A file with a bad sector is passed over too, and the output says so. The survey of data that was set aside uses it too, so that nothing is deleted which a recovery could still read.
+before it and links to it. [A bad sector](bug-recover-stops-at-a-bad-sector.md) is passed over too, and the output says so. The survey of data that was set aside uses it too, so that nothing is deleted which a recovery could still read.
 
 **The tests** are `TestRecoverLosesNothingToDamageThatIsNotInTheEntriesItReplays`, `TestSalvageNeedsNoMoreOfTheLogThanItReads`, `TestSalvageOfASoundLogIsTheLog` and `TestSalvageStopsWhereReplacedEntriesShowThrough`.
 

@@ -32,7 +32,7 @@ reaches it, and is condemned if not.
 catch that. Rot in a block of the state that nobody reads is found by [a scrub](bug-swap-meets-old-rot.md). What Pebble forgets from the *middle* of a log is found by [its links](bug-overwritten-entries-return.md).
 
 Pebble does not mark every parse error as corruption, so the rule is the other way round: an error from reading is corruption unless the
-operating system returned it. `EIO` therefore condemns nothing. It stops the server, unless it is [a bad sector of the state](bug-bad-sector-meets-a-compaction.md).
+operating system returned it. `EIO` by itself therefore condemns nothing. It stops the server, unless it is [a bad sector of the state](bug-bad-sector-meets-a-compaction.md), or [one elsewhere while a majority is well](bug-bad-sector-in-the-log.md).
 
 ## The seal
 

@@ -80,7 +80,7 @@ func (h *host) startWorkers() {
 func (h *host) writeLog(appends []replica.Append) error {
 	began := time.Now()
 	for i, a := range appends {
-		if err := h.log.Append(a.Hard, a.Entries, i == len(appends)-1); err != nil {
+		if err := h.dir.Append(a.Hard, a.Entries, i == len(appends)-1); err != nil {
 			return err
 		}
 	}

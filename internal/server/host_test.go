@@ -13,7 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
@@ -277,5 +279,30 @@ func TestAUnaryCallThatOutlastsAHeldLoopIsInDoubt(t *testing.T) {
 	_, err := metaService{server: r.server}.Put(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: newConn().LocalAddr()}), &pb.PutRequest{Shard: "a", Key: "k", Node: "n"})
 	if refusal := pb.RefusalOf(err); refusal.GetReason() != pb.Reason_OUTCOME_UNKNOWN || !strings.Contains(refusal.Message, "in time") {
 		t.Errorf("it is answered with %v", err)
+	}
+}
+
+// The identity is saved in its own time, and no acknowledgement waits for that.
+func TestDataThatIsSetAsideOwnsUpToEveryStepThatItHasStored(t *testing.T) {
+	mem := vfs.NewMem()
+	options := Options{Name: "s1", DataDir: "dir", Disk: disktest.On(mem), Log: slog.New(slog.DiscardHandler)}
+	s, err := open(options)
+	disktest.Must(t, err)
+	disktest.Must(t, s.dir.Found(func(w state.Writer) error { return state.Found(w, &pb.Configuration{ClusterId: "ours", Number: 1}) }))
+	h := &host{server: s, log: s.dir.Log(), events: make(chan event, 1), ctx: t.Context()}
+	change, err := proto.Marshal(state.ConfChange(&wire.Step{Kind: wire.Step_LEAVE, Config: 3}))
+	disktest.Must(t, err)
+	leave := &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum(), Data: change}
+	disktest.Must(t, errors.Join(h.writeLog([]replica.Append{{Entries: []*raftpb.Entry{leave}}}), s.dir.Close()))
+	s, err = open(options) // The note must outlast a restart.
+	disktest.Must(t, err)
+	disktest.Must(t, errors.Join(s.dir.Close(), mem.RemoveAll("dir/data/log")))
+
+	s, err = open(options)
+	disktest.Must(t, err)
+	defer s.dir.Close()
+	disktest.Must(t, s.dir.SetAside(s.dir.Quarantined()))
+	if a := s.dir.Asides()[0]; a.Config != 3 {
+		t.Errorf("it has stored the step that leaves configuration 3, and is described as %v", a)
 	}
 }

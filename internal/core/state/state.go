@@ -187,6 +187,17 @@ func EntersJoint(e *raftpb.Entry) bool {
 	return err == nil && step.Kind == wire.Step_ENTER
 }
 
+// SteppedFrom returns the newest configuration that any of the entries is a step from, or zero. It has been in force.
+func SteppedFrom(entries []*raftpb.Entry) (config uint64) {
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			step, _ := decodeStep(e)
+			config = max(config, step.GetConfig())
+		}
+	}
+	return config
+}
+
 func decodeStep(e *raftpb.Entry) (*wire.Step, error) {
 	var cc raftpb.ConfChangeV2
 	var step wire.Step

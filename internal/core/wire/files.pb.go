@@ -32,7 +32,9 @@ type IdentityFile struct {
 	// How many writes the log had synced. A log that knows of fewer has lost its end.
 	LogWrites uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
 	// Drawn anew by each process that opens the directory, so that a witness can tell whether any has since its own.
-	Run           uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
+	// The newest configuration that any step in the log was made for. It is saved before the step, and the identity's may lag.
+	SteppedFrom   uint64 `protobuf:"varint,11,opt,name=stepped_from,json=steppedFrom,proto3" json:"stepped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *IdentityFile) GetLogWrites() uint64 {
 func (x *IdentityFile) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *IdentityFile) GetSteppedFrom() uint64 {
+	if x != nil {
+		return x.SteppedFrom
 	}
 	return 0
 }
@@ -461,7 +470,7 @@ var File_wire_files_proto protoreflect.FileDescriptor
 
 const file_wire_files_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xa1\x01\n" +
+	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xc4\x01\n" +
 	"\fIdentityFile\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.tenure.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
@@ -469,7 +478,8 @@ const file_wire_files_proto_rawDesc = "" +
 	"\n" +
 	"log_writes\x18\x04 \x01(\x04R\tlogWrites\x12\x10\n" +
 	"\x03run\x18\n" +
-	" \x01(\x06R\x03run\"D\n" +
+	" \x01(\x06R\x03run\x12!\n" +
+	"\fstepped_from\x18\v \x01(\x04R\vsteppedFrom\"D\n" +
 	"\tAsideNote\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vonly_copied\x18\x02 \x01(\bR\n" +

@@ -49,6 +49,11 @@ func (m *IdentityFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteppedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteppedFrom))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Run != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
@@ -412,6 +417,9 @@ func (m *IdentityFile) SizeVT() (n int) {
 	if m.Run != 0 {
 		n += 9
 	}
+	if m.SteppedFrom != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteppedFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -665,6 +673,25 @@ func (m *IdentityFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteppedFrom", wireType)
+			}
+			m.SteppedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteppedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

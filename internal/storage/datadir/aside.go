@@ -179,7 +179,7 @@ func (d *Dir) survey(name string) aside {
 	if file, err := d.readIdentity(name); err == nil {
 		a.ClusterId = file.Identity.Configuration.GetClusterId()
 		a.ServerId = file.Identity.Id
-		a.Config = file.Identity.Configuration.GetNumber()
+		a.Config = max(file.Identity.Configuration.GetNumber(), file.SteppedFrom)
 	}
 	stateErr := d.surveyState(&a)
 	applied := &wire.EntryID{Index: a.Index, Term: a.Term}
@@ -187,6 +187,7 @@ func (d *Dir) survey(name string) aside {
 	if stateErr == nil && logErr == nil {
 		logErr = d.surveySalvage(&a, applied)
 	}
+	a.Config = max(a.Config, a.applied)
 	if stateErr == nil && a.ServerId == 0 {
 		a.Config = d.lastConfig(&a, applied.Index)
 	}
@@ -283,6 +284,7 @@ func (d *Dir) surveyLog(a *aside) error {
 // surveySalvage looks at what a recovery would replay, which may be more than a damaged log gives up when it is opened.
 func (d *Dir) surveySalvage(a *aside, applied *wire.EntryID) error {
 	log, err := raftlog.Salvage(d.disk, d.path(a.Directory, logDir), applied)
+	a.Config = max(a.Config, state.SteppedFrom(log.Entries)) // A directory of format 5 has no note of them.
 	for _, e := range log.Entries {
 		if e.GetIndex() > a.Index {
 			a.Term = e.GetTerm()

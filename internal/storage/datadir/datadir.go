@@ -65,7 +65,8 @@ type Dir struct {
 	seed     atomic.Pointer[string]
 	asides   atomic.Pointer[[]aside]
 
-	watch watch
+	watch       watch
+	steppedFrom uint64 // As in the identity's file.
 
 	quarantining sync.Mutex
 	verdict      atomic.Pointer[string]
@@ -154,6 +155,7 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.identity.Store(file.Identity)
+	d.steppedFrom = file.SteppedFrom
 	if err := d.checkVerdict(dataDir); err != nil {
 		return err
 	}

@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
 	"tenure/internal/storage/disk"
@@ -79,8 +81,26 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	return d.saveIdentity(proto.CloneOf(identity))
 }
 
+// Append is the log's, for a running server. A step of a reshape is first noted beside the identity. Should the data be set
+// aside, the others stop waiting for this server only if it knew of no voters that they do not, and by then its log may be unreadable.
+func (d *Dir) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
+	if config := state.SteppedFrom(entries); config != 0 {
+		if err := d.noteStep(config); err != nil {
+			return err
+		}
+	}
+	return d.Log().Append(hard, entries, sync)
+}
+
+func (d *Dir) noteStep(config uint64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.steppedFrom = max(d.steppedFrom, config)
+	return d.saveIdentity(d.identity.Load())
+}
+
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
-	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run}
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, SteppedFrom: d.steppedFrom}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}

@@ -235,7 +235,8 @@ func (s *Server) setAside() {
 	s.format()
 	s.disk.asides = old.asides
 	if c := old.Identity.Configuration; old.state != nil {
-		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: c.GetNumber()})
+		config := max(c.GetNumber(), state.SteppedFrom(old.Entries))
+		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config})
 	}
 }
 

@@ -9,3 +9,6 @@ The refusal is about the connection and not the request, so it is now treated as
 server at the expiry, but by a timer: calls just before that, or after a step of the server's clock, were refused for good. The `Node` now ends such a session itself.
 
 `TestAConnAndARouterLeaveAConnectionWhoseCertificateHasExpired` and `TestANodeLeavesASessionWhoseCertificateHasExpired` show it. It cost this: a caller whose certificate was not renewed is told so when its context ends, and not at once.
+
+A tester later found the same in a follower that relays an open status page to the leader. It now connects afresh for each read, which costs a few handshakes a second for each page
+(`TestEachRelayedReadShowsTheCertificateAfresh` in `internal/server/statuspage`).

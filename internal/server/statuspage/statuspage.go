@@ -50,7 +50,8 @@ func Handler(o Options) http.Handler {
 }
 
 func (o Options) relay() http.HandlerFunc {
-	scheme, transport := "http", &http.Transport{TLSClientConfig: o.TLS, IdleConnTimeout: 10 * time.Second}
+	// A connection that was kept would outlast the certificate that it was made with, for as long as a page was open.
+	scheme, transport := "http", &http.Transport{TLSClientConfig: o.TLS, DisableKeepAlives: true}
 	if o.TLS != nil {
 		scheme = "https"
 	}

@@ -298,3 +298,4 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [edit-blames-a-removed-server](bug-edit-blames-a-removed-server.md) | an edit that raced a change was refused for naming a server that it had not named | fixed |
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [aside-hides-a-reshape](bug-aside-hides-a-reshape.md) | a removed server passed for one that had lost its data, and one old disk then made a second holder | fixed |
+| [rotted-seed](bug-rotted-seed.md) | one flipped bit in one restored directory kept a cluster from being founded | fixed |

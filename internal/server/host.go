@@ -155,7 +155,11 @@ func (s *server) settle(e *ending) error {
 		return s.dir.Discard()
 	case e.founding != nil:
 		s.Log.Info("founding a cluster", "cluster", e.founding.ClusterId)
-		return s.dir.Found(func(w state.Writer) error { return state.Found(w, e.founding) })
+		err := s.dir.Found(func(w state.Writer) error { return state.Found(w, e.founding) })
+		if !corrupt(err) && !errors.Is(err, datadir.ErrUnusable) || s.dir.Store() != nil {
+			return err
+		}
+		s.Log.Error("the restored backup is damaged; this server will fetch another founder's state. Check its disk", "damage", err)
 	case e.snapshot != "":
 		s.Log.Info("installing a snapshot")
 		err := s.dir.Install(e.snapshot)

@@ -294,3 +294,21 @@ func TestDataThatItsOwnClusterLacksStaysAside(t *testing.T) {
 	c.tenure("recover", file, "--data-dir", keeper.dir, "--old-servers-stopped", "--from", "aside").succeeds()
 	restoredFrom(t, file).tenure("meta", "get", "n", "k").succeeds("precious")
 }
+
+func TestAFounderWhoseRestoredBackupHasRottedStartsFromTheOthers(t *testing.T) {
+	old := newCluster(t).founded()
+	_, lease := old.holder("n", time.Minute)
+	put(t, lease, "before", "kept")
+	file := filepath.Join(old.dir, "backup")
+	old.tenure("backup", file).succeeds()
+
+	c := anotherCluster(t)
+	for _, name := range []string{"s1", "s2", "s3"} {
+		c.tenure("restore", file, "--data-dir", filepath.Join(c.dir, name), "--old-servers-stopped").succeeds()
+	}
+	check(t, os.Truncate(must(filepath.Glob(filepath.Join(c.dir, "s1", "seed", "state", "*.sst")))[0], 10))
+	c.founded()
+	c.settles(c.servers...)
+	c.tenure("meta", "get", "n", "before").succeeds("kept")
+	equal(t, strings.Contains(c.servers[0].stderr.String(), "the restored backup is damaged"), true)
+}

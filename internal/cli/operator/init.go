@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
@@ -36,10 +37,19 @@ func (o *Operator) Init(ctx context.Context) (*pb.StatusResponse, error) {
 			return nil, fmt.Errorf("reserve %s (init is safe to run again): %w", f.Address, err)
 		}
 	}
-	for _, f := range founders {
-		if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Found, &pb.FoundRequest{ClusterId: config.ClusterId}); err != nil {
-			return nil, fmt.Errorf("start %s (init is safe to run again): %w", f.Address, err)
-		}
+	// Together, since one whose backup has been damaged can start only from the state of the others.
+	failures := make([]error, len(founders))
+	var founding sync.WaitGroup
+	for i, f := range founders {
+		founding.Go(func() {
+			if _, err := callAt(ctx, o, f.Address, pb.ClusterServiceClient.Found, &pb.FoundRequest{ClusterId: config.ClusterId}); err != nil {
+				failures[i] = fmt.Errorf("start %s (init is safe to run again): %w", f.Address, err)
+			}
+		})
+	}
+	founding.Wait()
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
 	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
 	if err != nil {

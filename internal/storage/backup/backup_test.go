@@ -278,3 +278,22 @@ func TestARecoveryFromADamagedStateIsWholeOrFails(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedSeedFoundsTheWholeBackupOrNothing(t *testing.T) {
+	r, file := recovered(t, survivor(t, 10))
+	mem := vfs.NewCrashableMem()
+	_, err := Restore(disktest.On(mem), bytes.NewReader(file), "new", takenAt)
+	must(t, err)
+	for damage, d := range disktest.Rot(t, mem, "new/seed/state", 10) {
+		dir, err := datadir.Open(d, "new")
+		must(t, err)
+		if dir.Found(func(w state.Writer) error {
+			return state.Found(w, &pb.Configuration{ClusterId: "old-cluster", Number: 1})
+		}) == nil {
+			if again, err := Write(io.Discard, dir.Store(), r.TakenAt); err == nil && again != r.Summary {
+				t.Errorf("%s: the new cluster holds %+v", damage, again)
+			}
+		}
+		_ = dir.Close()
+	}
+}

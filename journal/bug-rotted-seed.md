@@ -1,0 +1,13 @@
+# rotted-seed: one flipped bit in one restored directory kept a cluster from being founded
+
+**Fixed.** Found by a tester who had not written the code. No data was lost.
+
+**How it showed.** `tenure cluster init` ended that server at every try, said only that a connection had closed, and started none of the founders that were named after it.
+
+**Cause.** Any failure to found was fatal, and `init` went through the founders one by one.
+
+**Fix.** Such a server says that its backup is damaged, and goes on as a newcomer, so it fetches the state of the others. `init` starts all the founders together.
+
+**Tests.** `TestAFounderWhoseRestoredBackupHasRottedStartsFromTheOthers` in `verify/e2e`. `TestADamagedSeedFoundsTheWholeBackupOrNothing` in `internal/storage/backup` looks for damage that would go unnoticed, and found none.
+
+**Cost.** If a majority of the restored directories is damaged, `init` says only that their disks have not finished. Their own output has the reason.

@@ -299,3 +299,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [aside-hides-a-reshape](bug-aside-hides-a-reshape.md) | a removed server passed for one that had lost its data, and one old disk then made a second holder | fixed |
 | [rotted-seed](bug-rotted-seed.md) | one flipped bit in one restored directory kept a cluster from being founded | fixed |
+| [respite-outlives-an-undo](bug-respite-outlives-an-undo.md) | a new drain did not offer a shard that had come back from the last | fixed |
+| [interim-keeps-by-an-old-sum](bug-interim-keeps-by-an-old-sum.md) | a new leader could say `kept` though the sum of tokens differed | fixed |
+| [refused-acquire-spends-its-id](bug-refused-acquire-spends-its-id.md) | an acquire that was refused for its ttl had an effect | fixed |

@@ -124,6 +124,7 @@ func (c *nodeDrain) explainStranded(ctx context.Context, o *operator.Operator) e
 			stranded = append(stranded, l.Shard)
 		}
 	}
-	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it",
+	return fmt.Errorf("%s keeps %s that no other live candidate can take: %s\nEach moves as soon as another node stands for it. "+
+		"One that the others have declined is offered again after 10 s, and ever more seldom, up to an hour; to offer it now, undo the drain and drain again",
 		c.Node, count(len(stranded), "stranded shard"), strings.Join(stranded, " "))
 }

@@ -10,8 +10,8 @@ import "slices"
 //   - a move outlives its holder, and neither a move nor a drain is dated;
 //   - a node has no share, and only its last registrations are remembered.
 
-// remembersLeaving is the first of the rules under which a drained holder's release is remembered (left.go).
-const remembersLeaving = 2
+// Before the rules of format 7, a drained holder's release was not remembered (left.go), and an acquire that was refused for its ttl spent its request id.
+const rulesOf7 = 2
 
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }

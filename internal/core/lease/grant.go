@@ -37,11 +37,11 @@ func (t *Table) refuseAcquire(n *Node, s *Shard, r *pb.AcquireRequest) *pb.Refus
 }
 
 // Unrecorded reports whether the acquire renews a lease under a request id that the log has not seen. It
-// must go through the log before it is answered, or a late copy could win the shard again after a release.
+// must go through the log before it is answered, or a late copy could win the shard again after a release. One with another ttl renews nothing.
 func (t *Table) Unrecorded(r *pb.AcquireRequest) bool {
 	n, _ := t.Current(r.Node, r.Incarnation)
 	s := t.Shard(t.ShardNamed(r.Shard))
-	return n != nil && s.heldBy(n) && r.RequestId > s.request
+	return n != nil && s.heldBy(n) && r.RequestId > s.request && (s.ttl == r.Ttl.AsDuration() || t.rules < rulesOf7)
 }
 
 // MayRecord reports whether such an acquire may be proposed now. Behind a release or an expiry it would find the shard vacant, and

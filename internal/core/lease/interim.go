@@ -54,12 +54,13 @@ type Interim struct {
 	changing map[string]bool
 	ending   map[Token]bool
 	revoking map[string]tokenSet // By node.
+	unsummed map[string]bool     // The nodes whose sums of tokens may change.
 	unknown  bool                // Anything at all.
 	revision uint64              // No higher than this.
 }
 
 func (t *Table) BeginInterim() *Interim {
-	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, revision: t.Revision()}
+	return &Interim{table: t, changing: map[string]bool{}, ending: map[Token]bool{}, revoking: map[string]tokenSet{}, unsummed: map[string]bool{}, revision: t.Revision()}
 }
 
 // Foresee takes a command that is in the log, and may or may not commit. One that it does not know stops all renewals.
@@ -84,6 +85,7 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 }
 
 func (i *Interim) foreseeRevocation(m *wire.Revoke) {
+	i.unsummed[m.Node] = true
 	for _, token := range m.Tokens {
 		i.ending[Token(token)] = true
 		i.revoking[m.Node] = i.revoking[m.Node].with(Token(token))
@@ -99,10 +101,14 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.revision += pb.MaxShards // As a rule. A caller that has seen more only has to wait.
 	case *pb.Call_Release:
 		i.ending[Token(r.Release.Token)] = true
+		i.unsummed[r.Release.Node] = true
+	case *pb.Call_Acquire:
+		i.unsummed[r.Acquire.Node] = true
 	case *pb.Call_Accept:
 		i.revision += uint64(len(r.Accept.Shards))
+		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
-	case *pb.Call_Acquire, *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
+	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true
 	}
@@ -150,6 +156,9 @@ func (i *Interim) heartbeat(n *Node, r *pb.HeartbeatRequest) *pb.Answer {
 		}
 	}
 	revoked, kept := n.mayKeep(r, i.revoking[n.Name])
+	if r.IfTokenSum != nil && i.unsummed[n.Name] { // The table's may be out of date.
+		revoked, kept = nil, false
+	}
 	response := &pb.HeartbeatResponse{Kept: kept, Withheld: inOrder(ending, revoked), Interim: true}
 	return &pb.Answer{Response: &pb.Answer_Heartbeat{Heartbeat: response}}
 }

@@ -11,7 +11,7 @@ import (
 
 // leave takes a lease that its holder is releasing. A shard with no candidates was not yielded, since nobody could have taken it.
 func (t *Table) leave(id ShardID, n *Node) {
-	if s := t.Shard(id); n.Drained && len(s.Candidates) > 0 && s.Candidate(n.ID) == nil && t.rules >= remembersLeaving {
+	if s := t.Shard(id); n.Drained && len(s.Candidates) > 0 && s.Candidate(n.ID) == nil && t.rules >= rulesOf7 {
 		t.editShard(id)
 		t.markLeft(id, n)
 	}

@@ -476,6 +476,25 @@ func TestADrainLeavesNoAcquiredShardUnled(t *testing.T) {
 	f.expect()
 }
 
+func TestADrainThatFollowsAnUndoOffersAShardThatHadComeBack(t *testing.T) {
+	f := yielded(t)
+	f.decline("n2", "a")
+	f.acquire("n1", "a")
+	drain := func(undo bool) (stranded int) {
+		f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1", Undo: undo}))
+		return f.chooser.Drain(f.now, f.office.NodeNamed("n1"))
+	}
+	if drain(false) != 1 {
+		t.Error("a drain that is only repeated costs another failover")
+	}
+	f.expect()
+	drain(true)
+	if drain(false) != 0 {
+		t.Error("the shard is said to be stranded")
+	}
+	f.expect("n1 yield 1")
+}
+
 func TestAShardGoesBackToADrainedAcquirerOnlyAsTheLastResort(t *testing.T) {
 	f := yielded(t)
 	if f.permits("a", "n1") {

@@ -33,9 +33,13 @@ func (c *Chooser) repeatMoves(now mono.Instant) {
 	}
 }
 
-// Drain asks a drained node to yield what others can take, and counts the leases that nobody can.
+// Drain asks a drained node to yield what others can take, and counts the leases that nobody can. For a node that has been let back it ends
+// the respites, so that its next drain offers every shard. A repeated drain does not: callers repeat it to learn the counts.
 func (c *Chooser) Drain(now mono.Instant, n *lease.Node) (stranded int) {
 	if !n.Drained {
+		for _, id := range n.Held {
+			delete(c.respites, id)
+		}
 		return 0
 	}
 	c.askToDrain(now, n)

@@ -98,3 +98,20 @@ func TestAReleaseOfFormat6LeavesADrainedNodeNoRight(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcquireOfFormat6SpendsItsIDThoughItIsRefused(t *testing.T) {
+	s := &server{t: t, disk: founded(t)}
+	s.restart()
+	do := func(r proto.Message) *pb.Answer {
+		cmd := &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}}
+		return s.commit(raftpb.EntryNormal, &wire.Batch{Rules: 1, Commands: []*wire.Command{cmd}})[0]
+	}
+	n1 := do(&pb.RegisterRequest{Node: "n1"}).GetRegister().Incarnation
+	token := do(&pb.AcquireRequest{Node: "n1", Incarnation: n1, Shard: "a", Ttl: durationpb.New(pb.MinTTL)}).GetAcquire().Token
+	longer := &pb.AcquireRequest{Node: "n1", Incarnation: n1, Shard: "a", Ttl: durationpb.New(pb.MaxTTL), RequestId: 1}
+	do(longer)
+	do(&pb.ReleaseRequest{Node: "n1", Incarnation: n1, Shard: "a", Token: token})
+	if answer := do(longer); answer.GetRefusal().GetReason() != pb.Reason_TOO_OLD {
+		t.Errorf("it is answered {%v}", answer)
+	}
+}

@@ -87,7 +87,9 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 	case *pb.Call_Stand:
 		o = s.stand(p, r.Stand)
 	case *pb.Call_Acquire:
-		s.noteAcquire(p, r.Acquire.Shard, r.Acquire.RequestId)
+		if s.latest().leases[r.Acquire.Shard].ttl == r.Acquire.Ttl.AsDuration() {
+			s.noteAcquire(p, r.Acquire.Shard, r.Acquire.RequestId)
+		}
 		o.effect = granted
 	case *pb.Call_Accept:
 		o = s.accept(p, r.Accept)

@@ -8,8 +8,8 @@
 
 **Fix.** It looks at every shard (`Office.Repeats`). That is enough: a leader takes accepts only once it has applied all earlier terms, it counts its own that are in the log, and a lease that has ended has spent its id.
 
-**Test.** The story `copy_of_an_accept_wins_nothing_more`, with the planted bug of this name.
+**Test.** The story `copy_of_an_accept_wins_nothing_more`, with the planted bug of this name. The simulator's model had allowed two copies to win a shard each. It now allows only one copy to win anything, and requires of every answer just the tokens that the contract names.
 
-**Cost.** One more lookup for each shard of an accept. An accept wins nothing if a later acquire of one of its shards has overtaken it, and the model had to be taught that. One that names a shard which its node has since acquired under a later id is taken for a copy, and wins nothing. The simulator's model had to learn that (seed 69).
+**Cost.** One more lookup for each shard of an accept. An accept that names a shard which its node has since acquired under a later id is taken for a copy, and wins nothing. The simulator's model had to learn that (seed 69).
 
 **Wrong guess.** To spend the id in the log as soon as it wins anything. That changes how entries are applied, so servers of two versions would disagree, and it would refuse a node's earlier acquires that are still on their way.

@@ -93,7 +93,10 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 		o.effect = granted
 	case *pb.Call_Accept:
 		o = s.accept(p, r.Accept)
-		o.effect = granted && s.winsAfresh(identify(call), r.Accept.Shards)
+		o.effect = granted
+		if granted && s.copiesOf(identify(call)).effects > 0 {
+			s.violate(noEffect, "{%v} has won a shard, and so had an earlier copy", call)
+		}
 	case *pb.Call_Release:
 		o = s.release(p, r.Release)
 	case *pb.Call_Put:
@@ -115,16 +118,6 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 		s.copiesOf(last.request).effects++
 		s.checkEffects(call, last.request)
 	}
-}
-
-// winsAfresh reports whether a copy of an accept that has just won something counts as another effect. Two copies
-// may each win some of its shards, and only to win one of them twice is to take effect twice.
-func (s *Spec) winsAfresh(request string, shards []string) bool {
-	c, before := s.copiesOf(request), s.steps[len(s.steps)-2].revision
-	won := slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return s.latest().leases[shard].token <= before })
-	afresh := c.won == nil || slices.ContainsFunc(won, func(shard string) bool { return slices.Contains(c.won, shard) })
-	c.won = append(c.won, won...)
-	return afresh
 }
 
 func (s *Spec) register(r *pb.RegisterRequest) outcome {
@@ -269,10 +262,10 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
 	st.use(shard)
-	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false}
+	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id}
 	delete(st.successors, shard)
 	delete(st.leftBy, shard)
-	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), grantedOn: id, toldTo: id}
+	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), toldTo: id}
 	s.noteAcquire(p, shard, id)
 	s.changes = append(s.changes, &pb.WatchResponse_Change{Revision: token, Lease: st.describe(shard)})
 }
@@ -292,25 +285,18 @@ func (s *Spec) noteAcquire(p process, shard string, id uint64) {
 		n := st.nodes[p.name]
 		n.lastAcquire = max(n.lastAcquire, id)
 		st.nodes[p.name] = n
-		t := s.tenures[st.leases[shard].token]
-		t.askedBy = max(t.askedBy, id)
+		l := st.leases[shard]
+		l.askedBy = max(l.askedBy, id)
+		st.leases[shard] = l
 	}
 }
 
-// accept allows an answer that tells of every lease that this copy has won, and of none that no copy has.
 func (s *Spec) accept(p process, r *pb.AcceptRequest) outcome {
-	st, before := *s.latest(), s.steps[len(s.steps)-2].revision
+	st := *s.latest()
 	if !st.current(p) {
 		return refusedAs(pb.Reason_STALE_INCARNATION)
 	}
-	return outcome{allows: func(a *pb.Answer) bool {
-		return slices.EqualFunc(r.Shards, a.GetAccept().GetTokens(), func(shard string, token uint64) bool {
-			if token == 0 {
-				return st.leases[shard].token <= before
-			}
-			return st.holds(p, shard, token) && s.tenures[token].grantedOn == r.RequestId
-		})
-	}}
+	return outcome{allows: func(a *pb.Answer) bool { return st.tellsWon(p, r, a) }}
 }
 
 func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {

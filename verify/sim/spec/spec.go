@@ -66,12 +66,10 @@ type step struct {
 
 // A tenure is the life of one token.
 type tenure struct {
-	shard string
-	owner process
-	ttl   time.Duration
-	// The request id that it was granted on, and the highest that has been told of it.
-	grantedOn, toldTo uint64
-	askedBy           uint64 // The highest that has won or renewed it.
+	shard  string
+	owner  process
+	ttl    time.Duration
+	toldTo uint64 // The highest request id that has won it or been told of it.
 
 	promisedUntil time.Duration
 	expiredAt     time.Duration // Zero unless it has expired.
@@ -83,7 +81,6 @@ type copies struct {
 	firstArrived           time.Duration
 	// The last step before the first copy that was told that its outcome was unknown, or nil if none was.
 	unknownFrom *int
-	won         []string // The shards that an accept has been granted.
 }
 
 // New returns a spec that reports each broken promise to violate.
@@ -200,8 +197,8 @@ func identified(call *pb.Call) bool {
 	return call.Kind().Repeat == pb.AtMostOnce || move != nil && move.IfNoneSince != nil || drain != nil && drain.IfNoneSince != nil
 }
 
-// recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that tells of
-// just those leases that its copies have won, or refuses a registration that is late.
+// recalls reports whether a is the answer to a copy of the node's last stand, or is one to an accept that may win
+// nothing more, or refuses a registration that is late.
 func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 	if r := call.GetRegister(); r != nil {
 		return a.GetRefusal().GetReason() == pb.Reason_TOO_OLD && s.late(st, r)
@@ -210,19 +207,11 @@ func (s *Spec) recalls(st *state, call *pb.Call, a *pb.Answer) bool {
 		return st.current(actor(call)) && id == st.nodes[call.GetStand().Node].lastStand && a.GetRefusal() == nil
 	}
 	r := call.GetAccept()
-	tokens := a.GetAccept().GetTokens()
-	mayHaveWon := func(shard string) bool { // The lease may have been revoked or renewed since, and then its token is not told.
+	wonOrOvertaken := func(shard string) bool {
 		l, leased := st.leases[shard]
-		return leased && l.by == actor(call) && s.tenures[l.token].askedBy >= r.RequestId
+		return leased && l.by == actor(call) && l.askedBy >= r.RequestId
 	}
-	return r != nil && st.current(actor(call)) && slices.ContainsFunc(r.Shards, mayHaveWon) &&
-		slices.EqualFunc(r.Shards, tokens, func(shard string, token uint64) bool {
-			l := st.leases[shard]
-			if !st.holds(actor(call), shard, l.token) || s.tenures[l.token].grantedOn != r.RequestId {
-				return token == 0
-			}
-			return token == l.token || token == 0 && s.tenures[l.token].askedBy > r.RequestId // An acquire has renewed it since.
-		})
+	return r != nil && st.current(actor(call)) && slices.ContainsFunc(r.Shards, wonOrOvertaken) && st.tellsWon(actor(call), r, a)
 }
 
 // tallies reports whether a heartbeat's sum and orphans are those of the very revision that it was answered at. They need

@@ -49,6 +49,7 @@ type held struct {
 	ttl     time.Duration
 	address string
 	revoked bool
+	askedBy uint64 // The highest request id that has won or renewed it.
 }
 
 type candidacy struct{ shard, node string }
@@ -84,6 +85,17 @@ func (s *state) holds(p process, shard string, token uint64) bool {
 }
 
 func (l held) usableBy(p process) bool { return l.by == p && !l.revoked }
+
+// tellsWon reports whether an answer has the token of each lease that the accept has won, unless that has been revoked or an acquire
+// has renewed it, and no other.
+func (s *state) tellsWon(p process, r *pb.AcceptRequest, a *pb.Answer) bool {
+	return slices.EqualFunc(r.Shards, a.GetAccept().GetTokens(), func(shard string, token uint64) bool {
+		if l := s.leases[shard]; l.usableBy(p) && l.askedBy == r.RequestId {
+			return token == l.token
+		}
+		return token == 0
+	})
+}
 
 // fence returns why a claim on a lease is refused, or zero.
 func (s *state) fence(p process, shard string, token uint64) pb.Reason {

@@ -31,6 +31,10 @@ With 32 threads on three cores it failed 4 times of 5 before, when the put took 
 which is kept for 2.5 s: writes took up to 1,895 ms of the 1,900 on a calm run, and failed on a crowded one. `TestLeasesAndWritesOutliveKilledServers` restarts every server, in up to 1.6 s. Both now repeat a write
 that was refused in that way, and no sooner, within the 10 s that it always had. The client's tests also listen on a loopback address of their own, since two runs at once could keep meeting at the same ports.
 
+**The lab could park a sync for ever.** On a crowded machine `TestSlowServersAreSlow` once failed because a founder did not start in 30 s. The lab holds each sync of a server that is to have a slow disk, and lets it go with an ioctl.
+That fails with `EINTR` if the lab gets a signal, as Go's threads often do, while another thread has the kernel's lock. Under a storm of signals one sync in two million was left so. The lab now repeats the ioctl
+(`TestASyncGoesOnThoughASignalInterruptsItsRelease`), and the test that failed is unchanged. Its logs were not kept, so that this was its cause is likely and not proved.
+
 **Left as they are.** Others have limits on the wall clock, or assume that no needless election happens: those of a cluster with no majority, a dead node's shard, a removed server, rolling restarts, slow links and late ticks.
 Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.
 

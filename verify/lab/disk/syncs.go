@@ -18,6 +18,8 @@ type Syncs struct {
 	mu     sync.Mutex
 	delays []time.Duration // Those in force.
 	slowed int
+
+	interrupted func() bool // For a test: whether a signal is to cut a release short.
 }
 
 // CanSlowSyncs returns what is missing for Intercept, if anything.
@@ -95,8 +97,8 @@ type (
 	}
 )
 
-// serve lets each sync go on after its delay, until the last thread under the filter has ended. The
-// ioctls fail only for a sync that a signal has cut short, to which nothing is owed.
+// serve lets each sync go on after its delay, until the last thread under the filter has ended. A sync that
+// cannot be received is either offered again or has been cut short by a signal.
 func (s *Syncs) serve(listener uintptr) {
 	var parked sync.WaitGroup
 	for awaitSync(listener) {
@@ -107,12 +109,21 @@ func (s *Syncs) serve(listener uintptr) {
 		}
 		parked.Go(func() {
 			time.Sleep(s.nextDelay())
-			r := response{id: n.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-			_, _, _ = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&r)))
+			for s.release(listener, n.id) == unix.EINTR { // A signal of our own. The sync would be parked for ever.
+			}
 		})
 	}
 	parked.Wait()
 	_ = unix.Close(int(listener))
+}
+
+func (s *Syncs) release(listener uintptr, id uint64) unix.Errno {
+	if s.interrupted != nil && s.interrupted() {
+		return unix.EINTR
+	}
+	r := response{id: id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&r)))
+	return errno
 }
 
 // awaitSync returns when a sync may be waiting, or with false when none ever will.

@@ -3,6 +3,7 @@ package disk
 import (
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,5 +41,19 @@ func TestOnlySyncsAreSlowed(t *testing.T) {
 	write("conv=fsync")
 	if syncs.slowed != 2 {
 		t.Error("a sync was delayed after the lift")
+	}
+}
+
+func TestASyncGoesOnThoughASignalInterruptsItsRelease(t *testing.T) {
+	var releases atomic.Int32
+	syncs := Syncs{interrupted: func() bool { return releases.Add(1) <= 2 }}
+	dd, err := process.Start(exec.Command("dd", "if=/dev/null", "of="+filepath.Join(t.TempDir(), "file"), "conv=fsync"), nil, syncs.Intercept)
+	if err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-dd.Exited():
+	case <-time.After(30 * time.Second):
+		t.Error("the sync has not returned")
 	}
 }

@@ -10,8 +10,11 @@ voters the leases lapsed. A change that was rightly waiting did the same at the 
 **Fix.** Once a change is found ready, the leader proposes an empty entry, and enters only when a majority of each set has stored it (`reshaper.tried`). The dry run counts a member only if it takes part. The status counts as failed
 the server with the most bad links first.
 
-**Tests.** The story `shrink_onto_sick_voters`, with the planted bug `entered-untried`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+Another tester broke that with a wrong MTU, which an empty entry passes. A sound cluster could even be moved onto newcomers that lost large packets only among themselves. Such a link now counts as no link, and a majority of the new voters
+must each reach a majority of them, whether they are newcomers or stay.
 
-**Cost.** One more commit in each change. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
+**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried` and `entered-with-a-wrong-mtu`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+
+**Cost.** One more commit in each change, and a change waits while probes are a second late. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
 
 **Wrong guess.** That it was enough to have stored the change's first step. That may be hours old, if the change has waited for a newcomer.

@@ -31,7 +31,7 @@ type Health struct {
 	Spare *pb.Server
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
-	// The voters, old and new, with which it has no link that works both ways.
+	// The voters, old and new, with which it has no link that carries packets of any size both ways.
 	CutFrom []*pb.Server
 }
 
@@ -82,11 +82,12 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 
 // mayEnter is the health check before the point of no return. The joint configuration commits on the
 // old majority alone, and if the new one is not there, nothing ever commits again. That the leader
-// reaches the newcomers is not enough, since they will have to do without it.
+// reaches the new voters is not enough, since they will have to do without it.
 func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
 	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !health(s.Id).Reaches(from, to) }
 	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
-	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from, to) >= 0
+	connected := func(id uint64) bool { return keepingUp(id) && health(id).Reaches(to) }
+	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from) >= 0 && Margin(connected, to) >= 0
 }
 
 // replaceLost swaps each server that lost its data for the spare in its place. Operators go by names, so it takes no namesake of another.

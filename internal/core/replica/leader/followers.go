@@ -126,7 +126,7 @@ func (f *followers) health(id uint64) membership.Health {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
 	}
 	for _, s := range f.State.Members.Config().Servers {
-		if !f.Peers.Linked(id, s.Id) {
+		if f.useless(id, s.Id) {
 			h.CutFrom = append(h.CutFrom, s)
 		}
 	}
@@ -208,12 +208,15 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Ready && f.walledIn(s, health):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)
+		if narrow := slices.DeleteFunc(health.CutFrom, func(other *pb.Server) bool { return f.missing(s.Id, other.Id) }); len(narrow) > 0 {
+			p.Reason = losesLarge(narrow)
+		}
 	case missing != nil && f.State.Members.Change() == nil: // During one, only what holds it up is named.
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(missing)
 	case choked != nil && f.State.Members.Change() == nil:
 		p.Ready = false
-		p.Reason = "large packets are lost or held up between it and " + listLinks(choked) + "; check the MTU"
+		p.Reason = losesLarge(choked)
 	case p.Ready:
 	case health.Spare != nil:
 		p.Reason = "it has lost its data, and a spare answers at its address"
@@ -235,6 +238,10 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		p.Reason = "it has only just caught up"
 	}
 	return p
+}
+
+func losesLarge(with []*pb.Server) string {
+	return "large packets are lost or held up between it and " + listLinks(with) + "; check the MTU"
 }
 
 func listLinks(servers []*pb.Server) string {

@@ -117,7 +117,8 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	case c.GetCancel() != nil:
 		return r.cancel(c)
 	}
-	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, r.followers.takesPart)
+	sound := func(id uint64) bool { return r.followers.takesPart(id) && !r.Peers.Choked(id) }
+	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, sound)
 	switch {
 	case refusal != nil:
 		return refusal.Answer()

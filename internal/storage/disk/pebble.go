@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,7 @@ import (
 // OpenPebble opens a database with the given tuning, and with the format and the handling of
 // failures that all of ours share.
 func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
-	files := &pebbleFS{FS: d.FS, disk: d}
+	files := &pebbleFS{FS: d.FS, disk: d, dir: d.FS.PathJoin(dir)}
 	o.FS = files
 	o.MemTableSize = uint64(d.Shares().MemTable)
 	o.Logger = pebbleLogger{d}
@@ -43,6 +44,7 @@ func (d Disk) OpenPebble(dir string, o *pebble.Options) (*pebble.DB, error) {
 	if err != nil {
 		return nil, Judge(err)
 	}
+	files.opened.Store(true)
 	if !o.ReadOnly {
 		turn.Done()
 	} else if err := d.checkValues(db, dir); err != nil {
@@ -121,7 +123,9 @@ func (l pebbleLogger) Fatalf(format string, args ...any) { l.fatal(fmt.Errorf(fo
 // A pebbleFS is the file system as Pebble sees it. It makes up for things that Pebble leaves out.
 type pebbleFS struct {
 	vfs.FS
-	disk Disk
+	disk   Disk
+	dir    string
+	opened atomic.Bool
 	// The file of values that is being rewritten without its garbage. Only the one running compaction uses this.
 	rewriting string
 }
@@ -145,7 +149,8 @@ func (p *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 			return nil, err
 		}
 	}
-	return p.FS.Create(path, category)
+	f, err := p.FS.Create(path, category)
+	return p.watch(path, f, err)
 }
 
 // Open checks that a file of values is there and has a whole footer. Pebble panics if it finds out for
@@ -159,7 +164,7 @@ func (p *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	}
 	if err == nil {
 		if _, err = openValues(f); err == nil {
-			return f, nil
+			return valuesFile{f, &p.disk}, nil
 		}
 		f.Close()
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -158,10 +160,26 @@ type vouchCommand struct {
 }
 
 func (c *vouchCommand) Run(p *program) error {
+	if link := firstLink(c.DataDir); link != "" {
+		return fmt.Errorf("%s is a symbolic link, which may lead to the original, so keep that: copy with `cp -aL`, and name the copy itself", link)
+	}
 	identity, err := datadir.Vouch(p.disk(), c.DataDir)
 	if err != nil {
 		return err
 	}
 	return p.print(map[string]string{"id": fmt.Sprint(identity.Id)},
 		fmt.Sprintf("%s will start as the server that it was. Delete the original: two servers under one id can break every promise.", c.DataDir))
+}
+
+// firstLink returns the directory, or something in it, if that is a symbolic link. A copy of a link is no copy of the data.
+func firstLink(dir string) (link string) {
+	// What cannot be read is for Vouch to report.
+	_ = filepath.WalkDir(filepath.Clean(dir), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			link = path
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return link
 }

@@ -312,3 +312,16 @@ func TestAFounderWhoseRestoredBackupHasRottedStartsFromTheOthers(t *testing.T) {
 	c.tenure("meta", "get", "n", "before").succeeds("kept")
 	equal(t, strings.Contains(c.servers[0].stderr.String(), "the restored backup is damaged"), true)
 }
+
+func TestNobodyIsToldToDeleteAnOriginalOfWhichOnlyALinkWasCopied(t *testing.T) {
+	c := newCluster(t).founded()
+	m := c.servers[0]
+	m.kill()
+	for _, part := range []string{"", "data/log"} {
+		copied := filepath.Join(t.TempDir(), "copy")
+		check(t, os.CopyFS(copied, os.DirFS(m.dir)))
+		check(t, os.RemoveAll(filepath.Join(copied, part)))
+		check(t, os.Symlink(filepath.Join(m.dir, part), filepath.Join(copied, part)))
+		c.tenure("vouch", "--data-dir", copied+"/").fails("is a symbolic link")
+	}
+}

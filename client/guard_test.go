@@ -286,3 +286,14 @@ func TestAGuardsPathLeadsWhereTheKernelWouldGo(t *testing.T) {
 		t.Error("it took a token that the next process will not see")
 	}
 }
+
+func TestAGuardOutlastsTheDirectoryThatItWasOpenedFrom(t *testing.T) {
+	root := t.TempDir()
+	check(t, os.Mkdir(root+"/release", 0o755))
+	t.Chdir(root + "/release")
+	guard, err := client.OpenGuard("./../token")
+	check(t, err)
+	defer guard.Close()
+	check(t, os.Remove(root+"/release"))
+	check(t, guard.Raise(7))
+}

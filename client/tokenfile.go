@@ -91,6 +91,10 @@ func absolute(path string) (string, error) {
 		return path, nil
 	}
 	here, err := syscall.Getwd()
+	// Its name has no link, so it can be left at once. It may be removed while the data stays.
+	for first, rest, _ := strings.Cut(path, "/"); rest != "" && (first == ".." || first == "." || first == ""); first, rest, _ = strings.Cut(path, "/") {
+		here, path = filepath.Join(here, first), rest
+	}
 	return here + "/" + path, err
 }
 

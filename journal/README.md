@@ -280,6 +280,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
+| [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |
+| [stop-hook-ends-demotions](bug-stop-hook-ends-demotions.md) | once its stop hook failed, a `hold` without the lease never demoted again | fixed |
+| [guard-needs-its-first-directory](bug-guard-needs-its-first-directory.md) | a `Guard` refused new tokens once the process's old working directory was removed | fixed |
 | [promoted-on-the-way-out](bug-promoted-on-the-way-out.md) | `hold` began a promotion after it had been asked to go | fixed |
 | [promotion-outlives-the-fuse](bug-promotion-outlives-the-fuse.md) | with `hold` and its watchdog frozen, a promote hook went on and made a second primary | fixed |
 | [accept-takes-effect-twice](bug-accept-takes-effect-twice.md) | a repeated accept won a shard that its first copy had not | fixed |

@@ -10,6 +10,9 @@ We raised a standby's limits only when we started it, and looked for a pause onl
 
 **The fix** (`isOutgrown` in `limits.go`). Twice a second a follower looks whether its replay is paused, and if so whether `pg_control` has a higher limit than the server runs with. A pause that somebody has asked for is left alone.
 
-**The test.** `TestAcceptancePostgresFollowsAPrimaryThatHasAHigherLimit` in `verify/e2e`.
+**What a tester then found.** A standby that had missed two limits going up and down again, one after the other, restarted for ever: `pg_control` has only the last record's limits, and each start replayed both records.
+A start now keeps the limits that the last server was given, unless that was shut down (`earlierLimits`).
 
-**The cost.** One more query twice a second on each standby. The restart ends its readers' sessions. It then runs with the higher limit, so its own promotion may cost the others a restart too, until all have been restarted under a primary that has the lower.
+**The tests.** `TestAcceptancePostgresFollowsAPrimaryThatHasAHigherLimit` in `verify/e2e`, and `TestAStandbyKeepsItsRaisedLimitsUntilItIsShutDown` in `examples/postgres`.
+
+**The cost.** One more query twice a second on each standby. The restart ends its readers' sessions. It then runs with the higher limit, so its own promotion may cost the others a restart too, until all their units have been restarted under a primary that has the lower.

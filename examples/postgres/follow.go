@@ -207,7 +207,7 @@ func (n *node) rewind(ctx context.Context, p primary, ours history, theirs upstr
 	if _, err := source.checkpoint(ctx); err != nil {
 		return err
 	}
-	if err := n.halt(ctx, fast); err != nil {
+	if err := n.haltWithin(ctx, patience); err != nil {
 		return err
 	}
 	if err := n.rewindInPlace(ctx, p, theirs.history, fork); err != nil {

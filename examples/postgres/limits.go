@@ -4,9 +4,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -50,6 +50,7 @@ func (n *node) limitsAbove(ctx context.Context, setting func(ctx context.Context
 	if err != nil {
 		return nil, err
 	}
+	earlier := earlierLimits()
 	for _, line := range limitLine.FindAllStringSubmatch(string(control), -1) {
 		name, isLimit := limits[line[1]]
 		if !isLimit {
@@ -60,11 +61,28 @@ func (n *node) limitsAbove(ctx context.Context, setting func(ctx context.Context
 			return nil, err
 		}
 		theirs, _ := strconv.Atoi(line[2]) // They are digits.
+		theirs = max(theirs, earlier[name])
 		if ours, _ := strconv.Atoi(value); ours < theirs {
 			options = append(options, fmt.Sprintf("--%s=%d", name, theirs))
 		}
 	}
 	return options, nil
+}
+
+var limitOption = regexp.MustCompile(`--(max_\w+)=(\d+)`)
+
+// earlierLimits are those that the last server was given, unless it was shut down. pg_control has only the limits of the last record that
+// was replayed, and the next server may replay older ones again. Each would otherwise fail for want of what the one before it had.
+func earlierLimits() map[string]int {
+	if c, err := readControl(); err != nil || c.State == shutDown || c.State == shutDownInRecovery {
+		return nil
+	}
+	given := map[string]int{}
+	command, _ := os.ReadFile(optionsFile) // There may have been no server.
+	for _, option := range limitOption.FindAllStringSubmatch(string(command), -1) {
+		given[option[1]], _ = strconv.Atoi(option[2]) // They are digits.
+	}
+	return given
 }
 
 // lowerLimits restarts a server that has just been promoted with such options. It is the same reign, with the same alias, and the gate is still closed.
@@ -77,7 +95,7 @@ func (n *node) lowerLimits(ctx context.Context) error {
 		return ctx.Err() // It had better lead as it is.
 	}
 	slog.Info("restarting, to lower the limits")
-	if err := n.haltAlone(ctx); err != nil {
+	if err := n.haltWithin(ctx, answerTime); err != nil {
 		return err
 	}
 	if err := n.launch(ctx, aliasIn(command)); err != nil {
@@ -89,15 +107,4 @@ func (n *node) lowerLimits(ctx context.Context) error {
 		}
 		return ask(ctx, n.Address, "select") == nil, nil
 	})
-}
-
-// haltAlone is a fast shutdown, and then a kill. The first may wait for ever: for the archive, for a standby that is lost, or for a
-// commit that needs one, since a server that is shutting down lets none in. See cancels.go.
-func (n *node) haltAlone(ctx context.Context) error {
-	while, cancel := context.WithTimeout(ctx, answerTime)
-	defer cancel()
-	if err := n.halt(while, fast); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-		return err
-	}
-	return n.halt(ctx, killed)
 }

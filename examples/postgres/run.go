@@ -73,7 +73,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 		err = nil
 	}
 	// With a last stamp, no copy from before the server's last acknowledgement can pass for the data.
-	return errors.Join(err, n.halt(context.Background(), fast), exclusively(context.Background(), attest))
+	return errors.Join(err, n.haltWithin(context.Background(), patience), exclusively(context.Background(), attest))
 }
 
 func (c *runCommand) dial() (_ *client.Conn, err error) {

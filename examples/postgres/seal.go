@@ -120,7 +120,7 @@ const clearTheWay = `select (select pg_wal_replay_resume() where pg_is_wal_repla
 // forgetLast removes what PostgreSQL has of a timeline that it was told of and never reached. That reign may have
 // come to nothing, and then its number will be used again.
 func (n *node) forgetLast(ctx context.Context, h history) error {
-	if err := n.halt(ctx, fast); err != nil {
+	if err := n.haltWithin(ctx, patience); err != nil {
 		return err
 	}
 	// The WAL goes first, so that none is ever left without its token.

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -203,6 +204,17 @@ func (n *node) halt(ctx context.Context, how shutdown) error {
 		pids, err := n.processes()
 		return len(pids) == 0, err
 	})
+}
+
+// haltWithin is a fast shutdown, and then a kill. The first may wait for ever: for the archive, for a standby that is lost, or for a
+// commit that needs one, since a server that is shutting down lets none in. It is not left so when ctx ends, as it could not seal.
+func (n *node) haltWithin(ctx context.Context, limit time.Duration) error {
+	while, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if n.halt(while, fast) == nil {
+		return nil
+	}
+	return n.halt(ctx, killed)
 }
 
 func always() bool { return true }

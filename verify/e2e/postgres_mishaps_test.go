@@ -990,3 +990,21 @@ func TestAcceptancePostgresLowersALimitThoughItsArchiveHangs(t *testing.T) {
 	})
 	d.commit(next)
 }
+
+// A standby that archives too waits for that as it shuts down.
+func TestAcceptancePostgresRewindsThoughItsArchiveHangs(t *testing.T) {
+	d := newCluster(t).founded().newDatabase("pg", 101, "TENURE_TTL=4s")
+	d.appendSettings("archive_mode = always")
+	d.appendSettings("archive_command = 'while [ -e ../hang ]; do sleep 0.1; done'")
+	d.startAll()
+	first := d.settled()
+	d.shell(first, "touch hang")
+	d.run(first, "select pg_switch_wal()")
+	d.diverge(first)
+	d.crash(first)
+	d.commit(d.others(first)...)
+	d.start(first)
+	first.prints("msg=rewinding")
+	eventually(t, "its server to have been stopped", func() bool { return d.has(first, "spare") })
+	d.allAgree()
+}

@@ -451,18 +451,35 @@ func statusHas(pid int, text string) bool {
 	return strings.Contains(string(status), text)
 }
 
-// What the hook has left may be a part of the database that hangs, such as a command that archives its log.
-func TestAFinalStopSparesTheWaitForWhatAPromotionHasLeft(t *testing.T) {
-	p := newPair(t)
-	a := p.node("a", "--promote", "./db promote a; sleep 600 &", "--stop", "./db demote a; touch stopped", "--stop-is-final", "--promote-time=10m")
-	a.prints("msg=leading")
-	p.successor()
-	moved(p, a)
-	p.comes("b.leads")
-	if !p.has("stopped") {
-		t.Error("the lease was released with no stop")
+// What the hook has left may be the rest of the promotion, or a part of the database that hangs.
+func TestAFinalStopEndsWhatAPromotionHasLeft(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]fault{"moved": moved, "killed": killed, "frozen": frozen} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.delayPromotions()
+			a := p.node("a", "--promote", "(setsid ./db slowly 1 &)", "--stop-is-final", "--promote-time=10m")
+			a.prints("msg=leading")
+			p.comes("promotions")
+			p.successor()
+			fault(p, a)
+			p.comes("b.leads")
+			p.processesEnd("promotions")
+			p.neverBothLed()
+		})
 	}
-	p.neverBothLed()
+}
+
+func TestHoldGoesOnDemotingThoughItsStopHookFails(t *testing.T) {
+	p := newPair(t)
+	p.node("b").prints("msg=leading")
+	a := p.node("a", "--demote", "[ ! -e restarting ] && ./db demote a", "--stop", "false")
+	a.prints("standing")
+	p.touch("restarting")
+	a.prints("the stop hook failed")
+	check(t, os.Remove(p.path("restarting")))
+	p.touch("a.leads")
+	p.goes("a.leads")
 }
 
 func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {

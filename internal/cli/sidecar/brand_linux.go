@@ -121,15 +121,22 @@ func readLimit(pid int) (string, error) {
 
 // killAll returns once no process has the brand.
 func (b *brand) killAll() {
-	for !b.sweep() {
+	for !b.sweep(true) {
 		time.Sleep(killEvery)
 	}
 }
 
-// sweep kills those that it finds, and reports whether it is certain that there were none. A process that ends between the
+// doomAll returns once each has been sent SIGKILL. One that is stuck on a disk may take for ever to die, but it never runs again.
+func (b *brand) doomAll() {
+	for !b.sweep(false) {
+		time.Sleep(killEvery)
+	}
+}
+
+// sweep kills those that it finds, and reports whether it is certain that none is left. A process that ends between the
 // listing and our look at it may have had the brand, and left a child. So we list again until that has not happened, and
 // then once more, since a child can be born behind the listing when ids wrap around.
-func (b *brand) sweep() (clean bool) {
+func (b *brand) sweep(untilDead bool) (clean bool) {
 	clean = true
 	seen := map[int]bool{}
 	for quietListings := 0; clean && quietListings < 2; {
@@ -149,7 +156,7 @@ func (b *brand) sweep() (clean bool) {
 				clean = false
 			default:
 				_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have ended.
-				clean = clean && isDead(p.Stat())
+				clean = clean && (!untilDead || isDead(p.Stat()))
 				quietListings = 0
 			}
 		}

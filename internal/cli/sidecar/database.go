@@ -197,12 +197,15 @@ func (db database) demote(patience time.Duration) {
 
 // keepDown is demote for a database that is thought not to lead. One slow answer does not get that stopped.
 func (db database) keepDown() {
-	for range checkTries - 1 {
-		if db.attempt("demote", db.Demote, db.DemoteTime) == nil {
+	var err error
+	demote := func() { err = db.attempt("demote", db.Demote, db.DemoteTime) }
+	for range checkTries {
+		if demote(); err == nil {
 			return
 		}
 	}
-	db.demote(db.DemoteTime)
+	db.log().Warn("stopping the database: it was not demoted", "error", err)
+	db.stopTelling(demote) // Only a stop is believed, but the demote hook may be the first to work again.
 }
 
 // stop runs the stop hook until it succeeds. There is nothing harder to fall back on, so an attempt that is

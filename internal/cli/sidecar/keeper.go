@@ -279,12 +279,12 @@ func (k *keeper) stepDown(db database, lease *client.Lease, p *promoter) {
 		over = p.over.await(checkEvery)
 		k.db.keepDown()
 		if db.StopIsFinal && p.hookHasEnded() {
-			break // A stop does as well as their end. They have had a moment, so that it is seldom needed.
+			break // They are about to be killed. They have had a moment to end, so that is seldom needed.
 		}
 	}
 	switch doubtful := !over || p.outOfSight(); {
 	case doubtful && db.StopIsFinal && p.hookHasEnded():
-		db.stop()
+		db.finalStop(p.promotion)
 	case doubtful:
 		k.doubt(p.deadline)
 		db.log().Warn("the promotion may yet take effect, so the lease is not released", "for", max(0, p.deadline.Sub(client.Now())))

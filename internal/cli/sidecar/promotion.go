@@ -182,15 +182,15 @@ type promotion struct {
 	over     event
 	// These are set before over is closed. The promoter has died, and then everything that had its brand has been killed.
 	orphaned, swept bool
+	brand           *brand // It may be nil.
 }
 
 // followPromotion is called before the hook begins. If the promoter dies, it does the killing that was left undone, provided that
 // the promotion has a brand.
 func followPromotion(pid int, brandValue string, report io.ReadCloser) *promotion {
 	p := &promotion{pid: pid, reported: make(event), exited: make(event), over: make(event)}
-	brand := brandOf(pid, brandValue)
+	p.brand = brandOf(pid, brandValue)
 	go func() {
-		defer brand.close()
 		defer report.Close()
 		lines := json.NewDecoder(report)
 		if lines.Decode(&p.outcome) != nil {
@@ -199,8 +199,8 @@ func followPromotion(pid int, brandValue string, report io.ReadCloser) *promotio
 		close(p.reported)
 		p.orphaned = lines.Decode(&farewell{}) != nil
 		close(p.exited)
-		if p.orphaned && !p.succeeded() && brand != nil {
-			brand.killAll()
+		if p.orphaned && !p.succeeded() && p.brand != nil {
+			p.brand.killAll()
 			p.swept = true
 		}
 		close(p.over)
@@ -218,6 +218,17 @@ func (p *promotion) outOfSight() bool { return !p.answered() || p.over.happened(
 // It is for a stop that is final, since only then is the brand indelible.
 func (p *promotion) hookHasEnded() bool {
 	return p.succeeded() || p.over.happened() && (!p.orphaned || p.swept)
+}
+
+// hasLeftovers reports whether a hook that has succeeded may have left a process running.
+func (p *promotion) hasLeftovers() bool { return p.succeeded() && (!p.over.happened() || p.orphaned) }
+
+// finalStop is for when hookHasEnded. What the hook has left is killed first, since it may be the rest of the promotion.
+func (db database) finalStop(p *promotion) {
+	if p.hasLeftovers() && p.brand != nil {
+		p.brand.doomAll()
+	}
+	db.stop()
 }
 
 // settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns,
@@ -261,9 +272,9 @@ func (e event) await(patience time.Duration) bool {
 // A promoter is a promotion that has been made ready, with the means to begin it.
 type promoter struct {
 	*promotion
-	db    database
-	brand string
-	input io.WriteCloser
+	db         database
+	brandValue string
+	input      io.WriteCloser
 	// These are for the watchdog.
 	secondReport, lifeline *os.File
 	// deadline is when the PromoteTime of a hook that has begun is up.
@@ -306,7 +317,7 @@ func (db database) startPromoter() (*promoter, error) {
 		return nil, errors.Join(err, report.Close(), secondReport.Close(), lifeline.Close())
 	}
 	go cmd.Wait()
-	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brand: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
+	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brandValue: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
 }
 
 // promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts
@@ -331,4 +342,8 @@ func (p *promoter) close() {
 	p.input.Close()
 	p.secondReport.Close()
 	p.lifeline.Close()
+	go func() {
+		<-p.over
+		p.brand.close()
+	}()
 }

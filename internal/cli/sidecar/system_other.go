@@ -44,6 +44,7 @@ func checkIndelible() error                              { return errors.New("th
 func startBranded(cmd *exec.Cmd, _ bool) (string, error) { return "", cmd.Start() }
 func brandOf(int, string) *brand                         { return nil }
 func (*brand) killAll()                                  {}
+func (*brand) doomAll()                                  {}
 func (*brand) close()                                    {}
 
 type fuse struct{}

@@ -87,7 +87,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
 	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
 	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil, promoteBy) }
-	last := safe() && !latest.Demoted
+	last := safe() && !latest.Demoted && !(stopSuffices() && promotion.hasLeftovers()) // The first stop does not wait for those to be found.
 	executor := executor{db, latest.Will}
 	renewing, enough := context.WithCancel(context.Background())
 	defer enough()
@@ -100,7 +100,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	for !last {
 		last = safe()
 		if last && stopSuffices() {
-			db.stop()
+			db.finalStop(promotion)
 		} else {
 			db.under(0).keepDown()
 		}
@@ -250,7 +250,7 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 	}
 	go func() {
 		// The hooks may be longer than the pipe, so this alone waits for room.
-		err := json.NewEncoder(ours).Encode(charge{Database: db, order: dog.next(), Promoter: p.pid, Brand: p.brand, DoubtUntil: doubtUntil, Intent: intent})
+		err := json.NewEncoder(ours).Encode(charge{Database: db, order: dog.next(), Promoter: p.pid, Brand: p.brandValue, DoubtUntil: doubtUntil, Intent: intent})
 		for ; err == nil; err = dog.tell(dog.next()) {
 			time.Sleep(feedEvery)
 		}

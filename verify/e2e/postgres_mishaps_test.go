@@ -835,6 +835,7 @@ func TestAcceptancePostgresFollowsAPrimaryThatHasAHigherLimit(t *testing.T) {
 	d.shell(next, "echo max_connections = 120 >>data/postgresql.conf")
 	d.crash(next)
 	d.start(next)
+	next.prints("msg=standing") // Its server may stream before it can be given the shard.
 	d.settled()
 	d.tenure("lease", "move", "postgres", next.name).succeeds()
 	d.commit(next)
@@ -848,6 +849,7 @@ func TestAcceptancePostgresLowersALimitWithNoStandby(t *testing.T) {
 	d.appendSettings("max_connections = 50")
 	d.crash(next)
 	d.start(next)
+	next.prints("msg=standing") // Its server may stream before it can be given the shard.
 	d.settled()
 	d.refuseStandbys(next)
 	d.shell(next, "touch slow")
@@ -981,6 +983,7 @@ func TestAcceptancePostgresLowersALimitThoughItsArchiveHangs(t *testing.T) {
 	d.appendSettings("archive_command = 'while [ -e ../hang ]; do sleep 0.1; done'")
 	d.crash(next)
 	d.start(next)
+	next.prints("msg=standing") // Its server may stream before it can be given the shard.
 	d.settled()
 	d.shell(next, "touch hang")
 	defer d.shell(next, "rm hang")

@@ -62,8 +62,8 @@ type NodeServiceClient interface {
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
-	// them has come to nothing. The node must stand for that shard, or else have released it since the drain and
-	// ask for it again. It returns once the drain is logged.
+	// them has come to nothing. The node must stand for that shard, or else have released it to candidates since the
+	// drain, and ask for it again. It returns once the drain is logged.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 }
 
@@ -179,8 +179,8 @@ type NodeServiceServer interface {
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
-	// them has come to nothing. The node must stand for that shard, or else have released it since the drain and
-	// ask for it again. It returns once the drain is logged.
+	// them has come to nothing. The node must stand for that shard, or else have released it to candidates since the
+	// drain, and ask for it again. It returns once the drain is logged.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }

@@ -87,6 +87,7 @@ func (t *Table) withdraw(n *Node, id ShardID) {
 
 	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
 	t.candidacies--
+	t.desert(id, n.ID)
 	if s.Successor == n.ID {
 		t.editShard(id).Successor = 0
 	}

@@ -117,9 +117,11 @@ func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
 		return refusal
 	}
 	id := t.ShardNamed(r.Shard)
-	holder := t.nodes[t.Shard(id).Holder]
+	holder, leaves := t.nodes[t.Shard(id).Holder], t.leaves(t.Shard(id))
 	t.vacate(id, holder.ID)
-	t.leave(id, holder)
+	if leaves {
+		t.markLeft(id, holder)
+	}
 	return nil
 }
 

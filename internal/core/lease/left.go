@@ -9,11 +9,16 @@ import (
 // candidate. So the table remembers that it has left the shard to others, and lets it acquire that one again. Like a candidacy, this
 // keeps the shard in the table and ends with the incarnation. It also ends when the shard is granted: the node may be behind from then on.
 
-// leave takes a lease that its holder is releasing. A shard with no candidates was not yielded, since nobody could have taken it.
-func (t *Table) leave(id ShardID, n *Node) {
-	if s := t.Shard(id); n.Drained && len(s.Candidates) > 0 && s.Candidate(n.ID) == nil && t.rules >= rulesOf7 {
-		t.editShard(id)
-		t.markLeft(id, n)
+// leaves reports whether the holder's release would leave the shard. One that has had no candidate since the drain was not asked
+// for, and its holder would only take it back from whoever else acquires it.
+func (t *Table) leaves(s *Shard) bool {
+	return t.nodes[s.Holder].Drained && (len(s.Candidates) > 0 || s.deserted) && s.Candidate(s.Holder) == nil && t.rules >= rulesOf7
+}
+
+// desert takes the end of a candidacy. A drained holder may already have been asked to yield to that node.
+func (t *Table) desert(id ShardID, candidate NodeID) {
+	if s := t.Shard(id); s.Token != 0 && s.Holder != candidate && t.nodes[s.Holder].Drained && t.rules >= rulesOf7 {
+		t.editShard(id).deserted = true
 	}
 }
 

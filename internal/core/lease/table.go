@@ -91,6 +91,7 @@ type Shard struct {
 	request     uint64
 	movedAt     uint64
 	revoked     bool
+	deserted    bool  // A candidate has withdrawn while the holder was drained.
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
 	touched     bool  // ...or at least its candidates have.
@@ -203,6 +204,7 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	s.ttl = time.Duration(record.TtlNs)
 	s.address = record.Address
 	s.request = record.RequestId
+	s.deserted = record.Deserted
 	if record.Revoked {
 		t.markRevoked(n, s)
 	}
@@ -319,6 +321,6 @@ func (t *Table) record(s *Shard) *wire.Shard {
 	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt, LeftBy: t.name(s.LeftBy),
+		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy),
 	}
 }

@@ -1442,7 +1442,9 @@ type Shard struct {
 	// The revision of the last move, or else that at which the shard came into use.
 	MovedAt uint64 `protobuf:"varint,20,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`
 	// The drained node that released it without standing for it, and is its last resort.
-	LeftBy        string `protobuf:"bytes,21,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
+	LeftBy string `protobuf:"bytes,21,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
+	// A candidate has withdrawn while the holder was drained.
+	Deserted      bool `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1554,13 @@ func (x *Shard) GetLeftBy() string {
 		return x.LeftBy
 	}
 	return ""
+}
+
+func (x *Shard) GetDeserted() bool {
+	if x != nil {
+		return x.Deserted
+	}
+	return false
 }
 
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
@@ -1929,7 +1938,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05dated\x18\x03 \x01(\bR\x05dated\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\xa7\x02\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\xc3\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1942,7 +1951,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12\x18\n" +
 	"\arevoked\x18\t \x01(\bR\arevoked\x12\x19\n" +
 	"\bmoved_at\x18\x14 \x01(\x04R\amovedAt\x12\x17\n" +
-	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\"o\n" +
+	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\x12\x1a\n" +
+	"\bdeserted\x18\x16 \x01(\bR\bdeserted\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +

@@ -212,6 +212,11 @@ func (s *state) withdrawAll(node string) {
 }
 
 func (s *state) withdraw(c candidacy) {
+	_, stood := s.unfit[c]
+	if l, leased := s.leases[c.shard]; stood && leased && l.by.name != c.node && s.nodes[l.by.name].drained {
+		l.deserted = true
+		s.leases[c.shard] = l
+	}
 	delete(s.unfit, c)
 	if s.successors[c.shard] == c.node {
 		delete(s.successors, c.shard)
@@ -262,7 +267,7 @@ func (s *Spec) grant(call *pb.Call, shard string, token uint64) {
 		s.violate(rightGrant, "{%v} won %s, though request %d has had a lease of it that is over", call, shard, s.spent(p, shard))
 	}
 	st.use(shard)
-	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id}
+	st.leases[shard] = held{token, p, ttl.AsDuration(), st.nodes[p.name].address, false, id, false}
 	delete(st.successors, shard)
 	delete(st.leftBy, shard)
 	s.tenures[token] = &tenure{shard: shard, owner: p, ttl: ttl.AsDuration(), toldTo: id}
@@ -304,8 +309,9 @@ func (s *Spec) release(p process, r *pb.ReleaseRequest) outcome {
 		return refusedAs(reason)
 	}
 	st := s.latest()
+	offered := st.hasCandidates(r.Shard) || st.leases[r.Shard].deserted
 	s.vacate(r.Shard, st.revision)
-	if _, stands := st.unfit[candidacy{r.Shard, p.name}]; st.nodes[p.name].drained && !stands && st.hasCandidates(r.Shard) {
+	if _, stands := st.unfit[candidacy{r.Shard, p.name}]; st.nodes[p.name].drained && !stands && offered {
 		st.leftBy[r.Shard] = p.name
 	}
 	return outcome{true, succeeded}

@@ -44,12 +44,13 @@ type node struct {
 }
 
 type held struct {
-	token   uint64
-	by      process
-	ttl     time.Duration
-	address string
-	revoked bool
-	askedBy uint64 // The highest request id that has won or renewed it.
+	token    uint64
+	by       process
+	ttl      time.Duration
+	address  string
+	revoked  bool
+	askedBy  uint64 // The highest request id that has won or renewed it.
+	deserted bool   // A candidate has withdrawn while its holder was drained.
 }
 
 type candidacy struct{ shard, node string }

@@ -1,0 +1,41 @@
+package world
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/verify/known"
+)
+
+// The leader's answers to one follower are lost, and all else arrives.
+func TestAHeartbeatThatIsRefusedRenewsNothing(t *testing.T) {
+	t.Parallel()
+	const ttl = 2 * time.Second
+	s := newStory(t)
+	incarnation := s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"})).GetRegister().GetIncarnation()
+	token := s.ask(s.Leader(), pb.CallOf(&pb.AcquireRequest{Node: "n", Incarnation: incarnation, Shard: "a", Ttl: durationpb.New(ttl)})).GetAcquire().GetToken()
+	s.Intercept = func(m *Message) Fate {
+		if len(m.Envelope.Replies) > 0 {
+			return Drop
+		}
+		return Pass
+	}
+	inDoubt := false
+	for range 10 {
+		s.followers()[0].Relay(pb.CallOf(&pb.HeartbeatRequest{Node: "n", Incarnation: incarnation, Tokens: []uint64{token}}), func(a *pb.Answer) {
+			if a.GetRefusal() == nil {
+				t.Error("a heartbeat has succeeded")
+			}
+			inDoubt = inDoubt || a.GetRefusal().GetReason() == pb.Reason_OUTCOME_UNKNOWN
+		})
+		s.Run(ttl / 4)
+	}
+	held := s.live["a"] == token
+	s.Run(Promptly)
+	if bug := known.Bug(t, "refused-heartbeat-renews"); held && !inDoubt {
+		bug.Errorf("every heartbeat was said to have had no effect, and the lease has outlived its ttl by %v", 10*ttl/4-ttl)
+	}
+}

@@ -11,3 +11,6 @@
 **Test.** `TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime` in `internal/core/holder`. On real servers, 15 rounds of the tester's case had no write refused, and the slowest took 1.7 s.
 
 **Cost.** None was found. A node's writes still wait for about 0.7 s at each stuck follower that it tries.
+
+**Seen since, and not traced.** With three stuck followers of seven, on a heavily loaded machine, a tester had one write refused at 1.9 s in 2 rounds of 28. We could not make a test of it: against the holder's model servers, with every follower of seven stuck,
+the slowest write of 1,500 new nodes took 1.2 s.

@@ -11,9 +11,10 @@ voters the leases lapsed. A change that was rightly waiting did the same at the 
 the server with the most bad links first.
 
 Another tester broke that with a wrong MTU, which an empty entry passes. A sound cluster could even be moved onto newcomers that lost large packets only among themselves. Such a link now counts as no link, and a majority of the new voters
-must each reach a majority of them, whether they are newcomers or stay.
+must each reach a majority of them, whether they are newcomers or stay. That passed in the simulator, and failed four runs of ten on real servers, where such links also stall, and look well for a second each time that they return. So a newcomer's
+probation begins again whenever it lacks links.
 
-**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried` and `entered-with-a-wrong-mtu`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu` and `new-link-believed`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
 
 **Cost.** One more commit in each change, and a change waits while probes are a second late. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
 

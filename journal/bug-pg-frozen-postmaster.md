@@ -27,7 +27,7 @@ To have the parent tie each new backend to a pipe would cost nothing for each qu
 
 **The tests.** `TestAcceptancePostgresAnswersNoOpenSessionOfAFrozenPrimary` in `verify/e2e` has an idle, a frozen and a busy session, and each read stale rows without the fix.
 So did each in `TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatNoSignalThaws` without the second. Both require that the sessions die.
-`TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatCannotDie` read a stale row without the third. `TestAcceptancePostgres` lifts the deadline, so that it still shows that such a primary commits nothing.
+`TestAcceptancePostgresAnswersNoNewSessionOfAPrimaryThatCannotDie` read a stale row without the third. `TestAcceptancePostgres` lifts the deadline, so that it still shows that such a primary commits nothing, and so do the tests of the fuses.
 
 **The cost.** One more hook twice a second on the primary, and twice in each promotion. With `logging_collector`, the collector dies with the postmaster, and may lose its last lines.
 

@@ -1,6 +1,6 @@
 # pg-resumed-memory-image: a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL
 
-**Partly fixed.** An image from before the primary's last mark in Tenure is told. For a later one no fix is possible, for the same reason as in [a server](bug-resumed-memory-image.md).
+**Partly fixed.** An image from before the primary's last mark in Tenure is told. A later one can be told only if every commit waits for a write to Tenure. That has been tried, and is not finished.
 
 **How it shows.** One standby is down. The other's machine is imaged while it runs, and then acknowledges a commit. The primary is lost, that machine is resumed from the image, and the first standby starts. One of the two is promoted without the row.
 
@@ -9,8 +9,22 @@ A peer reads the mark as it seals, and a holder that falls short of it waits for
 
 The mark was at first what a standby had *replayed*. A tester who had not written the code held up replay with a reader, and lost 15 s of rows. The test now pauses replay.
 
-**Why the rest has no fix.** Take an image from after the last mark, and the run in which the machine is merely paused at that moment, and the primary dies just then. Tenure and both standbys are the same in either run, and in that one they must fail over.
-To doubt a node that has been paused would not do, since an image can be resumed sooner than any limit. Only a write to Tenure before each commit is confirmed would tell the two apart, and PostgreSQL waits for nothing but a standby.
+**Why nothing less will do.** Take an image from after the last mark, and the run in which the machine is merely paused at that moment, and the primary dies just then. Tenure and both standbys are the same in either run, and in that one they must fail over.
+To doubt a node that has been paused would not do, since an image can be resumed sooner than any limit. Only a write to Tenure before each commit is confirmed would tell the two apart.
+
+**What was tried.** We had held that PostgreSQL waits for nothing but a standby. Since [each answer waits for the server's parent](bug-pg-frozen-postmaster.md), it can be made to. In a trial the parent held each answer until the mark had passed
+what the server had confirmed, and the mark was written as often as it could be. These are single runs of `pgbench`, with three nodes and three Tenure servers on three cores of a crowded machine. The trial was not run under any fault.
+
+| | as it is | the trial |
+|---|---|---|
+| commits a second, one client | 134 | 51 |
+| the same with eight | 398 | 122 |
+| reads a second, beside one writer | 1,829 | 561 |
+| writes to Tenure a second, under load | 1 | about 50, one after the other |
+
+It was not kept. It makes Tenure a part of every commit: no query would be answered, not even a read, while Tenure elects or refuses writes, and the check hook would then depose a sound primary. A fleet's commits would also be limited
+by Tenure's 20,000 writes a second. And it was not yet safe. What a standby has confirmed may end within a record, and such a mark would block a failover; a write that had timed out could land late, and lower the mark.
+A stand-in for a standby, which acknowledges only what has been marked, would spare the reads, and has not been built.
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
 

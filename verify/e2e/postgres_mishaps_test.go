@@ -433,7 +433,10 @@ func TestAcceptancePostgresConfirmsNoWaitingCommitAsItsReignEnds(t *testing.T) {
 				d.t.Fatal("it has none")
 			}
 		},
-		"all of ours are frozen": func(d *database, n *postgres, _ int) { d.freezeOurs(n) },
+		"all but its parent are frozen": func(d *database, n *postgres, postmaster int) {
+			liftDeadline(d.t, postmaster) // So that it can answer until a fuse ends it.
+			d.freezeAllButTheParent(n)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d, primary := idle(t)
@@ -573,6 +576,8 @@ func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 	}{{syscall.SIGSTOP, true}, {syscall.SIGKILL, false}, {syscall.SIGKILL, true}} {
 		signal := round.signal
 		t.Log("tenure-postgres, its hooks, hold and the watchdog are all sent: ", round)
+		postmaster := int(primary.column(postmasterID)[0])
+		liftDeadline(t, postmaster)
 		var ours []int
 		for pid, command := range descendants(primary.cmd.Process.Pid) {
 			if strings.HasPrefix(strings.TrimPrefix(command, d.dir+"/"), "tenure") && (round.parentToo || !strings.Contains(command, "tenure-postgres parent")) {
@@ -588,6 +593,8 @@ func TestAcceptancePostgresEndsAPrimaryWithNoProcessOfOurs(t *testing.T) {
 		if primary.leads() {
 			t.Fatal("it answers beside its successor")
 		}
+		// Its silence may be only that of a frozen parent.
+		eventually(t, "the postmaster to die", func() bool { return !statusHas(postmaster, "VmSize") })
 
 		t.Log("nor can pg_ctl start it")
 		d.crash(primary)

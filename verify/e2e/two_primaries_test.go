@@ -458,12 +458,15 @@ func TestAFinalStopEndsWhatAPromotionHasLeft(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
 			p.delayPromotions()
-			a := p.node("a", "--promote", "(setsid ./db slowly 1 &)", "--stop-is-final", "--promote-time=10m")
+			a := p.node("a", "--promote", "(setsid ./db slowly 1 &)", "--stop", "./db demote a; touch stopped", "--stop-is-final", "--promote-time=10m")
 			a.prints("msg=leading")
 			p.comes("promotions")
 			p.successor()
 			fault(p, a)
 			p.comes("b.leads")
+			if name != "frozen" && !p.has("stopped") { // A frozen hold's lease is not released.
+				t.Error("the lease was released with no stop")
+			}
 			p.processesEnd("promotions")
 			p.neverBothLed()
 		})

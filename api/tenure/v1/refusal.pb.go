@@ -31,7 +31,7 @@ const (
 	Reason_NOT_LEADER Reason = 1
 	Reason_NO_QUORUM  Reason = 2
 	Reason_OVERLOADED Reason = 3
-	// The call was proposed, and not seen to commit.
+	// The call was proposed or relayed, and not seen to end.
 	Reason_OUTCOME_UNKNOWN Reason = 4
 	// The state does not allow the call. These refusals are linearizable reads.
 	Reason_HELD              Reason = 5
@@ -143,7 +143,10 @@ type Refusal struct {
 	// The leader's address, if this server is not the leader and knows who is.
 	Leader string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// How long to wait before asking again. It is already jittered.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// A session's heartbeat or renew that was relayed and not answered is OUTCOME_UNKNOWN, since it may have
+	// renewed. This is why it was given up, by which a node can tell a busy cluster from a broken server.
+	Cause         Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=tenure.v1.Reason" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,17 +209,25 @@ func (x *Refusal) GetRetryAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Refusal) GetCause() Reason {
+	if x != nil {
+		return x.Cause
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
 var File_tenure_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa2\x01\n" +
+	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xcb\x01\n" +
 	"\aRefusal\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.tenure.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12:\n" +
 	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter*\xcf\x02\n" +
+	"retryAfter\x12'\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x11.tenure.v1.ReasonR\x05cause*\xcf\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -263,11 +274,12 @@ var file_tenure_v1_refusal_proto_goTypes = []any{
 var file_tenure_v1_refusal_proto_depIdxs = []int32{
 	0, // 0: tenure.v1.Refusal.reason:type_name -> tenure.v1.Reason
 	2, // 1: tenure.v1.Refusal.retry_after:type_name -> google.protobuf.Duration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: tenure.v1.Refusal.cause:type_name -> tenure.v1.Reason
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_refusal_proto_init() }

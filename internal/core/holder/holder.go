@@ -278,6 +278,11 @@ func (n *Node) Delivered(now mono.Instant, id SessionID, d *pb.Delivery) {
 }
 
 func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
+	// A renewal counts for us only if it succeeds, so all that matters about one that is in doubt is why.
+	if r := answer.GetRefusal(); r.GetCause() != pb.Reason_REASON_UNSPECIFIED {
+		answer = proto.CloneOf(answer)
+		answer.GetRefusal().Reason = r.Cause
+	}
 	c, owed := n.routing.Match(now, id, answer)
 	if !owed {
 		return

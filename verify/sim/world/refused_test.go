@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/verify/known"
 )
 
 // The leader's answers to one follower are lost, and all else arrives.
@@ -35,7 +34,7 @@ func TestAHeartbeatThatIsRefusedRenewsNothing(t *testing.T) {
 	}
 	held := s.live["a"] == token
 	s.Run(Promptly)
-	if bug := known.Bug(t, "refused-heartbeat-renews"); held && !inDoubt {
-		bug.Errorf("every heartbeat was said to have had no effect, and the lease has outlived its ttl by %v", 10*ttl/4-ttl)
+	if held && !inDoubt {
+		t.Errorf("every heartbeat was said to have had no effect, and the lease has outlived its ttl by %v", 10*ttl/4-ttl)
 	}
 }

@@ -38,6 +38,8 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 	}
 	if refusal != nil && c.resent || t.mayBeOldNews(c) {
 		a = t.outcomeUnknown().Answer()
+	} else if refusal != nil && !cameFromState(refusal) && c.Kind.Class == pb.Renewals && c.unanswered > 0 {
+		a = mayHaveRenewed(refusal).Answer()
 	}
 	if c.unattended != nil {
 		t.keep(c, a)
@@ -45,6 +47,11 @@ func (t *Table) AnswerAsItIs(c *Call, a *pb.Answer) {
 		t.send(c, a)
 	}
 	t.close(c)
+}
+
+// mayHaveRenewed keeps the reason. A renewal is never InDoubt, since to repeat it is harmless, but one that the leader has had may have taken effect.
+func mayHaveRenewed(r *pb.Refusal) *pb.Refusal {
+	return &pb.Refusal{Reason: pb.Reason_OUTCOME_UNKNOWN, Cause: r.Reason, Message: r.Message, Leader: r.Leader, RetryAfter: r.RetryAfter}
 }
 
 func (t *Table) send(c *Call, a *pb.Answer) {

@@ -50,6 +50,7 @@ func laneOf(class pb.Class) wire.Lane {
 func (t *Table) forward(c *Call) {
 	t.tickets++
 	c.ticket = t.tickets
+	c.unanswered++
 	c.InDoubt = c.Kind.Is(pb.Logged) || c.GetBid() != nil
 	t.relay.calls[c.ticket] = c
 	t.relay.term = t.role.Term
@@ -132,10 +133,12 @@ func (t *Table) TakeReply(reply *wire.RelayedReply) {
 	case reason == pb.Reason_NOT_LEADER, reason == pb.Reason_OUTCOME_UNKNOWN && c.mayResend():
 		// The leader has stepped down, and we shall hear of the next one soon.
 		delete(t.relay.calls, c.ticket)
+		c.unanswered--
 		c.InDoubt = reason == pb.Reason_OUTCOME_UNKNOWN
 		t.parked = append(t.parked, c)
 		t.relay.retryAt = t.env.Now.Add(relayRetry)
 	default:
+		c.unanswered--
 		t.AnswerAsItIs(c, reply.Answer)
 	}
 }

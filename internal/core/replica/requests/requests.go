@@ -52,6 +52,8 @@ type Call struct {
 	// An earlier copy is in doubt for good, so no refusal of a later one tells the whole story.
 	resent bool
 	ticket uint64 // While it is relayed.
+	// The copies that have been relayed, and that no leader has answered.
+	unanswered int
 
 	// See overtime.go.
 	unattended *fingerprint // Nil while a caller waits for the answer.

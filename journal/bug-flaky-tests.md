@@ -39,3 +39,7 @@ That fails with `EINTR` if the lab gets a signal, as Go's threads often do, whil
 Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.
 
 **The cost.** The first test no longer shows that 64 MiB can be read within a given time. That depends on the machine.
+
+**The simulator lacked one case of its exception for `--restart=majority`** (seed 2388 at 88ee41c). A disk was rolled back to before term 4, and met only a voter that had been down since term 2. It led term 3 with that one, and committed
+an entry where term 4 had another. Had it *followed* a leader of term 3, that would have counted as the risk which the flag accepts. A leader acknowledges its own entries with no message, so nothing was noted. Its appends now count, on the same
+conditions. Nothing is excused by default, as before.

@@ -213,7 +213,7 @@ func (h *host) judgeForgetful(m *Message) {
 			vote(h.Server)
 		case kind == raftpb.MsgVoteResp && consensus.Binding(sent):
 			vote(m.To)
-		case kind == raftpb.MsgAppResp, kind == raftpb.MsgHeartbeatResp:
+		case kind == raftpb.MsgAppResp, kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgApp: // A leader counts itself among its followers.
 			h.judge(act{followed, term}, term < lost.term && !h.remindedOfTerm())
 		}
 	}

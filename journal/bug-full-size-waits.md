@@ -6,6 +6,8 @@ On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.m
 Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s: `throttled-leader-lost.yaml` (2.2 s in its last run), `slow-follower-leader-lost.yaml` (5.9 s), `slow-syncs.yaml` (7.0 s) and
 `machines/slow-servers.yaml`. The last three time handovers while every commit takes a second or more, and a timed request is retried until it succeeds, so a refusal in time does not pass them.
 
+[On slower cores](../docs/evidence/performance.md#on-slower-cores) `storm-cold-start.yaml` fails too: with a sixth of the shards granted, grants and writes stood nearly still for over 5 s while renewals went on. That was seen once, and not traced.
+
 **Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm.
 Credit follows what waits in a server, and nothing waits there when packets are dropped before they reach it. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
 

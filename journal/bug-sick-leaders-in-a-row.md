@@ -14,7 +14,7 @@ The shorter watch did the same if that voter's syncs took 70 ms or more, which a
 Servers whose links lose large packets are now known by [probes](bug-large-writes-never-reach-the-leader.md), within a second, and come last among those that have not been tried (`TestFourSickLeadersInARowCostNoMoreThanThePromise`).
 Nor do their quick disks count in what a sound candidate is allowed. It used to fail its turn if it needed a voter with syncs of over a second, the limit doubled, and the ill then had long turns too, for minutes (seeds 21476, 23416, 2016196 and 2018244).
 
-Such a server could still be elected first, since its log is the longest and it is the first to be electable. That cost 2.2 s in 2 of 16 seeds of that test, which had only six. It now waits with the accused for others to come forward.
+Such a server could still be elected first, since its log is the longest and it is the first to be electable. That cost 2.2 s in 2 of 16 seeds of that test, which had only six. It now waits with the accused for others to come forward (`TestAServerThatLosesLargePacketsWaitsForOthersToComeForward`).
 
 **What is left.** With any other illness, nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
 `TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.

@@ -213,6 +213,17 @@ func TestAnAccusedServerWaitsForOthersToComeForward(t *testing.T) {
 	b.want(Decision{Backed: 1, PreVote: 6})
 }
 
+func TestAServerThatLosesLargePacketsWaitsForOthersToComeForward(t *testing.T) {
+	b := newBench(t, 3, electable, leader, none)
+	b.of(1).Choked = true
+	b.of(3).Willing = false
+	b.run(time.Second)
+	b.lose(2)
+	b.want(Decision{Accused: 2})
+	b.run(timing.Stall / benchedFor)
+	b.want(Decision{Backed: 1, PreVote: 6})
+}
+
 func TestSilencesEarnAnIdleLeaderNoTime(t *testing.T) {
 	b := newBench(t, 3, leader, follower, none)
 	for range 4 {

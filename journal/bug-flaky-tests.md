@@ -43,3 +43,6 @@ Thirteen were run five or six times each under the race detector, on three cores
 **The simulator lacked one case of its exception for `--restart=majority`** (seed 2388 at 88ee41c). A disk was rolled back to before term 4, and met only a voter that had been down since term 2. It led term 3 with that one, and committed
 an entry where term 4 had another. Had it *followed* a leader of term 3, that would have counted as the risk which the flag accepts. A leader acknowledges its own entries with no message, so nothing was noted. Its appends now count, on the same
 conditions. Nothing is excused by default, as before.
+
+**The simulator's record lacked a kind of release** (seed 2924). A node that closes may now end its incarnation with `release_all`, which ends a revoked lease too, once its holder has stopped. That call was not recorded, so the judge
+took the node to hold the shard for the rest of its ttl. It is now recorded as a release of each of that node's leases, from when it was sent. The world's own check of who acts had found nothing.

@@ -127,6 +127,11 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 		return
 	case *pb.Call_Release:
 		op.Kind, op.Shard, op.Token = history.Release, shard(r.Release.Shard), r.Release.Token
+	case *pb.Call_Deregister:
+		if r.Deregister.GetReleaseAll() {
+			w.recordReleaseAll(op)
+		}
+		return
 	case *pb.Call_GetLease:
 		op.Kind, op.Shard, op.Token = history.Lookup, shard(r.GetLease.Shard), a.GetLease().GetToken()
 		if a.GetLease().GetRevoked() {
@@ -145,6 +150,17 @@ func (w *World) recordCall(op history.Op, call *pb.Call, a *pb.Answer) {
 		return
 	}
 	w.ops = append(w.ops, op)
+}
+
+// recordReleaseAll has a release of each lease that the node was granted. Which of them it ended, no answer says.
+func (a *answers) recordReleaseAll(op history.Op) {
+	op.Kind, op.Outcome = history.Release, history.OutcomeOf(nil)
+	for _, won := range a.ops {
+		if won.Node == op.Node && won.Kind == history.Acquire && won.Outcome == history.OK {
+			op.Shard, op.Token = won.Shard, won.Token
+			a.ops = append(a.ops, op)
+		}
+	}
 }
 
 func (a *answers) addVersion(v version) {

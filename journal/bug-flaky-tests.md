@@ -33,7 +33,10 @@ that was refused in that way, and no sooner, within the 10 s that it always had.
 
 **The lab could park a sync for ever.** On a crowded machine `TestSlowServersAreSlow` once failed because a founder did not start in 30 s. The lab holds each sync of a server that is to have a slow disk, and lets it go with an ioctl.
 That fails with `EINTR` if the lab gets a signal, as Go's threads often do, while another thread has the kernel's lock. Under a storm of signals one sync in two million was left so. The lab now repeats the ioctl
-(`TestASyncGoesOnThoughASignalInterruptsItsRelease`), and the test that failed is unchanged. Its logs were not kept, so that this was its cause is likely and not proved.
+(`TestASyncGoesOnThoughASignalInterruptsItsRelease`), and the test that failed is unchanged. Its logs were not kept, and the next paragraph may be the true cause.
+
+**CI itself could stall the disk.** Two more tests of the lab then failed as if syncs took many seconds, about when the simulated tests beside them were being compiled in the kernel's idle class. That class applies to the disk too, where `mq-deadline` holds a
+write for up to 10 s, and a sync of another process can need the same block. In a trial of 8 s, the longest sync beside two idle writers took 430 ms, and beside two at `nice 19` 75 ms. CI now uses the latter. The machine was crowded, so this is not proved either.
 
 **Left as they are.** Others have limits on the wall clock, or assume that no needless election happens: those of a cluster with no majority, a dead node's shard, a removed server, rolling restarts, slow links and late ticks.
 Thirteen were run five or six times each under the race detector, on three cores of a busy machine, and none failed. Most of those limits are the promises themselves.

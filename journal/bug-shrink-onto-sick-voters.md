@@ -11,8 +11,8 @@ voters the leases lapsed. A change that was rightly waiting did the same at the 
 the server with the most bad links first.
 
 Another tester broke that with a wrong MTU, which an empty entry passes. A sound cluster could even be moved onto newcomers that lost large packets only among themselves. Such a link now counts as no link, and a majority of the new voters
-must each reach a majority of them, whether they are newcomers or stay. That passed in the simulator, and failed four runs of ten on real servers, where such links also stall, and look well for a second each time that they return. So a newcomer's
-probation begins again whenever it lacks links.
+must each reach a majority of them, whether they are newcomers or stay. That passed in the simulator, and failed four runs of ten on real servers, where such links also stall, and look well for a second each time that they return. So links have a
+probation too. A third tester found that the voters that stay need it as well, since a restart of one let a waiting change through.
 
 **Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu` and `new-link-believed`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
 

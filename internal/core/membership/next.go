@@ -33,6 +33,9 @@ type Health struct {
 	Silence time.Duration
 	// The voters, old and new, with which it has no link that carries packets of any size both ways.
 	CutFrom []*pb.Server
+	// It lacked links that the change needs within the ProbationTime. One that loses large packets comes and goes, and each time
+	// looks well until a probe has been missed.
+	NewlyLinked bool
 }
 
 func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
@@ -84,9 +87,12 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 // old majority alone, and if the new one is not there, nothing ever commits again. That the leader
 // reaches the new voters is not enough, since they will have to do without it.
 func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
-	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !health(s.Id).Reaches(from, to) }
+	linked := func(id uint64, sets ...[]*pb.Server) bool {
+		return health(id).Reaches(sets...) && !health(id).NewlyLinked
+	}
+	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !linked(s.Id, from, to) }
 	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }
-	connected := func(id uint64) bool { return keepingUp(id) && health(id).Reaches(to) }
+	connected := func(id uint64) bool { return keepingUp(id) && linked(id, to) }
 	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from) >= 0 && Margin(connected, to) >= 0
 }
 

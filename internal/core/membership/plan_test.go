@@ -118,6 +118,7 @@ func TestNext(t *testing.T) {
 		{"it has been wiped", catchingUp, 1, map[uint64]Health{4: wiped}, "RETARGET [2 3 9]"},
 		{"a minority of each set is down", catchingUp, 1, map[uint64]Health{3: down}, "ENTER []"},
 		{"a majority is", catchingUp, 1, map[uint64]Health{2: down, 3: down}, "nothing"},
+		{"a majority of the old set alone is", catchingUp, 2, map[uint64]Health{1: down, 3: down}, "nothing"},
 		{"a repair waits for a change that is joint", joint, 1, map[uint64]Health{4: wiped}, "BARRIER []"},
 		{"the leader is leaving", handingOver, 1, nil, "hand over"},
 		{"the leader is staying", handingOver, 2, nil, "LEAVE []"},

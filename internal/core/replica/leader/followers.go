@@ -29,7 +29,7 @@ type followers struct {
 	commits   []commitAt // The last lagWindow of them, to turn a position into a time.
 	keepingUp map[uint64]mono.Instant
 	deafSince map[uint64]mono.Instant
-	walledAt  map[uint64]mono.Instant // When a newcomer last lacked links that it needs.
+	walledAt  map[uint64]mono.Instant // When one of the voters wanted last lacked links that it needs.
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
 	returnedAt    mono.Instant // When a server last restarted, or began to keep up.
@@ -53,7 +53,7 @@ func (f *followers) track() {
 			f.keepingUp[s.Id] = f.Env.Now
 			f.returnedAt = f.Env.Now
 		}
-		if s.Role != pb.Voter && f.walledIn(s, f.health(s.Id)) {
+		if f.State.Members.Change().GetPhase() == pb.Change_CATCHING_UP && f.walledIn(s, f.health(s.Id)) {
 			f.walledAt[s.Id] = f.Env.Now
 		}
 		f.returnedAt = max(f.returnedAt, f.Peers.Get(s.Id).MetAt) // A restart may be too quick to be seen above.
@@ -124,8 +124,10 @@ func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
 func (f *followers) health(id uint64) membership.Health {
 	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
 	if f.keepsUp(id) {
-		// Probation is for links too. One that loses large packets comes and goes, and looks well until a probe has been missed.
-		h.KeepingUpSince = max(f.keepingUp[id], f.walledAt[id])
+		h.KeepingUpSince = f.keepingUp[id]
+	}
+	if at, was := f.walledAt[id]; was {
+		h.NewlyLinked = f.Env.Since(at) < membership.ProbationTime
 	}
 	if !f.Peers.Live(id) {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
@@ -144,8 +146,10 @@ func (f *followers) walledIn(s *pb.Server, h membership.Health) bool {
 	switch {
 	case change == nil, s.Leaving:
 		return false
+	case change.Phase == pb.Change_CATCHING_UP && s.Joining:
+		return !h.Reaches(change.From, change.To)
 	case change.Phase == pb.Change_CATCHING_UP:
-		return s.Joining && !h.Reaches(change.From, change.To)
+		return !h.Reaches(change.To)
 	}
 	return !h.Reaches(membership.Deciders(f.State.Members.Config())...)
 }
@@ -210,7 +214,7 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Deaf:
 		p.Ready = false
 		p.Reason = "it runs, but takes no part, since nothing from the leader reaches it at " + s.RaftAddress
-	case health.KeepingUp() && f.walledIn(s, health):
+	case health.KeepingUp() && f.walledIn(s, health) && (s.Joining || choked != nil || f.State.Members.Config().Joint):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)
 		if narrow := slices.DeleteFunc(health.CutFrom, func(other *pb.Server) bool { return f.missing(s.Id, other.Id) }); len(narrow) > 0 {

@@ -129,12 +129,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
-| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node goes from one stuck follower to another | open |
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | fixed |
 | [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | fixed |
 | [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
 | [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
-| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | open |
 | [refused-transfer-happens](bug-refused-transfer-happens.md) | a transfer that was refused took effect afterwards | fixed |
 | [image-keeps-its-id](bug-image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
@@ -278,7 +276,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-body-is-invalid](bug-late-body-is-invalid.md) | a JSON call whose body came late was refused for good | fixed |
 | [pg-apply-delay](bug-pg-apply-delay.md) | with `recovery_min_apply_delay`, no standby could seal | fixed |
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
-| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | fixed |
+| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
 | [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |

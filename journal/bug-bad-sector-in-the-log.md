@@ -15,3 +15,10 @@ and with no vote until it has caught up. Otherwise it stops and keeps its data, 
 
 **A sibling.** Pebble reads each table's figures after a start, and began again at once for as long as one could not be read. That took a core and flooded the server's output until another state had come. Such a read now pauses for 10 ms
 (`TestATableThatCannotBeReadIsNotTriedWithoutAPause` in `internal/storage/store`).
+
+**What the fix broke.** A tester who had not written it had the reads of one server's identity and log fail for 9 s after a power cut. The server set its data aside and surveyed that once, during the fault, so it could not say whose data it was, and the others waited until it was restarted.
+A spare now looks again each second at data that has no id because a read failed (`Dir.SurveyAgain`). The cluster has a leader about a second after the disk is well (`TestASpareSaysWhoseDataItHasSetAsideOnceThatCanBeRead` in `internal/server`).
+While neither the identity nor the rest can be read, the others still wait, and the spare tries the whole survey each time.
+
+**What it had left.** A spare that could not read its identity stopped at every start, for want of a majority in a cluster that it did not have. One that is known to hold neither a state nor an entry now takes a new id, as it does for a flipped bit
+(`TestASpareThatCannotReadItsIdentityTakesAnother`).

@@ -62,6 +62,7 @@ func startQueue[T any](h *host, workers int, doing string, work func([]T) error)
 func (h *host) startWorkers() {
 	h.identities = startQueue(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
 	if h.store == nil {
+		h.workers.Go(h.surveyAsides)
 		return
 	}
 	storer := state.NewStorer()
@@ -258,6 +259,12 @@ func (h *host) tidy() {
 		tidiedAt, left = time.Now(), h.log.Size()
 		return err
 	})
+}
+
+func (h *host) surveyAsides() {
+	for h.rest(tidyEvery) {
+		h.dir.SurveyAgain()
+	}
 }
 
 // A download is a snapshot on its way.

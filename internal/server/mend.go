@@ -53,7 +53,7 @@ func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
 		}
 		s.Log.Error("the damaged state cannot be replaced", "error", err)
 	}
-	if s.dir.OnlyDoubted() && !s.dispensable(ctx) {
+	if s.dir.OnlyDoubted() && !s.dir.HoldsNothing() && !s.dispensable(ctx) {
 		return fmt.Errorf("%s; the data is kept, since no majority of the voters is there with its own", damage)
 	}
 	s.dir.Quarantine(damage)

@@ -4,6 +4,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -21,7 +22,9 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/core/state"
 	"tenure/internal/server"
+	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -100,4 +103,80 @@ func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testi
 	if now := last.awaitMember(t, last.start(t), o); now != id || last.unreadable.Load() {
 		t.Errorf("it had the id %x, and has %x; it has kept the bad state: %t", id, now, last.unreadable.Load())
 	}
+}
+
+// blind has every read fail of the files that match any of the patterns, while the flag is set.
+func (m *machine) blind(flag *atomic.Bool, patterns ...string) {
+	m.Disk = disktest.On(errorfs.Wrap(m.Disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		for _, pattern := range patterns {
+			if hit, _ := path.Match(pattern, op.Path); hit && flag.Load() && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+				return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+			}
+		}
+		return nil
+	})))
+}
+
+// spare returns a machine that has been started once, and its directory, which is open.
+func spare(t *testing.T) (*machine, *datadir.Dir) {
+	m := newMachine("s", fmt.Sprintf("127.251.%d.%d:17400", rand.N(256), 1+rand.N(254)))
+	dir, err := datadir.Open(m.Disk, m.DataDir)
+	disktest.Must(t, err)
+	return m, dir
+}
+
+func (m *machine) await(t *testing.T, running context.Context, wanted func(*pb.Description) bool) {
+	t.Helper()
+	o, err := operator.Dial(client.Cluster{Servers: []string{m.Listen}}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	conn, err := o.Conn.Server(m.Listen)
+	disktest.Must(t, err)
+	ctx, cancel := context.WithTimeout(running, patience)
+	defer cancel()
+	for {
+		d, err := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{}, grpc.WaitForReady(true))
+		if err == nil && wanted(d) {
+			return
+		}
+		if operator.Pause(ctx, 20*time.Millisecond) != nil {
+			t.Fatalf("it is described as %v: %v", d, context.Cause(ctx))
+		}
+	}
+}
+
+// After a power cut the other voters wait until they hear it.
+func TestASpareSaysWhoseDataItHasSetAsideOnceThatCanBeRead(t *testing.T) {
+	for name, hidden := range map[string][]string{"identity": {"dir/aside/identity"}, "both": {"dir/aside/identity", "dir/aside/log/MANIFEST*"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, dir := spare(t)
+			id := dir.Identity().Id
+			disktest.Must(t, dir.Found(func(w state.Writer) error { return state.Found(w, &pb.Configuration{ClusterId: "ours", Number: 1}) }))
+			disktest.Must(t, errors.Join(dir.SetAside("a test"), dir.Close()))
+			var failing atomic.Bool
+			failing.Store(true)
+			m.blind(&failing, hidden...)
+			running := m.start(t)
+			m.await(t, running, func(d *pb.Description) bool { return d.Asides[0].ServerId == 0 })
+			failing.Store(false)
+			m.await(t, running, func(d *pb.Description) bool { return d.Asides[0].ServerId == id })
+		})
+	}
+}
+
+func TestASpareThatCannotReadItsIdentityTakesAnother(t *testing.T) {
+	m, dir := spare(t)
+	id := dir.Identity().Id
+	disktest.Must(t, dir.Close())
+	var failing atomic.Bool
+	failing.Store(true)
+	m.blind(&failing, "dir/data/identity")
+	m.Disk = disktest.On(errorfs.Wrap(m.Disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && op.Path == "dir/data" { // The sector goes with the file.
+			failing.Store(false)
+		}
+		return nil
+	})))
+	m.await(t, m.start(t), func(d *pb.Description) bool { return d.Server.Id != id && len(d.Asides) == 0 })
 }

@@ -28,6 +28,8 @@ type aside struct {
 	surveyed bool
 	// The number of the configuration in its state.
 	applied uint64
+	// Why the system would not read its identity, and the rest. Unlike damage, that may pass.
+	identityRefused, refused error
 }
 
 // heldBy reports whether a cluster's state is known to include all that a recovery could read here. To be
@@ -95,6 +97,15 @@ func (d *Dir) DropAsides() error {
 	return nil
 }
 
+// HoldsNothing reports whether data that did not open is known to have neither a state nor an entry, as a spare's has not.
+func (d *Dir) HoldsNothing() bool {
+	if d.Log() != nil {
+		return false
+	}
+	empty, err := d.holdsNothing()
+	return empty && err == nil
+}
+
 // holdsNothing reports whether data/, which is not open, is known to have neither a state nor an entry.
 func (d *Dir) holdsNothing() (bool, error) {
 	if exists, err := d.disk.Exists(d.path(dataDir)); !exists {
@@ -158,10 +169,31 @@ func (d *Dir) findAsides() error {
 	}
 	var found []aside
 	for _, name := range names {
-		found = append(found, d.survey(name))
+		a := d.survey(name)
+		if a.refused != nil {
+			d.disk.Log.Warn("cannot read data that was set aside, so it will be kept", "in", d.path(name), "error", a.refused)
+		}
+		found = append(found, a)
 	}
 	d.asides.Store(&found)
 	return nil
+}
+
+// SurveyAgain has another look at those that cannot say whose they were because a read failed: the other voters may be waiting to
+// hear that. A server calls it while it has no state, from one goroutine.
+func (d *Dir) SurveyAgain() {
+	asides := slices.Clone(*d.asides.Load())
+	for i, a := range asides {
+		again := a.ServerId == 0 && a.Config == 0 && a.refused != nil
+		if !again && a.identityRefused != nil {
+			_, err := d.readIdentity(a.Directory)
+			again = err == nil
+		}
+		if again {
+			asides[i] = d.survey(a.Directory)
+		}
+	}
+	d.asides.Store(&asides)
 }
 
 func (d *Dir) readNote(name string) *wire.AsideNote {
@@ -176,10 +208,15 @@ func (d *Dir) readNote(name string) *wire.AsideNote {
 // What is damaged is beyond a recovery too, but a part that the system refused to read may hold anything.
 func (d *Dir) survey(name string) aside {
 	a := aside{Aside: &pb.Aside{Directory: name, Reason: d.readNote(name).Reason}}
+	if a.Config, a.refused = d.notedStep(name); a.refused != nil {
+		return a
+	}
 	if file, err := d.readIdentity(name); err == nil {
 		a.ClusterId = file.Identity.Configuration.GetClusterId()
 		a.ServerId = file.Identity.Id
-		a.Config = max(file.Identity.Configuration.GetNumber(), file.SteppedFrom)
+		a.Config = max(a.Config, file.Identity.Configuration.GetNumber(), file.SteppedFrom)
+	} else {
+		a.identityRefused = unlessDamage(err)
 	}
 	stateErr := d.surveyState(&a)
 	applied := &wire.EntryID{Index: a.Index, Term: a.Term}
@@ -188,11 +225,12 @@ func (d *Dir) survey(name string) aside {
 		logErr = d.surveySalvage(&a, applied)
 	}
 	a.Config = max(a.Config, a.applied)
-	if stateErr == nil && a.ServerId == 0 {
+	if a.ServerId == 0 && stateErr != nil {
+		a.Config = 0
+	} else if a.ServerId == 0 {
 		a.Config = d.lastConfig(&a, applied.Index)
 	}
-	if err := errors.Join(unlessDamage(stateErr), logErr); err != nil {
-		d.disk.Log.Warn("cannot read data that was set aside, so it will be kept", "in", d.path(name), "error", err)
+	if a.refused = errors.Join(unlessDamage(stateErr), logErr); a.refused != nil {
 		return a
 	}
 	a.surveyed = stateErr == nil || a.last != nil
@@ -217,7 +255,7 @@ func (d *Dir) lastConfig(a *aside, applied uint64) uint64 {
 			number++
 		}
 	}
-	return number
+	return max(number, a.Config) // A damaged log may open without its end, of which a note or a salvage knows more.
 }
 
 func (d *Dir) surveyState(a *aside) error {

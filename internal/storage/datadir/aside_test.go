@@ -1,16 +1,20 @@
 package datadir
 
 import (
+	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
@@ -291,5 +295,68 @@ func TestNoVouchBringsBackWhatWasQuarantinedOrHasBeenSucceeded(t *testing.T) {
 		if _, err := Vouch(d, "dir"); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func stepAt(index uint64, kind wire.Step_Kind, config uint64) *raftpb.Entry {
+	change, _ := proto.Marshal(state.ConfChange(&wire.Step{Kind: kind, Config: config}))
+	return &raftpb.Entry{Index: &index, Term: new(uint64(2)), Type: raftpb.EntryConfChangeV2.Enum(), Data: change}
+}
+
+func TestAReshapeHoldsUpTheLogForOneSyncAndForNoSaveOfTheIdentity(t *testing.T) {
+	mem, syncs := vfs.NewCrashableMem(), 0
+	dir := open(t, disktest.On(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Path == "dir/data" || path.Dir(op.Path) == "dir/data") && op.Path != "dir/data/log" && op.Path != "dir/data/state" && op.Kind == errorfs.OpFileSync {
+			syncs++
+		}
+		return nil
+	}))), "dir")
+	defer dir.Close()
+	live(t, dir, "ours", "", 0)
+	syncs = 0
+	dir.mu.Lock() // As a slow save of the identity holds it.
+	impatient := time.AfterFunc(10*time.Second, dir.mu.Unlock)
+	for _, e := range append(reshape(2), stepAt(5, wire.Step_LEAVE, 3)) { // The next leader may repeat a step.
+		must(t, dir.Append(nil, []*raftpb.Entry{e}, true))
+	}
+	if !impatient.Stop() {
+		t.Fatal("the log has waited for the identity")
+	}
+	dir.mu.Unlock()
+	if syncs != 1 {
+		t.Errorf("the log has waited for %d syncs beside its own", syncs)
+	}
+
+	cut := mem.CrashClone(vfs.CrashCloneCfg{})
+	must(t, cut.RemoveAll("dir/data/log"))
+	after := open(t, disktest.On(cut), "dir")
+	defer after.Close()
+	must(t, after.SetAside(after.Quarantined()))
+	if a := after.Asides()[0]; a.Config != 3 {
+		t.Errorf("after a power cut and the loss of its log, it is described as %v", a)
+	}
+}
+
+func reshape(index uint64) []*raftpb.Entry {
+	return []*raftpb.Entry{stepAt(index, wire.Step_BEGIN, 1), stepAt(index+1, wire.Step_ENTER, 2), stepAt(index+2, wire.Step_LEAVE, 3)}
+}
+
+// Without an id it is taken for a voter's by its configuration alone, and a log that has lost its end may open all the same.
+func TestAnAsideWithNoIdentityHidesNoReshapeWhateverBefallsItsLog(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	dir := open(t, disktest.On(mem), "dir")
+	live(t, dir, "ours", "2a", all)
+	must(t, dir.Close())
+	dir = open(t, disktest.On(mem), "dir")
+	must(t, dir.Append(nil, reshape(3), true))
+	must(t, mem.Remove("dir/data/identity"))
+	must(t, errors.Join(dir.SetAside("a test"), dir.Close()))
+
+	for damage, d := range disktest.Rot(t, mem, "dir/aside/log", 2) {
+		dir := open(t, d, "dir")
+		if a := dir.Asides()[0]; a.ServerId != 0 || a.Config != 0 && a.Config < 3 {
+			t.Errorf("%s: it has stored the step that leaves configuration 3, and is described as %v", damage, a)
+		}
+		must(t, dir.Close())
 	}
 }

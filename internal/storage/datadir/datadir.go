@@ -3,6 +3,7 @@
 //	tenure-format-N    empty; its name is the format's version, and its lock is the directory's
 //	data/              everything that belongs to one server id
 //	  identity         the id, and a seal that a copy of the file does not match
+//	  stepped-from-N   empty; the log has had the step that leaves the joint configuration N
 //	  log/  state/     state/ is absent until the server founds or joins a cluster, and may have a verdict of its own
 //	  incoming/        a state that is being installed
 //	  download/        as much of a snapshot as has arrived
@@ -46,6 +47,7 @@ const (
 	downloadDir     = "download"
 	quarantinedFile = "quarantined"
 	noteFile        = "note"
+	stepPrefix      = "stepped-from-"
 )
 
 // A Dir is a data directory that this process has locked.
@@ -66,7 +68,7 @@ type Dir struct {
 	asides   atomic.Pointer[[]aside]
 
 	watch       watch
-	steppedFrom uint64 // As in the identity's file.
+	steppedFrom atomic.Uint64 // What noteStep last noted. The identity's file repeats it.
 
 	quarantining sync.Mutex
 	verdict      atomic.Pointer[string]
@@ -155,7 +157,7 @@ func (d *Dir) openData() error {
 		return err
 	}
 	d.identity.Store(file.Identity)
-	d.steppedFrom = file.SteppedFrom
+	d.steppedFrom.Store(file.SteppedFrom)
 	if err := d.checkVerdict(dataDir); err != nil {
 		return err
 	}

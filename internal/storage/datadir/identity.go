@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,26 +83,60 @@ func (d *Dir) SaveIdentity(identity *wire.Identity) error {
 	return d.saveIdentity(proto.CloneOf(identity))
 }
 
-// Append is the log's, for a running server. A step of a reshape is first noted beside the identity. Should the data be set
-// aside, the others stop waiting for this server only if it knew of no voters that they do not, and by then its log may be unreadable.
+// Append is the log's, for a running server. A step that leaves a joint configuration is first noted beside the identity. Should
+// the data be set aside, the others stop waiting for this server only if it knew of no voters that they do not, and by then its log
+// may be unreadable. No other step needs that: until this one is committed, nothing is without a majority of the old voters.
 func (d *Dir) Append(hard *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
-	if config := state.SteppedFrom(entries); config != 0 {
-		if err := d.noteStep(config); err != nil {
-			return err
+	for i, e := range entries {
+		if leavesJoint(e) {
+			if err := d.noteStep(state.SteppedFrom(entries[i : i+1])); err != nil {
+				return err
+			}
 		}
 	}
 	return d.Log().Append(hard, entries, sync)
 }
 
+func leavesJoint(e *raftpb.Entry) bool {
+	if e.GetType() != raftpb.EntryConfChangeV2 {
+		return false
+	}
+	var change raftpb.ConfChangeV2
+	return proto.Unmarshal(e.Data, &change) == nil && len(change.Changes) == 0
+}
+
+// noteStep holds up the log. So the note is the name of an empty file, which takes one sync and waits for no save of the identity.
 func (d *Dir) noteStep(config uint64) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.steppedFrom = max(d.steppedFrom, config)
-	return d.saveIdentity(d.identity.Load())
+	last := d.steppedFrom.Load()
+	if config <= last {
+		return nil
+	}
+	f, err := d.disk.FS.Create(d.path(dataDir, fmt.Sprint(stepPrefix, config)), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(f.Close(), d.disk.SyncDir(d.path(dataDir)))
+	}
+	if err != nil {
+		return fmt.Errorf("note a step: %w", err)
+	}
+	d.steppedFrom.Store(config)
+	_ = d.disk.FS.Remove(d.path(dataDir, fmt.Sprint(stepPrefix, last))) // One that stays does no harm.
+	return nil
+}
+
+// notedStep returns the newest configuration that noteStep has named in data/ or in an aside, or zero.
+func (d *Dir) notedStep(home string) (config uint64, err error) {
+	names, err := d.disk.FS.List(d.path(home))
+	for _, name := range names {
+		if suffix, ours := strings.CutPrefix(name, stepPrefix); ours {
+			number, _ := strconv.ParseUint(suffix, 10, 64)
+			config = max(config, number)
+		}
+	}
+	return config, err
 }
 
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
-	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, SteppedFrom: d.steppedFrom}
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, SteppedFrom: d.steppedFrom.Load()}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}

@@ -33,7 +33,7 @@ type IdentityFile struct {
 	LogWrites uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
 	// Drawn anew by each process that opens the directory, so that a witness can tell whether any has since its own.
 	Run uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
-	// The newest configuration that any step in the log was made for. It is saved before the step, and the identity's may lag.
+	// The newest joint configuration that the log has a step to leave. It repeats the note beside this file.
 	SteppedFrom   uint64 `protobuf:"varint,11,opt,name=stepped_from,json=steppedFrom,proto3" json:"stepped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -473,6 +473,21 @@ func TestAFinalStopEndsWhatAPromotionHasLeft(t *testing.T) {
 	}
 }
 
+// The lease of a frozen hold has time for only one stop. What is left of the promotion goes on as soon as that has taken effect.
+func TestAWatchdogKillsWhatAPromotionHasLeftBeforeItsFirstStop(t *testing.T) {
+	p := newPair(t)
+	p.delayPromotions()
+	a := p.node("a", "--promote", "(setsid ./db slowly 0 &)", "--stop", "sleep 1; ./db demote a; rm -f waiting; sleep 0.5; touch stopped",
+		"--stop-is-final", "--promote-time=10m", "--stop-time=2s", "--ttl=8s")
+	a.prints("msg=leading")
+	p.comes("promotions")
+	frozen(p, a)
+	p.comes("stopped")
+	if p.processesEnd("promotions"); p.has("promoted") {
+		t.Error("the promotion took effect after the stop")
+	}
+}
+
 func TestHoldGoesOnDemotingThoughItsStopHookFails(t *testing.T) {
 	p := newPair(t)
 	p.node("b").prints("msg=leading")

@@ -183,6 +183,7 @@ type promotion struct {
 	// These are set before over is closed. The promoter has died, and then everything that had its brand has been killed.
 	orphaned, swept bool
 	brand           *brand // It may be nil.
+	doomed          event  // Nil until doom is called.
 }
 
 // followPromotion is called before the hook begins. If the promoter dies, it does the killing that was left undone, provided that
@@ -226,9 +227,23 @@ func (p *promotion) hasLeftovers() bool { return p.succeeded() && (!p.over.happe
 // finalStop is for when hookHasEnded. What the hook has left is killed first, since it may be the rest of the promotion.
 func (db database) finalStop(p *promotion) {
 	if p.hasLeftovers() && p.brand != nil {
-		p.brand.doomAll()
+		<-p.doom()
 	}
 	db.stop()
+}
+
+// doom begins to kill what the hook has left, unless that has begun.
+func (p *promotion) doom() (doomed event) {
+	if p.doomed == nil {
+		p.doomed = make(event)
+		go func() {
+			defer close(p.doomed)
+			if p.brand != nil {
+				p.brand.doomAll()
+			}
+		}()
+	}
+	return p.doomed
 }
 
 // settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns,

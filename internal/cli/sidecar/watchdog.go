@@ -87,16 +87,23 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
 	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
 	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil, promoteBy) }
-	last := safe() && !latest.Demoted && !(stopSuffices() && promotion.hasLeftovers()) // The first stop does not wait for those to be found.
+	leftovers := stopSuffices() && promotion.hasLeftovers()
+	last := safe() && !latest.Demoted && !leftovers
+	// The lease has time for one stop, so what could undo that is killed first. To find it may take too long, and so another follows.
+	if leftovers {
+		promotion.doom().await(abortTime)
+	}
+	var stopped atomic.Bool
 	executor := executor{db, latest.Will}
 	renewing, enough := context.WithCancel(context.Background())
 	defer enough()
 	if !last {
-		go executor.renewUntil(renewing, safe)
+		go executor.renewUntil(renewing, func() bool { return stopped.Load() && safe() })
 	}
 	if !latest.Demoted {
 		db.stopOrDemote()
 	}
+	stopped.Store(true)
 	for !last {
 		last = safe()
 		if last && stopSuffices() {

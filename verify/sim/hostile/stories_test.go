@@ -587,3 +587,19 @@ func TestTwoLossyLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
 	t.Parallel()
 	requireSeeds(known.Bug(t, "sick-leaders-in-a-row"), 3002068)
 }
+
+// Three followers lose each other's large packets, which is forgotten for a second when one of them restarts.
+func TestARestartJustBeforeAShrinkHidesNoBadLink(t *testing.T) {
+	t.Parallel()
+	c := serving(t, 1, 5)
+	staying := slices.DeleteFunc(slices.Clone(c.Servers), func(s *world.Server) bool { return s == c.Leader() })[:3]
+	join(staying, staying, choked)
+	c.Run(3 * time.Second)
+	staying[1].Kill()
+	staying[1].Start()
+	c.Run(300 * ms)
+	c.reshape(staying, world.Entering)
+	if bug := known.Bug(t, "shrink-onto-sick-voters"); c.Phase() >= world.Entering {
+		bug.Errorf("the change is in the phase %q", c.Phase())
+	}
+}

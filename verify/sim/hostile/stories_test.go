@@ -603,3 +603,8 @@ func TestARestartJustBeforeAShrinkHidesNoBadLink(t *testing.T) {
 		bug.Errorf("the change is in the phase %q", c.Phase())
 	}
 }
+
+func TestClustersWithVerySlowDisksComeToServeBesideSickServers(t *testing.T) {
+	t.Parallel()
+	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765, 4008117)
+}

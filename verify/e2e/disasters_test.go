@@ -325,3 +325,12 @@ func TestNobodyIsToldToDeleteAnOriginalOfWhichOnlyALinkWasCopied(t *testing.T) {
 		c.tenure("vouch", "--data-dir", copied+"/").fails("is a symbolic link")
 	}
 }
+
+// A bind mount, or a rename, leads to the same files in the same way.
+func TestNobodyIsToldToDeleteAnOriginalThatIsReachedByAnotherPath(t *testing.T) {
+	c := newCluster(t).founded()
+	m, parent := c.servers[0], filepath.Join(t.TempDir(), "new")
+	m.kill()
+	check(t, os.Symlink(filepath.Dir(m.dir), parent))
+	c.tenure("vouch", "--data-dir", filepath.Join(parent, filepath.Base(m.dir))).fails("no copy", "Delete nothing")
+}

@@ -53,13 +53,18 @@ func (written seal) matches(now seal) bool {
 
 var errCopied = errors.New("the directory is a copy, and may have forgotten what it promised")
 
-func (d *Dir) checkSeal(file *wire.IdentityFile) error {
+// presentSeal is what the file system now says of the identity in data/.
+func (d *Dir) presentSeal() (seal, error) {
 	f, err := d.disk.FS.Open(d.path(dataDir, identityFile))
 	if err != nil {
-		return err
+		return seal{}, err
 	}
 	defer f.Close()
-	now, err := sealOf(f)
+	return sealOf(f)
+}
+
+func (d *Dir) checkSeal(file *wire.IdentityFile) error {
+	now, err := d.presentSeal()
 	if err != nil {
 		return err
 	}

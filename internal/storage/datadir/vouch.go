@@ -55,12 +55,28 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	if err := d.verify(home, file); err != nil {
 		return nil, fmt.Errorf("%s cannot be started from, so keep the original: %w", d.path(home), err)
 	}
+	if home == dataDir {
+		if err := d.checkIsCopy(file); err != nil {
+			return nil, err
+		}
+	}
 	// A copy is only in memory until somebody syncs it. That goes for the asides and the seed too.
 	if err := d.disk.SyncTree(d.root); err != nil {
 		return nil, fmt.Errorf("sync %s, and keep the original until that succeeds: %w", d.root, err)
 	}
 	file.Run = 0 // No witness has seen where the copy has been.
 	return file.Identity, d.writeIdentity(d.path(home), file)
+}
+
+// checkIsCopy refuses the very file that was last sealed, which a link or a bind mount can make look like a copy. The operator
+// would delete the only data. A rename looks the same, but whatever is refused here starts with no vouching.
+func (d *Dir) checkIsCopy(file *wire.IdentityFile) error {
+	now, err := d.presentSeal()
+	if written := (seal{file.Inode, file.BornNs}); err == nil && now.inode != 0 && now.inode == written.inode && written.matches(now) {
+		return fmt.Errorf("%s needs no vouching, and will start as it is: it is no copy, but has the very files that its server or an earlier vouch "+
+			"left. It may be the original by another path, as through a link or a bind mount. Delete nothing unless you are sure that it is not", d.root)
+	}
+	return err
 }
 
 // verify checks all that a start would, but for the seal, and every block that a start would leave for later.

@@ -26,6 +26,7 @@ import (
 	"tenure/internal/server"
 	"tenure/internal/storage/datadir"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/internal/storage/store"
 )
 
 // patience is how long a test waits for what should take a moment.
@@ -103,6 +104,32 @@ func TestAServerThatMeetsABadSectorAtItsStartFetchesAStateAndKeepsItsID(t *testi
 	if now := last.awaitMember(t, last.start(t), o); now != id || last.unreadable.Load() {
 		t.Errorf("it had the id %x, and has %x; it has kept the bad state: %t", id, now, last.unreadable.Load())
 	}
+}
+
+func TestAFounderWithABadSectorInItsRestoredBackupStartsFromTheOthers(t *testing.T) {
+	var addresses []string
+	var last *machine
+	var running context.Context
+	var failing atomic.Bool
+	host := fmt.Sprintf("127.252.%d.%d", rand.N(256), 1+rand.N(254))
+	for i := range 3 {
+		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
+		last = newMachine(fmt.Sprint("s", i+1), addresses[i])
+		disktest.Must(t, datadir.Seed(last.Disk, last.DataDir, func(s *store.Store) (string, error) {
+			return "digest", s.Update(func(w state.Writer) error { state.Seed(w, 5, 1); return nil })
+		}))
+		if i == 2 {
+			last.blind(&failing, "dir/seed/state/*.sst")
+		}
+		running = last.start(t)
+	}
+	failing.Store(true)
+	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	_, err = o.Init(t.Context())
+	disktest.Must(t, err)
+	last.awaitMember(t, running, o)
 }
 
 // blind has every read fail of the files that match any of the patterns, while the flag is set.

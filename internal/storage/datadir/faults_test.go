@@ -1,23 +1,31 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
+	"io/fs"
 	"maps"
 	"path"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
+	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
+	"tenure/internal/storage/store"
 )
 
 // A server's whole life is cut short at every write. What is left must be what it held before the
@@ -239,5 +247,33 @@ func TestADirectoryMadeByAKilledProcessSurvivesAPowerCut(t *testing.T) {
 			t.Errorf("with %s unsynced, the server %x came back as %x", made, want, got)
 		}
 		must(t, errors.Join(dir.Close(), after.Close()))
+	}
+}
+
+// Pebble reads a table's figures, and compacts, as soon as it has opened the seed. The scrub will find what that meets.
+func TestABadSectorThatPebbleMeetsUnaskedStopsNoFounding(t *testing.T) {
+	mem := vfs.NewMem()
+	must(t, Seed(disktest.On(mem), "dir", func(s *store.Store) (string, error) {
+		return "digest", s.Update(func(w state.Writer) error { state.Seed(w, 5, 1); return nil })
+	}))
+	met := make(chan struct{})
+	meet := sync.OnceFunc(func() { close(met) })
+	dir := open(t, disktest.On(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, "dir/scratch") && bytes.Contains(debug.Stack(), []byte("collectTableStats")) {
+			meet()
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))), "dir")
+	defer dir.Close()
+	err := dir.Found(func(w state.Writer) error {
+		select {
+		case <-met:
+		case <-time.After(time.Second):
+		}
+		return state.Found(w, &pb.Configuration{ClusterId: "ours", Number: 1})
+	})
+	if !errors.Is(err, ErrUnusable) { // A read of ours may have waited for Pebble's, and shared its fate.
+		must(t, err)
 	}
 }

@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -11,7 +12,7 @@ import (
 	"tenure/internal/storage/store"
 )
 
-// ErrUnusable means that Install refused a snapshot and deleted it. Nothing else has changed.
+// ErrUnusable means that Install refused a snapshot and deleted it, or that Found could not read the seed. Nothing else has changed.
 var ErrUnusable = errors.New("the snapshot is unusable")
 
 // Install moves a synced store from the staged directory into the place of the state, and fits the
@@ -197,6 +198,9 @@ func (d *Dir) Found(write func(state.Writer) error) error {
 	if err == nil {
 		err = d.install(staged)
 	}
+	if bad := disk.BadSector(err); strings.HasPrefix(bad, d.path(seedDir)) || strings.HasPrefix(bad, staged) {
+		err = fmt.Errorf("%w: %v", ErrUnusable, err)
+	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("found a cluster: %w", err), d.remove(staged))
 	}
@@ -208,7 +212,9 @@ func (d *Dir) sprout(dir string) (*store.Store, error) {
 	if d.Backup() == "" {
 		return store.Create(d.disk, dir)
 	}
-	seed, err := store.Open(d.disk, d.path(seedDir, stateDir))
+	watched := d.disk
+	watched.Unreadable = d.hurryScrub // What only a compaction meets need not stop the founding.
+	seed, err := store.Open(watched, d.path(seedDir, stateDir))
 	if err != nil {
 		return nil, err
 	}
@@ -216,5 +222,5 @@ func (d *Dir) sprout(dir string) (*store.Store, error) {
 	if err := errors.Join(err, seed.Close()); err != nil {
 		return nil, err
 	}
-	return store.Open(d.disk, dir)
+	return store.Open(watched, dir)
 }

@@ -14,4 +14,7 @@ is now treated as that of a compaction is, with [a bad sector](bug-bad-sector-me
 
 **Cost.** A file that is rewritten is read twice, the second time from the page cache.
 
+A read error that first comes *after* the check, in the rewrite itself, still makes Pebble panic, at its buffers or when it is next closed. The server first logs "the disk failed" and the file. That is one stop and no loop, since the next start's check
+meets an error that lasts. We failed each of the 80 reads of a compaction and its rewrites in turn, once: 32 ended in that panic, and after each the store opened, finished the rewrite and had every value.
+
 **Wrong guesses.** To check each block as it is read: a rewrite that fails half way panics too, at the buffers that it still holds. To verify in Pebble's own hook, which is called under the lock that writes need.

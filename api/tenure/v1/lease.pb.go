@@ -248,7 +248,8 @@ func (x *AcquireResponse) GetToken() uint64 {
 //
 // Unlike an acquire it never renews. A repeat is told the tokens that an earlier copy won, while those
 // leases last and no acquire has renewed them. So the holder must count their ttl from when it sent the
-// *first* copy. An accept wins nothing if an acquire with a later id has won or renewed one of its shards.
+// *first* copy. An accept wins nothing more if, by the time that it arrives, a request with a later id has
+// won or renewed one of its shards. That may be an acquire, or another accept.
 type AcceptRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`

@@ -112,7 +112,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
-| [refused-heartbeat-renews](bug-refused-heartbeat-renews.md) | a heartbeat that a follower refuses may have renewed its leases | fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | partly fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
@@ -120,7 +119,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
+| [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | partly fixed |
+| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
+| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
@@ -128,23 +129,24 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |
 | [election-before-suspicion](bug-election-before-suspicion.md) | an election just after a node's death prolongs its leases | open |
 | [lagging-voter](bug-lagging-voter.md) | if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up | open |
+| [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [sick-leaders-in-a-row](bug-sick-leaders-in-a-row.md) | each of several sick leaders has to be tried, and that can take over 2 s | partly fixed |
-| [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
-| [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | partly fixed |
-| [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
-| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
-| [refused-transfer-happens](bug-refused-transfer-happens.md) | a transfer that was refused took effect afterwards | fixed |
-| [image-keeps-its-id](bug-image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
 | [saturated-leader-stays](bug-saturated-leader-stays.md) | a saturated leader that cannot commit stays for a second | open |
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
-| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | partly fixed |
 
 ### Fixed
 
 | bug | what went wrong | now |
 |---|---|---|
+| [refused-heartbeat-renews](bug-refused-heartbeat-renews.md) | a heartbeat that a follower refuses may have renewed its leases | fixed |
+| [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
+| [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
+| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
+| [refused-transfer-happens](bug-refused-transfer-happens.md) | a transfer that was refused took effect afterwards | fixed |
+| [image-keeps-its-id](bug-image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
+| [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | fixed |
 | [rolling-restart-keeps-a-lease](bug-rolling-restart-keeps-a-lease.md) | a quick run of leaders keeps a dead node's lease | fixed |
 | [pg-cancelled-commit](bug-pg-cancelled-commit.md) | a retry confirmed a commit whose wait for a standby was cancelled | fixed |
 | [pg-frozen-postmaster](bug-pg-frozen-postmaster.md) | the open sessions of a frozen primary read stale rows | fixed |
@@ -276,7 +278,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-body-is-invalid](bug-late-body-is-invalid.md) | a JSON call whose body came late was refused for good | fixed |
 | [pg-apply-delay](bug-pg-apply-delay.md) | with `recovery_min_apply_delay`, no standby could seal | fixed |
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
-| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
 | [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |
@@ -298,7 +299,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [recover-stops-at-a-bad-sector](bug-recover-stops-at-a-bad-sector.md) | `recover` dropped intact writes that came after a sector which it did not need | fixed |
 | [move-outlives-an-upgrade](bug-move-outlives-an-upgrade.md) | a move whose holder had died under format 5 still gave the shard to a replica that was behind | fixed |
 | [edit-blames-a-removed-server](bug-edit-blames-a-removed-server.md) | an edit that raced a change was refused for naming a server that it had not named | fixed |
-| [slow-read-of-the-log](bug-slow-read-of-the-log.md) | one read of a log that hung stopped every write | partly fixed |
 | [aside-hides-a-reshape](bug-aside-hides-a-reshape.md) | a removed server passed for one that had lost its data, and one old disk then made a second holder | fixed |
 | [rotted-seed](bug-rotted-seed.md) | one flipped bit in one restored directory kept a cluster from being founded | fixed |
 | [respite-outlives-an-undo](bug-respite-outlives-an-undo.md) | a new drain did not offer a shard that had come back from the last | fixed |

@@ -1,6 +1,7 @@
 # allowance-keeps-a-sick-leader: the allowance for slow disks kept a leader whose own was much the slowest
 
 **Fixed.** A leader with syncs of 2 s stayed beside followers with 0.3 s, and no write succeeded for 12 s. And a minute after one slow sync at a start, a leader that could not commit stayed for 4.6 s.
+Found by a reviewer of `e249da6`.
 
 **Cause.** A leader may keep work waiting for half a second, and four times what the disks of a majority need. The count began again whenever progress was seen, so work could wait for twice that.
 And the one sync that is timed at a start filled all nine samples, of which a quiet cluster takes no more.

@@ -1,6 +1,6 @@
 # backup-misses-the-leader: `backup` failed with `NOT_LEADER` in a healthy cluster
 
-**Fixed.** It follows a redirect until its first chunk has come.
+**Fixed.** It follows a redirect until its first chunk has come. Who found it was not recorded.
 
 **How it showed.** If a follower answered well before the leader, the stream went to the follower, and its refusal ended the command.
 

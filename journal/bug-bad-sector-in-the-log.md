@@ -1,6 +1,6 @@
 # bad-sector-in-the-log: one sector of the log that could not be read stopped a server at every start
 
-**Fixed.** It is what [bad-sector-meets-a-compaction](bug-bad-sector-meets-a-compaction.md) had left. No data was lost, but the cluster was one short until somebody wiped the server.
+**Fixed.** It is what [bad-sector-meets-a-compaction](bug-bad-sector-meets-a-compaction.md) had left, and was found while that was being mended. No data was lost, but the cluster was one short until somebody wiped the server.
 
 **Cause.** A flipped bit in the log or the identity costs a server its id, and the leader then repairs it. An I/O error only stopped it, because a volume may fail for a time under every server, and they must not all give up their data.
 

@@ -1,6 +1,6 @@
 # close-inside-onlease: Close waited for the OnLease that had called it, and the shard was unled for ever
 
-**Fixed.** `Close` waits for `OnLease` for the margin and a ttl. Then it fails, and the closing goes on without it.
+**Fixed.** `Close` waits for `OnLease` for the margin and a ttl. Then it fails, and the closing goes on without it. Found by a reviewer of `e249da6`.
 
 A node that shut itself down from `OnLease` waited for itself. Its heartbeats went on, so no other candidate got the shard. Once `Close` has returned, that `OnLease`
 returns, and the lease is released in good order.

@@ -1,6 +1,6 @@
 # conn-loses-the-cluster: a Conn stayed with a removed server, or stopped following once its leader had died
 
-**Fixed.** A `Conn` now searches whenever its leader stops answering as one, and asks its source before it settles for a leaderless member twice.
+**Fixed.** A `Conn` now searches whenever its leader stops answering as one, and asks its source before it settles for a leaderless member twice. Found by a reviewer of `e249da6`.
 
 It showed in two ways. A server that hung through a full replacement woke as a member with no leader, and every `Conn` that knew it failed for as long as it ran,
 though its discovery source was right. And a `Conn` that made no call after its leader had died heard of no later reshape.

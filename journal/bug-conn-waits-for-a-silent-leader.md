@@ -1,6 +1,6 @@
 # conn-waits-for-a-silent-leader: a Conn waited 2.5 s for a leader whose machine was lost
 
-**Fixed.** A call that has waited for 300 ms has the `Conn` look for another leader, and goes there as soon as one is found.
+**Fixed.** A call that has waited for 300 ms has the `Conn` look for another leader, and goes there as soon as one is found. Found by a reviewer of `e249da6`.
 
 A leader whose machine is lost refuses nothing, so a read, and with it every command, waited out its whole attempt, though the others had elected in 0.2 s.
 

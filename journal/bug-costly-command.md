@@ -1,6 +1,6 @@
 # costly-command: small committed calls took every server seconds to apply, and again at each restart
 
-**Fixed.** A node has a share of the table, and an allowance of the leader's time for calls that go through all of it.
+**Fixed.** A node has a share of the table, and an allowance of the leader's time for calls that go through all of it. Found by a reviewer of `e249da6`.
 
 **How it showed.** A node with 500,000 leases sent 2,000 copies of a valid `Deregister`, in 28 KB. Every honest lease lapsed, and after a restart of all
 servers the first write took 35 s or more.

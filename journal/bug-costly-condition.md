@@ -1,6 +1,6 @@
 # costly-condition: small conditional writes to a large value stopped every server's store
 
-**Fixed.** The store's writer remembers the revisions of large values, and so does not read them.
+**Fixed.** The store's writer remembers the revisions of large values, and so does not read them. Who found it was not recorded.
 
 **How it showed.** One node wrote four values of 1 MiB, and then kept 4,000 conditional deletes of them open at each of three servers, all with a wrong revision. That is within its share. No other node could read or write
 during the 10 s of the flood, nor in the 10 s after it. Leases were renewed.

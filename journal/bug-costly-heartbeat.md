@@ -1,6 +1,6 @@
 # costly-heartbeat: heartbeats with a complete range stopped each leader in turn
 
-**Fixed.** The search for orphans is charged to the node's [allowance](bug-costly-command.md).
+**Fixed.** The search for orphans is charged to the node's [allowance](bug-costly-command.md). Found by a reviewer of `e249da6`.
 
 **How it showed.** A node with 122,880 leases sent 90 KB a second of heartbeats that had a `complete` range and no tokens. All honest leases lapsed, over six or seven terms. With 20,480 leases, the answers took
 gigabytes.

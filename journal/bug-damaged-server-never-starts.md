@@ -1,6 +1,6 @@
 # damaged-server-never-starts: a panic, or a refusal, at every start
 
-**Fixed.** Files of values are checked by name and size, and a directory that has lost its marker is known by its identity.
+**Fixed.** Files of values are checked by name and size, and a directory that has lost its marker is known by its identity. Found by a reviewer of `e249da6`.
 
 **How it showed.** A copy that lacked one file of values and had a stray one was set aside, and the survey of it panicked in Pebble at every start. Without the empty `tenure-format-N`, `serve`, `vouch` and `recover` all refused the directory.
 

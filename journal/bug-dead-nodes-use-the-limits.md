@@ -1,6 +1,6 @@
 # dead-nodes-use-the-limits: dead candidates, one node's candidacies or dead names shut others out for good
 
-**Fixed.** One node has only a share of the table, and a call that finds no room has dead nodes evicted and is tried again.
+**Fixed.** One node has only a share of the table, and a call that finds no room has dead nodes evicted and is tried again. Found by a reviewer of `e249da6`.
 
 **How it showed.** After 64 candidates of a shard had died, no other could stand for it, and `tenure hold` exited. One node stood for all 4,194,304 shards, and nobody got a new one, even after its death. With 131,072 dead
 names nobody could register.

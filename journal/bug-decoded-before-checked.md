@@ -1,6 +1,6 @@
 # decoded-before-checked: a reader made every lease expire, with calls that it may not make
 
-**Fixed.** A call that its caller's role could never make is not decoded, and any other is measured and paid for first.
+**Fixed.** A call that its caller's role could never make is not decoded, and any other is measured and paid for first. Found by a reviewer of `e249da6`.
 
 **How it showed.** 4 MB have room for a renewal of two million empty leases. A reader's 300 such frames had the cluster expire 100 of 100 leases, and 100 on one gRPC connection took 2 GB in 3 s.
 

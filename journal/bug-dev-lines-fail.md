@@ -1,6 +1,6 @@
 # dev-lines-fail: two lines that `tenure dev` prints failed when they were pasted together
 
-**Fixed.** The first starts a server in the background, and the second names it to `tenure cluster replace`, which said that no server answers there.
+**Fixed.** The first starts a server in the background, and the second names it to `tenure cluster replace`, which said that no server answers there. Found by a reviewer of `e249da6`.
 
 **Cause.** The leader asks a newcomer once, and this one was not yet listening.
 

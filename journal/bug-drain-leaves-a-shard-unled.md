@@ -1,6 +1,6 @@
 # drain-leaves-a-shard-unled: a drained holder yielded to a node that would not take the shard
 
-**Fixed.** A drained candidate is the last resort whenever no other takes the shard: they are drained, unfit or dead, or a canvass of them has come to nothing.
+**Fixed.** A drained candidate is the last resort whenever no other takes the shard: they are drained, unfit or dead, or a canvass of them has come to nothing. Found by a reviewer of `e249da6`.
 
 The other candidate's `Position` failed. The holder was asked to yield all the same, and was then passed over for good, since the table counted a candidate that declines, or is dead, as available.
 

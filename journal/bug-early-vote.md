@@ -1,6 +1,6 @@
 # early-vote: a newcomer with a slow disk got its vote while it was seconds behind
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** With syncs of 1, 2.5 and 5 s beside quick servers, a newcomer was promoted while it lacked 1.9, 4.9 and 9.9 s of commits. When the leader was then lost, no write succeeded for 4, 10 and 20 s.
 

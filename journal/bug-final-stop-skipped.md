@@ -1,6 +1,6 @@
 # final-stop-skipped: a quick restart of hold cut out the stop that was to be final
 
-**Fixed.**
+**Fixed.** Who found it was not recorded.
 
 **How it showed.** Under `--stop-is-final`, `hold` was killed during a promotion and restarted within half a second. If the promote hook outlived the watchdog's first stop, no other stop followed, so work that it had handed on could take effect beside the next holder.
 

@@ -1,6 +1,6 @@
 # flaky-tests: five tests failed by chance under the race detector
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 One of the five was the system's fault. Three were the tests', and have been replaced. The last was a limit that nobody had chosen.
 

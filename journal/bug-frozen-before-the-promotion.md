@@ -1,6 +1,6 @@
 # frozen-before-the-promotion: a hold that froze just before its promote hook kept the shard unled for good
 
-**Fixed.**
+**Fixed.** Found by reading.
 
 **How it showed.** By reading, and then in `TestAPromoterThatIsAbortedDoesNotWaitToBeToldToBegin`. The promoter is started before the watchdog, and told to begin after it. If `hold` froze in between, the promoter did not end when it was aborted.
 

@@ -1,6 +1,7 @@
 # frozen-in-turn: real servers that were frozen for over a second, and never ran together, did not elect
 
 **Fixed.** The leader was lost, and each of the other two ran for 1.5 s while its fellow was frozen. Neither led after a minute. In the simulator such servers came to elect.
+Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Cause.** A link between real servers hung up after a second of silence, and a new one needed both ends to run.
 

@@ -1,7 +1,7 @@
 # full-size-waits: at full size some workloads have waits of over 2 s
 
 **Open.** `squeeze.yaml`, `storm-many-shards.yaml` and `lossy-leader.yaml` have waits of over 2 s, and so can a whole fleet's restart. [The ttl that could not be kept](bug-ttl-too-short.md) is now refused.
-On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.md), the servers' links dropped packets, leaders changed with no fault, and writes were given up. No lease was lost there.
+On 400 and 600 machines, with a build of [the unreleased work](unreleased-work.md), the servers' links dropped packets, leaders changed with no fault, and writes were given up. No lease was lost there. Found by the lab.
 
 Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s: `throttled-leader-lost.yaml` (2.2 s in its last run), `slow-follower-leader-lost.yaml` (5.9 s), `slow-syncs.yaml` (7.0 s) and
 `machines/slow-servers.yaml`. The last three time handovers while every commit takes a second or more, and a timed request is retried until it succeeds, so a refusal in time does not pass them.

@@ -1,6 +1,6 @@
 # held-open-on-slow-disks: on slow disks a call was neither answered nor refused within 2 s
 
-**Fixed.** With syncs of 2.5 s a call went without any answer for 4.9 s.
+**Fixed.** With syncs of 2.5 s a call went without any answer for 4.9 s. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Cause.** It was on purpose. A call was kept open for three times as long as commits usually take, because each retry needed a commit of its own, so that with a shorter limit no write could ever be confirmed.
 

@@ -1,6 +1,7 @@
 # hold-and-watchdog-gone: with both killed or frozen, a database led beside its successor for ever
 
 **Partly fixed.** It is cured for a database whose processes `--pids` names. For one that only a hook can stop, no cure is possible.
+Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** `tenure hold` and its watchdog were killed together, or frozen together, as by a kill of their cgroup. The lease ran out, another node was promoted, and the first database never stopped leading.
 

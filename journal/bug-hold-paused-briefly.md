@@ -1,6 +1,6 @@
 # hold-paused-briefly: a pause of 120 ms made `hold` demote a healthy primary
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** Eight of `tenure hold`, under a ttl of 60 s, were paused for 120 ms at a time, as a CPU quota does. Within 500 pauses one logged
 "the watchdog has ended" and stepped down. Under the race detector any test of `hold` could fail in the same way, about once in twenty runs on a crowded machine.

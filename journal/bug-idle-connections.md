@@ -1,6 +1,6 @@
 # idle-connections: a stranger's 3,100 idle connections silenced the HTTP port
 
-**Fixed.** A new connection is always accepted. At the limit, the caller that has most loses its oldest, and all who have shown no certificate count as one caller.
+**Fixed.** A new connection is always accepted. At the limit, the caller that has most loses its oldest, and all who have shown no certificate count as one caller. Found by a reviewer of `e249da6`.
 
 **How it showed.** No JSON renewal and no `/livez` was answered, and the node's lease expired.
 

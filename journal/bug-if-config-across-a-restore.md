@@ -1,6 +1,6 @@
 # if-config-across-a-restore: a number from before a restore matched another configuration after it
 
-**Fixed.** A restored cluster numbers its configurations from a random number of thirteen digits.
+**Fixed.** A restored cluster numbers its configurations from a random number of thirteen digits. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** A script read configuration 1. The cluster was lost, and restored on other servers. `reshape --if-config=1` then removed one of those, from a configuration that the script had never seen.
 The id of a change, as given to a cancellation, is a configuration's number and could match in the same way.

@@ -1,6 +1,6 @@
 # lagging-voter: if the leader is lost beside a voter that lags, nothing is read, written or granted until it has caught up
 
-**Open.** A majority is up and connected, and leases are renewed, but other calls waited for up to 6.6 s.
+**Open.** A majority is up and connected, and leases are renewed, but other calls waited for up to 6.6 s. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Cause.** A new leader takes office only when it has committed an entry, and that needs the voter to have the whole log ([interim.md](interim.md)). Nothing bounds how far a connected voter may lag.
 

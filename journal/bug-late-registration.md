@@ -1,6 +1,6 @@
 # late-registration: a registration that came late superseded the live process
 
-**Fixed.** A registration can name a revision, `if_none_since`, and is refused if its node has registered since. The Go client always names one.
+**Fixed.** A registration can name a revision, `if_none_since`, and is refused if its node has registered since. The Go client always names one. Found by a reviewer of `e249da6`.
 
 It showed in two ways. A `Join` whose context ended failed with no word of doubt, and when its request was delivered after all, it ended the `Node` that the program had
 joined since. And a copy that waited in a frozen server's socket through 16 restarts had been forgotten, and took effect again.

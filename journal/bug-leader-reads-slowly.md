@@ -1,6 +1,6 @@
 # leader-reads-slowly: a leader whose store was steadily too slow served no read, and stayed
 
-**Fixed.** With 30 ms added to each read of the leader's disk, under conditional writes and reads, every call failed for as long as that lasted. Renewals went on.
+**Fixed.** With 30 ms added to each read of the leader's disk, under conditional writes and reads, every call failed for as long as that lasted. Renewals went on. Found by a reviewer of `e249da6`.
 
 **Cause.** `Applier.Stalled` counted the time since the store last finished anything, and not how long work had queued. So a store that kept finishing, ever later, was never held against its leader.
 The same line hid a disk that hangs in one read while others are served from memory.

@@ -1,6 +1,6 @@
 # longer-limit-revives: each doubling of the limit on silence brought a dead server back to life
 
-**Fixed.**
+**Fixed.** Found by the simulator.
 
 **How it showed.** One simulated cluster in about 10,000 had no leader 2 s after a majority was healed. Its servers accused the same cut-off leader three times running, and their limit went from 200 ms to 3.2 s.
 

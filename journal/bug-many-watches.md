@@ -1,6 +1,6 @@
 # many-watches: one caller's watches, which were sent nothing, deposed the leader
 
-**Fixed.** A watcher pays for each time that it is woken.
+**Fixed.** A watcher pays for each time that it is woken. Who found it was not recorded.
 
 **How it showed.** One node opened 20,000 watches of a prefix that no shard had, and acquired and released other shards. The leader was accused of silence and replaced, in three runs of three. With 5,000 it stayed, and
 used all the CPU that there was.

@@ -1,6 +1,7 @@
 # no-hint: with no majority a node's calls failed late and with no hint, or never ended
 
 **Fixed.** A server refuses within 2 s, with a hint. But a `Node`'s `Get`, `Holder`, `Put` and `Acquire` waited for 10 s and failed with `ErrNoAnswer` alone, and `Stand`, `Withdraw`, `Release` and `Close` ended only with their context.
+Found by a reviewer of `e249da6`.
 
 **Cause.** A suspected session is sent only vital calls (`Router.streamFor`), so the others never met a refusal. And a call that must reach the cluster had no end of its own, so neither had its caller's wait.
 

@@ -1,6 +1,6 @@
 # no-share-for-each-caller: one certificate's valid calls cost the others their leases and writes
 
-**Fixed.** A caller has an eighth of each class's open calls at each server, and a pace, on however many connections and by whichever way in.
+**Fixed.** A caller has an eighth of each class's open calls at each server, and a pace, on however many connections and by whichever way in. Found by a reviewer of `e249da6`.
 
 **How it showed.** One node's heartbeats ended up to 100 of 100 leases. A reader's lists of one item kept an honest node from any write for 15 s.
 

@@ -1,6 +1,7 @@
 # node-stays-with-a-bad-server: a minority's fault cost a healthy holder its lease
 
 **Fixed.** In 5 of 400 simulated clusters in which only a minority was ill, a healthy holder lost a lease of 2 s. Runs on real machines showed three more [ways to wait for the dead](hedging.md#three-ways-to-wait-for-the-dead).
+Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Causes, and fixes.** All are in `holder/routing`.
 

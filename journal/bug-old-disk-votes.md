@@ -1,7 +1,7 @@
 # old-disk-votes: by default one rolled-back disk lost writes while the other holder was away
 
 **Fixed.** `--restart=strict` is the default, and has a new rule. Two cases are beyond any rule: [a machine resumed from a memory image](bug-resumed-memory-image.md), and
-[old disks that are a majority of an earlier configuration](bug-old-majority-of-an-earlier-configuration.md).
+[old disks that are a majority of an earlier configuration](bug-old-majority-of-an-earlier-configuration.md). Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # one-lease-costs-the-others: revoking or releasing one lease held up its node's other renewals
 
-**Fixed.** A node's other leases lapsed, in three cases. None gave a wrong answer.
+**Fixed.** A node's other leases lapsed, in three cases. None gave a wrong answer. Found by a reviewer of `e249da6`.
 
 | when | cause |
 |---|---|

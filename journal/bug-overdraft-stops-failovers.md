@@ -1,6 +1,6 @@
 # overdraft-stops-failovers: disks that were 64 MiB into their reserve stopped every failover under hold
 
-**Fixed.**
+**Fixed.** Who found it was not recorded.
 
 **How it showed.** With a majority's disks more than 64 MiB into their reserve, by whatever cause, leases were still granted. But the [intent](bug-promotion-outlives-its-lease.md) that `hold` writes first was refused, so no database was promoted.
 

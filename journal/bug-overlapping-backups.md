@@ -1,6 +1,6 @@
 # overlapping-backups: `backup` exited 0, having replaced the last good file with a truncated one
 
-**Fixed.** A run locks its unfinished file, and a second run to the same name is refused.
+**Fixed.** A run locks its unfinished file, and a second run to the same name is refused. Found by a reviewer of `e249da6`.
 
 **How it showed.** Two runs to one name overlapped, and the second was killed. The first printed its digest, and no whole backup was left.
 

@@ -1,6 +1,6 @@
 # overload-elects: a leader that was merely busy was deposed
 
-**Fixed.** Offered far more writes than they can carry, servers of one core changed leader in four runs of five. Each election cost 0.2 to 0.3 s.
+**Fixed.** Offered far more writes than they can carry, servers of one core changed leader in four runs of five. Each election cost 0.2 to 0.3 s. Found by a reviewer of `e249da6`.
 
 **Cause.** The pulse that tells a silent server from a busy one is an ordinary goroutine, and was traced 80 to 227 ms late behind others. Every step of a commit waits in the same way, so work also took just over half a second.
 

@@ -1,6 +1,6 @@
 # overwritten-entries-return: one flipped bit brought replaced entries back, unnoticed
 
-**Fixed.** The log's entries are linked, and none is read unless it has the term that the links give its index.
+**Fixed.** The log's entries are linked, and none is read unless it has the term that the links give its index. Found by a reviewer of `e249da6`.
 
 ## How it showed
 
@@ -29,5 +29,5 @@ The first test found a hole in the first version of the fix: a base that a snaps
 
 ## What it cost
 
-An entry is 16 bytes longer, a tail 8, and a read of the log makes two more seeks and one for each later term. The data directory's format is 6, and no longer the protocol's number or the backup's.
+An entry is 16 bytes longer, a tail 8, and a read of the log makes two more seeks and one for each later term. The data directory's format became 6, and has a number apart from the protocol's and the backup's.
 Format 5 is read, and is marked 6 at the first start, after which the older program refuses it. Its entries have no links, so replacements made before that are unguarded until they are cut from the log.

@@ -1,6 +1,6 @@
 # own-old-disk-retires: a server that got its earlier disk back retired, and was never repaired
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** A machine boots once without its disk, and is repaired under a new id. With the disk mounted again, the old id hears that it was removed, and retires. The voter at that address was missing for good.
 

@@ -1,6 +1,6 @@
 # patience-outlasts-its-cause: limits that had doubled in an outage stayed doubled for minutes
 
-**Partly fixed.** All links lost their large packets for a while, and were mended. Ten seconds later the leader lost power, and was waited for for 3 to 13 s, which is beyond a ttl.
+**Partly fixed.** All links lost their large packets for a while, and were mended. Ten seconds later the leader lost power, and was waited for for 3 to 13 s, which is beyond a ttl. Found by a reviewer of `e249da6`.
 
 **Cause.** One counter doubled both limits, so a failure to commit lengthened the timeout for silence. And each halving needed a calm of four times the doubled limit, so six doublings took four minutes to undo.
 

@@ -1,6 +1,6 @@
 # pause-in-promotion: a second's pause of Tenure left PostgreSQL without a primary for a minute
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** Tenure's servers were frozen for a little over a second during a switchover. Commits resumed a minute after they had, with all three machines up.
 

@@ -1,6 +1,6 @@
 # pg-confirms-an-unsafe-row: a new primary showed rows that only it had
 
-**Fixed.** Applications are kept out until a standby has the first record of the reign.
+**Fixed.** Applications are kept out until a standby has the first record of the reign. Found by a reviewer of `e249da6`.
 
 A commit that had no answer was on the primary's disk alone. That node was promoted again, a retry with `ON CONFLICT DO NOTHING` wrote nothing and so waited for nobody, and the row went with the primary.
 Raft has a leader commit an entry of its own term before it answers. We had left that out.

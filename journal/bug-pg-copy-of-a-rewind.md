@@ -1,6 +1,6 @@
 # pg-copy-of-a-rewind: a copy from the middle of a rewind never followed
 
-**Fixed.** The data itself says that it is in pieces, and such a node is cloned.
+**Fixed.** The data itself says that it is in pieces, and such a node is cloned. Found by a storm of faults.
 
 A storm with old copies among its faults ended with a standby that never sealed. Its log showed that it had been copied during a rewind, and that `data/` had later been put back without the file `rewinding` beside it.
 So the node took the pieces for whole, and waited for ever for its recovery. Killing `pg_rewind` at different moments, and keeping only `data/`, left a node in the same state at the fourth try.

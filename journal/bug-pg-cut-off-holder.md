@@ -1,6 +1,6 @@
 # pg-cut-off-holder: a node that could reach neither peer kept the lease, with no primary
 
-**Partly fixed.** The promote hook gives up if neither peer's machine has answered it within 2 s.
+**Partly fixed.** The promote hook gives up if neither peer's machine has answered it within 2 s. Who found it was not recorded.
 
 **How it showed.** It was a suspicion, which the test below confirmed. A primary restarts, and reaches Tenure but neither standby. It has the most WAL, so it wins the canvass, and nothing commits until `--promote-time` is up, a minute by default.
 
@@ -11,6 +11,7 @@ To decline in the position hook would save the 2 s, but that hook has only a sec
 
 **A wrong guess.** We first required a postmaster's greeting. On starved machines the peers then never started: each change of holder cancelled their start, which took over 2 s. A start is no longer cancelled, and a refusal counts as an answer.
 So a node that a firewall cuts off by rejecting, and not dropping, still waits for `--promote-time`, as does one whose login is refused.
+For the same reason [a primary that cannot commit](bug-pg-primary-cannot-commit.md) does not give way behind such a firewall. No test shows that.
 
 **The test.** `TestAcceptancePostgresDoesNotWaitForAHolderThatIsCutOffFromItsPeers` in `verify/e2e` has no primary without the fix. `TestAHolderThatAFirewallRejectsKnowsThatItReachesNoPeer` in `examples/postgres` shows what is left.
 

@@ -1,6 +1,6 @@
 # pg-damaged-wal: a standby took a damaged record for the end of its WAL
 
-**Fixed.** A node is in doubt if its WAL goes on after a bad record, or ends before what it has acknowledged.
+**Fixed.** A node is in doubt if its WAL goes on after a bad record, or ends before what it has acknowledged. A reviewer of `e249da6` suspected it.
 
 **How it showed.** Six bytes of a standby's WAL were overwritten while it, the primary and the other standby were down. The two standbys promised, one was promoted, and a committed row that came after the damage was lost.
 

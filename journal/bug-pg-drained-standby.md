@@ -1,6 +1,6 @@
 # pg-drained-standby: a drained standby that was ahead blocked the failover
 
-**Fixed.** By the cure of [drain-leaves-a-shard-unled](bug-drain-leaves-a-shard-unled.md): a shard that the others decline goes to a drained node.
+**Fixed.** By the cure of [drain-leaves-a-shard-unled](bug-drain-leaves-a-shard-unled.md): a shard that the others decline goes to a drained node. Found by a reviewer of `e249da6`.
 
 A drained standby goes on acknowledging. If it was a row ahead when the primary was lost, the other won the lease and gave it back for ever, in the hope that the one ahead would be chosen.
 Now the other declines for a second after it has given the lease back, and the drained one is promoted.

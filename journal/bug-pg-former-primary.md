@@ -1,6 +1,6 @@
 # pg-former-primary: a former primary answered beside its successor
 
-**Fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it.
+**Fixed.** The kernel shuts a primary down before its lease can end, and nothing else can start it. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 It served stale reads after `pg_ctl start`, and when `tenure-postgres`, `hold` and the watchdog were killed or frozen together. Each defence needed one of our processes to run.
 

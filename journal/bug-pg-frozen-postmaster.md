@@ -1,6 +1,6 @@
 # pg-frozen-postmaster: the open sessions of a frozen primary read stale rows
 
-**Fixed.** The kernel kills the sessions before the lease can end, and one that lives on is not allowed to answer.
+**Fixed.** The kernel kills the sessions before the lease can end, and one that lives on is not allowed to answer. Found while [pg-former-primary](bug-pg-former-primary.md) was being mended.
 
 **How it showed.** A primary's `hold`, watchdog and postmaster were frozen. A successor committed a row. A session that was open on the old primary said that it was not in recovery, and did not see the row.
 It was no better if the backends were frozen too: one that thawed before the postmaster answered what it had been asked meanwhile. Every commit hung, unless it had opted out with `synchronous_commit = local`.

@@ -1,6 +1,6 @@
 # pg-half-rewound: losing the primary during a rewind left no primary
 
-**Fixed.** A node copies its data before a rewind, and goes back to the copy if the rewind is cut short.
+**Fixed.** A node copies its data before a rewind, and goes back to the copy if the rewind is cut short. Found by a reviewer of `e249da6`.
 
 `pg_rewind` destroys the data before it mends it, and only the primary has the WAL that finishes the mending. With that lost, one node was whole, and it takes two to promote.
 

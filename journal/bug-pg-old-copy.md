@@ -1,6 +1,7 @@
 # pg-old-copy: a standby that was put back from a copy lost acknowledged rows
 
-**Partly fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. One case that no witness sees is named below.
+**Fixed.** A node's promise counts towards a quorum of two only if something outside its disk vouches for the disk. The one case that no witness sees is a bug of its own, named below.
+Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 A standby was put back from a copy a few seconds old, while the other was behind, and the primary rebooted. The two standbys promised, one was promoted, and the primary was rewound: 200 of 200 rows were on no node.
 The argument took it that a node keeps what it has acknowledged, and no code checked that.

@@ -1,6 +1,6 @@
 # pg-orphaned-streamer: what was left of a killed clone wrote into the next one
 
-**Fixed.** Before it makes a copy in `spare/`, a node ends any `pg_basebackup` that is still writing there.
+**Fixed.** Before it makes a copy in `spare/`, a node ends any `pg_basebackup` that is still writing there. A reviewer of `e249da6` suspected it.
 
 **How it showed.** It was [suspected from reading](suspicions.md). We killed a `pg_basebackup` as the death of `tenure-postgres` does. The child that streams its WAL lived on, and when a second clone was made, it opened that clone's
 segment. There it happened to find a file half filled, and gave up. Had it found a whole one it would have kept it open after the copy became the data. It writes the primary's own bytes, so rows are lost only if it also stalls until

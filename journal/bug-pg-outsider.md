@@ -1,6 +1,6 @@
 # pg-outsider: any node of the fleet could replace the database
 
-**Partly fixed.** A node follows only a holder whose address is one of its peers', so an outsider changes no data. It can still keep the database from having a primary.
+**Partly fixed.** A node follows only a holder whose address is one of its peers', so an outsider changes no data. It can still keep the database from having a primary. Found by a reviewer of `e249da6`.
 
 A machine outside the charter stood for the shard with the highest position. The members logged in to it, believed the charter that it had copied, cloned it, and ran its `restore_command`.
 The charter's addresses were compared with a node's own flags, and never with the holder's.

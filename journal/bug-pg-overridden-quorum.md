@@ -1,6 +1,6 @@
 # pg-overridden-quorum: `alter system` let a primary commit alone for a second or two
 
-**Fixed.** `synchronous_standby_names` is on the server's command line, which outranks every file.
+**Fixed.** `synchronous_standby_names` is on the server's command line, which outranks every file. Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** A superuser ran `alter system set synchronous_standby_names = ''` and reloaded. Until the check hook deposed the primary, commits waited for no standby, and were lost if another node was promoted without them.
 

@@ -1,6 +1,6 @@
 # pg-renamed-data: a server whose data had been renamed was invisible
 
-**Fixed.** A node knows its server's processes by a descriptor that they inherit.
+**Fixed.** A node knows its server's processes by a descriptor that they inherit. Found by a reviewer of `e249da6`.
 
 After `mv data data.old` a standby was cloned while its old server went on acknowledging, and 200 rows were lost at the next power cut. On a primary, the demote hook found no process and succeeded.
 A server was known by its working directory, which follows a rename.

@@ -1,6 +1,7 @@
 # pg-resumed-memory-image: a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL
 
 **Partly fixed.** An image from before the primary's last mark in Tenure is told. A later one can be told only if every commit waits for a write to Tenure. That has been tried, and is not finished.
+Found while [pg-old-copy](bug-pg-old-copy.md) was being mended.
 
 **How it shows.** One standby is down. The other's machine is imaged while it runs, and then acknowledges a commit. The primary is lost, that machine is resumed from the image, and the first standby starts. One of the two is promoted without the row.
 

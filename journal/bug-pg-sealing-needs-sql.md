@@ -1,6 +1,6 @@
 # pg-sealing-needs-sql: a standby that could not be asked left no primary, or never followed
 
-**Fixed.** A position, a seal, a promise and a promotion can all be had without SQL.
+**Fixed.** A position, a seal, a promise and a promotion can all be had without SQL. Found by a reviewer of `e249da6`.
 
 A transaction with over 64 savepoints across a checkpoint, a dead primary's lock on a catalog, or a password that a standby had yet to replay, left a server that took no session until it had more WAL.
 A node takes no WAL until it has sealed, and each step of sealing was a query. A default of `serializable`, a long read or a paused replay had the same effect on a server that did answer.

@@ -1,6 +1,6 @@
 # pg-unstamped-copy: a copy that had the last stamp passed for the data
 
-**Fixed.** Such a copy is told by the traces of putting it back, or by having less WAL than PostgreSQL's memory says was acknowledged.
+**Fixed.** Such a copy is told by the traces of putting it back, or by having less WAL than PostgreSQL's memory says was acknowledged. Found while [pg-old-copy](bug-pg-old-copy.md) was being mended.
 
 **How it showed.** `tenure-postgres` alone was killed or frozen on a standby, whose server went on acknowledging. Its data was copied, a row was committed, both it and the primary crashed, and the copy went back into the same directory. The row was lost.
 The same went for any copy from the last 0.2 s before a crash.

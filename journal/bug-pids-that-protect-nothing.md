@@ -1,6 +1,6 @@
 # pids-that-protect-nothing: --pids accepted ids that the kernel would never kill
 
-**Fixed.**
+**Fixed.** Who found it was not recorded.
 
 **How it showed.** A pids hook printed only ids of no process, as from a stale pid file or from a container's own namespace, or the id of a thread. `hold` led without a word, and its [fuse](bug-hold-and-watchdog-gone.md) was tied to nothing.
 

@@ -1,6 +1,6 @@
 # plain-text-everywhere: an empty `--listen` served plain text on every interface
 
-**Fixed.** `tenure serve` refuses an empty `--listen` or `TENURE_LISTEN`, and says to give `HOST:PORT`.
+**Fixed.** `tenure serve` refuses an empty `--listen` or `TENURE_LISTEN`, and says to give `HOST:PORT`. Found by a reviewer of `e249da6`.
 
 **How it showed.** With `--listen ""`, as a shell variable that is not set gives, a server without certificates answered JSON on every interface, at random ports, though nobody had said `--insecure`.
 

@@ -1,6 +1,6 @@
 # power-cut-beside-a-vanished-voter: after a power cut, the others wait for a voter whose data has gone without a trace
 
-**Open.** It costs time and one command, and no data. It is the price of [old-disk-votes](bug-old-disk-votes.md).
+**Open.** It costs time and one command, and no data. It is the price of [old-disk-votes](bug-old-disk-votes.md). Found while the rule for restarts was being written.
 
 **How it shows.** Every server reboots. One returns with an empty disk, or on a disk from before its last repair. The rest wait for it, and the status says so. They also wait for a
 voter that runs but cannot pass on a longer log, and for the old servers if the power went during an election just after a reshape.

@@ -1,6 +1,6 @@
 # promoter-gone: a promotion outlived its promoter and its lease
 
-**Fixed.** If `hold` and its watchdog die with the promoter, that is [another bug](bug-hold-and-watchdog-gone.md).
+**Fixed.** If `hold` and its watchdog die with the promoter, that is [another bug](bug-hold-and-watchdog-gone.md). Who found it was not recorded.
 
 **How it showed.** With `--stop-is-final`, `tenure promoter` was killed during a promotion, and the lease was then revoked. The hook ran on, and promoted its database beside the next holder's, until the next demotion.
 Without the flag the same befell a hook that was late: nothing killed it when `--promote-time` was up, and the lease was released.

@@ -1,6 +1,6 @@
 # promotion-outlives-its-lease: a promotion that could not be killed took effect beside the next primary
 
-**Fixed.**
+**Fixed.** Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** `tenure hold` ran as one user, and its promote hook went through `sudo` to another and took 13 s, under a ttl of 10 s. When `hold` was killed, frozen or
 restarted meanwhile, two databases led for up to half a second, until the next demotion. The same happened to a node that was cut off, and to a promotion that the hook had asked of a daemon.

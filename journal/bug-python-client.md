@@ -1,6 +1,6 @@
 # python-client: the page's client lost the cluster in a full swap, and leases to one frozen server
 
-**Fixed.** It asks for the configuration every second, and after a failure tries the other servers in turn.
+**Fixed.** It asks for the configuration every second, and after a failure tries the other servers in turn. Found by a reviewer of `e249da6`.
 
 It knew only the addresses that it was given, so the first failure after a full swap sent it back to servers that were gone. And it drew the next server at random, the one that had just failed
 included: with the leader frozen and a ttl of 5 s, a third of the nodes drew it again, waited another 2 s, and lapsed.

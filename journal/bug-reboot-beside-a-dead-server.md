@@ -1,6 +1,6 @@
 # reboot-beside-a-dead-server: a majority that needs a rebooted server waits for the dead one
 
-**Open.** It is the price of [old-disk-votes](bug-old-disk-votes.md), and no fix is possible that keeps the data.
+**Open.** It is the price of [old-disk-votes](bug-old-disk-votes.md), and no fix is possible that keeps the data. Found while the rule for restarts was being written.
 
 **How it shows.** One server of three is dead, and another's machine reboots; or a bare majority returns from a power cut. A majority is up and connected, and nothing is served. Leases lapse at their ttl.
 

@@ -1,6 +1,6 @@
 # rebound-name: a web page could call a server in plain text on loopback
 
-**Fixed.** Such a server refuses a browser's call that names any host but its own, `localhost` or an IP address.
+**Fixed.** Such a server refuses a browser's call that names any host but its own, `localhost` or an IP address. A reviewer of `e249da6` suspected it.
 
 **How it showed.** By reading. A site that points its own name at 127.0.0.1 is, to the browser, of the same origin as `tenure dev`, so the check against other sites' forms let its calls through. We sent the headers that a browser
 would, and the call was answered. We did not try a real browser.

@@ -1,6 +1,6 @@
 # recover-picks-a-dead-branch: "the highest term" could choose a file that lacks writes which another survivor knew to be committed
 
-**Fixed.** `recover` says what it knows to be committed and the terms of the rest, and the rule for choosing uses them.
+**Fixed.** `recover` says what it knows to be committed and the terms of the rest, and the rule for choosing uses them. Found by reading.
 
 **How it showed.** By reading, and not in a run. It is Figure 8 of the Raft paper. Survivor B ends in entries of term 3 that reached nobody. The leader of term 4 commits older entries of term 2 at those indexes, and survivor A is sent them,
 with the commit index, but not yet the entry of term 4; or its log is damaged there. A's file ends in term 2 and B's in term 3, so the page chose B, which lacks acknowledged writes that A has.

@@ -1,6 +1,6 @@
 # recover-skips-the-log: `recover` dropped intact writes for damage to a part of the log that it did not need
 
-**Fixed.** It reads the log's files one by one, and needs only the entries that it replays.
+**Fixed.** It reads the log's files one by one, and needs only the entries that it replays. Found by a reviewer of `e249da6`.
 
 **How it showed.** With a bit flipped in the log's oldest table, 40 of 60 acknowledged keys were recovered.
 

@@ -1,6 +1,7 @@
 # relay-through-a-bad-server: nodes went on sending their reads and writes by way of a starved or lossy server
 
 **Fixed.** One follower that was short of CPU failed up to 14% of the fleet's reads and writes, for as long as that lasted. And a write that was relayed by a leader that had just been deposed for losing packets could take 3 s.
+Found by a reviewer of `e249da6`.
 
 **Cause.** No node went round a follower while any server asked for a gap, the starved one included (`Router.alternative`). And each new term cleared the detour, which took 0.6 s to earn again, on top of the election.
 

@@ -1,6 +1,6 @@
 # release-succeeds-falsely: a second Release returned nil though nothing had reached the cluster
 
-**Fixed.** `Release` returns nil only once the token is known to be dead, however often it is called.
+**Fixed.** `Release` returns nil only once the token is known to be dead, however often it is called. Found by a reviewer of `e249da6`.
 
 A `Release` whose context ended went on by itself, and the token had left the book of leases. The next `Release` found no such token, took it for dead, and returned nil
 with no server in reach. A program that repeated it until it succeeded, and then exited, left its shard held for a ttl.

@@ -1,6 +1,6 @@
 # relief-drops-the-doubt: a restarted hold relieved the watchdog and left, and a promotion was never undone
 
-**Fixed.**
+**Fixed.** Who found it was not recorded.
 
 **How it showed.** `hold` was killed while a daemon was promoting its database, and was started again. The new one was then asked to stop, and exited at once. The daemon finished well within `--promote-time`,
 and its database led for ever, beside the next holder's. A new `hold` that could not join the cluster, and so exited by itself, could do the same.

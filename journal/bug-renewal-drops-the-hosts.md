@@ -1,6 +1,6 @@
 # renewal-drops-the-hosts: the runbook's renewal of a certificate locked every JSON caller out
 
-**Fixed.** A renewed server certificate keeps its hosts.
+**Fixed.** A renewed server certificate keeps its hosts. Found by a reviewer of `e249da6`.
 
 **How it showed.** After `tenure certs issue server NAME`, curl, browsers and JSON nodes failed within a second, while the status was green.
 

@@ -1,6 +1,6 @@
 # renewed-certificate: connections outlived the certificate that they were made with
 
-**Fixed.** A `Conn` or a `Node` that is refused as `UNAUTHENTICATED` hangs up, and asks again with the certificate that is on disk.
+**Fixed.** A `Conn` or a `Node` that is refused as `UNAUTHENTICATED` hangs up, and asks again with the certificate that is on disk. Found by a reviewer of `e249da6`.
 
 A connection keeps the certificate of its handshake, and servers refuse it from the moment at which that expires. A `Conn` took the refusal for final and kept
 the connection, so every call failed from then on, and a `Router` ended and went on naming old holders. PostgreSQL's nodes read through a `Conn`, and never failed over again.

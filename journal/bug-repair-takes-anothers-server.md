@@ -1,6 +1,6 @@
 # repair-takes-anothers-server: a repair swapped in a spare that kept another cluster's data
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** A copy of a server's directory was started, before anybody had vouched for it, at the address of a dead voter of another cluster. That cluster took it, and `tenure vouch` could no longer bring it back.
 

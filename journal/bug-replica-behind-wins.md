@@ -1,6 +1,6 @@
 # replica-behind-wins: a move that never happened, or a late bid, gave a shard to the replica that was behind
 
-**Fixed.** A move ends with a holder that dies, and every bid must say which canvass it answers.
+**Fixed.** A move ends with a holder that dies, and every bid must say which canvass it answers. Found by a reviewer of `e249da6`.
 
 A move skips the canvass, because the holder has finished its work for the named node. But a move whose holder never yielded stood for ever, and when that holder died the shard
 went to the named node at position 5, past one at 1,000. The table now calls the move off when a lease expires, is released by a proof of death, or is revoked for lateness.

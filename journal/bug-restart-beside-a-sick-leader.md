@@ -1,6 +1,6 @@
 # restart-beside-a-sick-leader: a healthy majority that had restarted waited for a sick leader for ever
 
-**Partly fixed.** What is left cannot be told from a loss.
+**Partly fixed.** What is left cannot be told from a loss. Found by a reviewer of `e249da6`.
 
 **How it showed.** The leader lost its large packets, and a voter that was needed restarted. No write succeeded again, and the status was green.
 

@@ -1,6 +1,6 @@
 # resumed-memory-image: a server that is resumed from an old image of its memory votes on what it has forgotten
 
-**Open.** No fix is possible in the server, so the guarantees assume that it is not done.
+**Open.** No fix is possible in the server. Found while the rule for restarts was being written.
 
 **How it shows.** c is down, and the machine of b is imaged while it runs. a and b commit a write. a is away, b is resumed from the image, and c starts. b and c elect a leader that lacks the write. If a is there, it finds b out.
 

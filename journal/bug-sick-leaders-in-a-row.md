@@ -1,6 +1,6 @@
 # sick-leaders-in-a-row: each of several sick leaders has to be tried, and that can take over 2 s
 
-**Partly fixed.** Two or three sick leaders in a row took just over 2 s, and a server in a crash loop beside a slow voter used a run of terms.
+**Partly fixed.** Two or three sick leaders in a row took just over 2 s, and a server in a crash loop beside a slow voter used a run of terms. Found by a reviewer of `e249da6`.
 
 **Cause.** The second accusation doubled the limit, and each follower counted from the last progress that it had itself seen, so a leader that limped was given twice the limit.
 

@@ -1,6 +1,6 @@
 # sick-servers-take-turns: two sick servers of five handed the lead to each other
 
-**Fixed.** The leader and one follower lost the large packets between them and the rest. Each was elected in the other's place, with twice the time, and no write succeeded for up to 28 s.
+**Fixed.** The leader and one follower lost the large packets between them and the rest. Each was elected in the other's place, with twice the time, and no write succeeded for up to 28 s. Found by a reviewer of `e249da6`.
 
 **Cause.** The two had each other's entries, so either was electable as soon as one sound server had accused the leader. A sound one was electable only when all had. So the sick one won the race, though it was last in turn.
 

@@ -1,7 +1,7 @@
 # slow-list-deposes: one list that passes over many deleted keys holds up other reads, and deposes the leader
 
 **Fixed.** On [the unreleased branch](unreleased-work.md), just after 2 GB of metadata had been deleted, one page of a list passed over 120,000 tombstones in 3 s, and the leader was replaced. The code that allowed it was here too,
-though here keys can be deleted only one by one.
+though here keys can be deleted only one by one. Found during [the unreleased work](unreleased-work.md).
 
 **Cause.** A page was bounded in what it returns, and not in what Pebble steps over to find that, nor in how many files its values are in. Lists shared the workers of other reads, and a store that ends no read for
 half a second is taken to have stalled (`Applier.Stalled`).

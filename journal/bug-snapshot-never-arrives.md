@@ -1,6 +1,6 @@
 # snapshot-never-arrives: on slow disks, after one read error, or from a sick follower
 
-**Fixed.** A fetcher's limits double when they prove too short, it leaves a slow source for a quicker, and a source forgets a failure that may pass.
+**Fixed.** A fetcher's limits double when they prove too short, it leaves a slow source for a quicker, and a source forgets a failure that may pass. Found by a reviewer of `e249da6`.
 
 | how it showed | the cause | the fix |
 |---|---|---|

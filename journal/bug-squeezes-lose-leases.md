@@ -1,6 +1,7 @@
 # squeezes-lose-leases: servers with the CPU for six heartbeats a ttl still lose leases
 
 **Partly fixed.** Of the first 120 seeds of `tenure-lab squeeze`, 4 lost leases, and CI had been given a looser limit so that it passed.
+Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **Causes, and fixes.** [squeezes.md](squeezes.md#a-second-attempt) has six. A starved server now takes shorter turns, asks for its gap sooner, and drops relayed calls that have waited a second. A renewal does not wait behind a write on a
 suspected session, only gossip revives a server that has hung up, and a node that is answered again abandons its dials. CI's 40 seeds pass under the search's own limit, and `make squeeze` holds them to it again.

@@ -1,6 +1,6 @@
 # stand-half-done: a Stand that was refused had entered 4,096 candidacies
 
-**Fixed.** The parts of a large `Stand` or `Withdraw` are checked together, and started in one step.
+**Fixed.** The parts of a large `Stand` or `Withdraw` are checked together, and started in one step. Found by a reviewer of `e249da6`.
 
 They were sent one after another, and the loop stopped at the first error. A bad name in the second part failed the call after the first had taken effect, and
 if the context ended, the later parts were never sent, though the change was said to go on.

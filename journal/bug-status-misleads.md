@@ -1,6 +1,6 @@
 # status-misleads: a voter that took no part was "0s behind", and any read could raise the alarm for lost writes
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **A voter that hears nobody.** A server that came back at another address could send, and nothing reached it. The leader called it live, and since nothing was being written it lacked nothing. Liveness had been only our hearing it.
 One that has not heard the leader for half a second is now not live, which fires `TenureVoterBehind`, and the status says that nothing reaches it. One that is still being verified says so. The story is `deaf_voter_is_not_well`.

@@ -1,6 +1,6 @@
 # stolen-certificate: the runbook's way to keep a node from all shards did not
 
-**Fixed.** The page was wrong, and now gives the way that works. Nothing that the servers do has changed.
+**Fixed.** The page was wrong, and now gives the way that works. Nothing that the servers do has changed. Found by a reviewer of `e249da6`.
 
 **How it showed.** A node was drained, and its lease revoked. It registered again, stood for the shard, was granted it as the last resort, and wrote. The runbook had said "drain it first to keep it from all shards".
 

@@ -25,7 +25,7 @@ applied, and a copy does not queue (`leader/enrolment.go`).
 | the same, with the servers at a higher priority than the fleet | 0 | 0 | 4.4 s |
 | **all of it**, likewise | 0 | 0 | 1.4 s |
 
-Twelve cores are too few for this workload, and the lab called those of the runs that it judged void. [performance.md](../docs/evidence/performance.md#on-twelve-cores) has the whole ones.
+Twelve cores are too few for this workload, and the lab called those of the runs that it judged void.
 
 **Tests.** `TestAStormOfGrantsLeavesNoRenewalOrWriteWaiting` and `TestStandsLeaveTheInboxFasterThanTheyAreApplied` in `backpressure`, `TestAStandThatTimesOutInTheLogKeepsItsPlaceInTheWindowUntilItIsApplied` in `leader`, and the story
 `copy_of_a_stand_passes_waiting_stands`. The simulator charges a server nothing for applying, so it has no such turns, and no search can find this.

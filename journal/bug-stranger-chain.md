@@ -1,6 +1,6 @@
 # stranger-chain: with no certificate at all, 55 handshakes a second made every lease lapse
 
-**Fixed.** No signature is checked with a key that our authorities have not vouched for, and handshakes take turns on all three ports.
+**Fixed.** No signature is checked with a key that our authorities have not vouched for, and handshakes take turns on all three ports. Found by a reviewer of `e249da6`.
 
 **How it showed.** A stranger offered a chain of its own making, with 100 P-521 certificates that all had the name of its issuer. On the HTTP port that ended 100 of 100 leases.
 

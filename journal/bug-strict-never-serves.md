@@ -1,6 +1,6 @@
 # strict-never-serves: once an old disk was caught, the two sound servers never elected
 
-**Fixed.** A voter that has vanished without a trace is still waited for after a power cut, which is shown to be beyond a fix, and takes one command.
+**Fixed.** A voter that has vanished without a trace is still waited for after a power cut, which is shown to be beyond a fix, and takes one command. Found by a reviewer of `e249da6`.
 
 **How it showed.** Three strict servers, all running. The one with an old disk set its data aside before it had confirmed the others, which then waited for it for good.
 

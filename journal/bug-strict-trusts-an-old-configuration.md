@@ -1,6 +1,6 @@
 # strict-trusts-an-old-configuration: a disk from before a reshape took the word of too few
 
-**Fixed.**
+**Fixed.** Found by a reviewer of `e249da6`.
 
 **How it showed.** c's image is from before a growth from three to five. c had heard of the five, and still took a and b for all the others. A grant of c, d and e was lost, under `--restart=strict`.
 

@@ -1,6 +1,6 @@
 # swap-meets-old-rot: replacing a dead server ended a serving cluster, if another had an old flipped bit
 
-**Fixed.** A server scrubs its state, and replaces one that is damaged, however that is found, without giving up its id.
+**Fixed.** A server scrubs its state, and replaces one that is damaged, however that is found, without giving up its id. Found by a reviewer of `e249da6`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # terminal-escapes: a node's address and zone reached the operator's terminal raw
 
-**Fixed.** A registration whose address or zone has an unprintable character is `INVALID`.
+**Fixed.** A registration whose address or zone has an unprintable character is `INVALID`. Found by a reviewer of `e249da6`.
 
 **How it showed.** A node registered with control codes and a new line in its address. `tenure node list`, `lease list` and `lease get` then showed a row that it had made up.
 

@@ -1,6 +1,6 @@
 # too-many-open-files: an aged state needed more open files than the page allows
 
-**Fixed.** The state and the log keep to a share of the 2,048 files that a server reserves.
+**Fixed.** The state and the log keep to a share of the 2,048 files that a server reserves. Found by a reviewer of `e249da6`.
 
 **How it showed.** At Harrowgate's size each flush adds a file of values. After about five hours a scan opened more than 2,048, and `EMFILE` stops a server. All servers age alike.
 

@@ -1,6 +1,6 @@
 # two-majorities: two of five elected a leader by a configuration that had ended
 
-**Fixed.** Every version from the first tail ([recovery.md](recovery.md)) to `e249da6` had it. It needed no bad disk.
+**Fixed.** Every version from the first tail ([recovery.md](recovery.md)) to `e249da6` had it. It needed no bad disk. Found by a reviewer of `e249da6`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # two-old-disks: two old disks of five vouched for each other
 
-**Fixed.**
+**Fixed.** Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 ## How it showed
 

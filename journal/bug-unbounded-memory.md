@@ -1,6 +1,6 @@
 # unbounded-memory: headers, refusals and sessions that do not read took a server's memory
 
-**Fixed.** What callers make a server hold is bounded over all connections, at 384 MiB and 32 KiB for each caller. At the bound, the caller that holds most loses connections.
+**Fixed.** What callers make a server hold is bounded over all connections, at 384 MiB and 32 KiB for each caller. At the bound, the caller that holds most loses connections. Found by a reviewer of `e249da6`.
 
 **How it showed.** A reader reached 1.2 to 2 GB in three ways: 2 MB of repeated headers on one gRPC connection; calls with a name of 4 MB, whose refusals it did not read; and 170 sessions that did not read.
 

@@ -1,6 +1,6 @@
 # undated-registration: a delayed registration with no `if_none_since` supersedes the live process
 
-**Partly fixed.** Every client of ours now dates its registrations. For a caller that does not, no fix keeps the interface.
+**Partly fixed.** Every client of ours now dates its registrations. For a caller that does not, no fix keeps the interface. Found by a reviewer of `e249da6`, as a part of late-registration.
 
 **How it shows.** A process sends `node/register` with a name alone, and gives up or dies. Its successor registers. The first request arrives, and the successor is told `STALE_INCARNATION` and must stop. Its leases run out
 as usual, so there is never a second holder. It is what [late-registration](bug-late-registration.md) left.

@@ -1,6 +1,6 @@
 # unlogged-operator: a drain, a move or a revocation that came in a session was not logged
 
-**Fixed.** The server that receives an operator's change in a session logs it, with who asked, before it can take effect.
+**Fixed.** The server that receives an operator's change in a session logs it, with who asked, before it can take effect. Found by a reviewer of `e249da6`.
 
 **How it showed.** An operator drained a node and revoked a lease in a session. Both took effect, and no server's log had either.
 

@@ -1,6 +1,6 @@
 # untaken-grant: a shard was unled for a ttl after a squeeze, under a token that its node knew
 
-**Fixed.** A node releases a grant that came too late to use, if the acquire that should renew it gets no answer.
+**Fixed.** A node releases a grant that came too late to use, if the acquire that should renew it gets no answer. Found by the simulated squeezes.
 
 One squeeze in some hundreds left shards unled for 4 s after calm had returned. Their accepts had been answered late, so their nodes asked again with an acquire,
 which was given up after a ttl. Each node then forgot a token that it had been told, and a new leader waited the lease out.

@@ -1,6 +1,6 @@
 # vouch-for-a-broken-copy: `vouch` said to delete the original of a copy that could not start
 
-**Fixed.** It reads the whole copy, and syncs it, before it seals it.
+**Fixed.** It reads the whole copy, and syncs it, before it seals it. Found by a reviewer of `e249da6`.
 
 **How it showed.** With one file of the state cut short in each copy, the documented move of all servers left no cluster, and nothing for `recover`.
 

@@ -15,7 +15,7 @@ Otherwise, take the first of these that applies:
      machine: stop the server, run ` + "`tenure vouch --data-dir DIR`" + `, and start it. Once a majority is back the cluster
      carries on, with its leases and its metadata.
   2. The data is damaged or may be out of date, or only a minority has any. Stop every server, run
-     ` + "`tenure recover FILE --data-dir DIR`" + ` on each, and ` + "`tenure restore`" + ` the file that reaches furthest into new directories.
+     ` + "`tenure recover FILE --data-dir DIR`" + ` on each, and ` + "`tenure restore`" + ` into new directories the file that its output says to choose.
   3. The data is not wanted. Stop each server, and empty its directory yourself.
 `
 

@@ -79,7 +79,7 @@ func (clusterStatus) Run(ctx context.Context, p *program, o *operator.Operator) 
 
 const sparesBesideAMember = `There is a cluster already, so do not found another. If a spare should be a member, see that its disk is mounted and that its
 --data-dir is right, and start it again. If a majority has lost its data, stop every server, run ` + "`tenure recover FILE --data-dir DIR`" + `
-on those that have some, and ` + "`tenure restore`" + ` the file that reaches furthest into new directories.
+on those that have some, and ` + "`tenure restore`" + ` into new directories the file that its output says to choose.
 `
 
 func isSpare(f operator.Finding) bool { return f.Err == nil && f.Configuration == nil }

@@ -12,7 +12,7 @@ import (
 
 type nodeCommands struct {
 	List  nodeList  `cmd:"" help:"List the database nodes."`
-	Drain nodeDrain `cmd:"" help:"Move every shard off a node, and grant it no more."`
+	Drain nodeDrain `cmd:"" help:"Move every shard off a node, and grant it only those that no other takes."`
 }
 
 type nodeList struct{ prefixFlag }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAcceptancePostgresCannotBeKeptUnledByAnOutsider(t *testing.T) {
-	bug := known.Sometimes(t, "pg-outsider")
+	bug := known.Bug(t, "pg-outsider")
 	d, _ := idle(t)
 	hold := d.tenure("hold", "postgres", "--node", "outsider", "--address", d.subnet+"104:15432", "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")

@@ -31,7 +31,7 @@ These are all the places where work grew with what a node holds.
 **The tests** are `TestANodeCannotRepeatACostlyCallAtWill` in `internal/core/replica`, and `TestOneNodeHasOnlyItsShareOfTheTable` and `TestAShortLeaseAmongManyDoesNotKeepTheSweepBusy` in
 `internal/core/lease`. With the flood above, no honest lease ended, no write waited more than 0.1 s, and the first write after a restart took 0.4 s.
 
-**What it cost.** The share is a new limit, and decides what a command does: a cluster with a node beyond it must shed that before it is upgraded, or its log would be replayed differently. The longest command that is left releases a whole share and withdraws another, and took 170 to 220 ms in three runs. The leases of a node with a whole share
+**What it cost.** The share is a new limit. A node that is beyond it at the upgrade [keeps what it has](bug-old-log-new-rules.md), and is given no more. The longest command that is left releases a whole share and withdraws another, and took 170 to 220 ms in three runs. The leases of a node with a whole share
 may expire 33 ms late. One that withdraws from all of them in a scattered order is slowed to a few seconds.
 
 **A wrong guess.** I first counted a refused call against the log's room until the next flush. A flood of refused deregistrations would then have let one registration through in each turn of the loop.

@@ -8,12 +8,12 @@ Four more fail since [their limits were put back](bug-loosened-tests.md) to 2 s:
 
 [On slower cores](../docs/evidence/performance.md#on-slower-cores) `storm-cold-start.yaml` fails too: with a sixth of the shards granted, grants and writes stood nearly still for over 5 s while renewals went on. That was seen once, and not traced.
 
-**Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm.
+**Causes, as far as known.** Stands that time out are sent and decoded again, which adds to a storm, though a copy no longer queues.
 Credit follows what waits in a server, and nothing waits there when packets are dropped before they reach it. [performance.md](../docs/evidence/performance.md#the-misses) has the runs.
 
 **What has been tried.** [credit.md](credit.md), [pacing.md](pacing.md) and [squeezes.md](squeezes.md).
 
 **Tests.** `TestFullSizeWorkloadsKeepTheirLimits` in `verify/e2e` plays those seven workloads on one machine under `make known`, as root on 32 cores; it has not been run yet. Nothing tests a full link.
 
-**The fixes have made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone. Writes
-and reads wait while the lost zone's shards are granted again, and again while its nodes return. `bae732d` fails it too, so at least part of the cause is in the fixes before that. It has not been traced.
+**The fixes had made one of these worse.** On one quiet machine `storm-many-shards.yaml` passed three runs of three at `e249da6`, and [failed three of three](../docs/evidence/performance.md#what-the-fixes-since-e249da6-cost) at `1b33fa1`, on its waits alone.
+That has been traced and mended: see [storms-shut-out-writes](bug-storms-shut-out-writes.md).

@@ -39,6 +39,9 @@ for all of the majority, and has time to be elected and to commit.
 The argument assumes that an ill server cannot reorder the turns faster than the sound ones exchange gossip. It may accuse only while it sees a majority, and a candidate is held to whatever the turns do. The
 rules of recovery are outside it: a restarted server still waits for a longer log that is present. The idea is that of Aguilera and others, who elect a leader by counting accusations.
 
+**As it stands that argument is false.** An ill server with the longest log is electable sooner than a sound one, and [two such took turns](bug-sick-servers-take-turns.md). It needs [the bench](accusations.md#the-rules), which grows with the limits.
+Some [runs of terms](bug-runs-of-terms.md) beside very slow disks remain.
+
 ## The choices
 
 **The pre-vote is in gossip, and not Raft's.** The library's is dropped at each heartbeat, so followers could leave a leader that was heard and useless only by agreeing to ignore it first. Now an accuser goes on following,

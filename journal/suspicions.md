@@ -1,7 +1,7 @@
 # Suspicions, and failures that nobody explained
 
 The reviews of `e249da6` ended with things that they suspected and had not reproduced, and with failed runs that had no explanation. We asked of each whether it could lose data or give a wrong answer.
-One could, and is fixed. Those that cost only time are recorded here as such, and most of them have not been traced.
+One could, and is fixed. Those that cost only time are recorded here as such, and most of the runs have not been traced.
 
 ## A forgotten node's receipts
 
@@ -32,12 +32,14 @@ To [forget a dead node](bug-dead-nodes-use-the-limits.md) deletes the outcomes o
 | a backup from a leader whose clock was ahead cannot be restored until that date | So it is. Nothing tells which of two clocks is wrong, and to guess could issue tokens twice. The manual now says to check the date |
 | any credit clears every node's lateness | So it does, [on purpose](../internal/core/lease/revoke.go). A late holder keeps its shard for longer, and acts only within its lease |
 | 4,096 refusals that quote long keys end a session | A delivery is cut at 1 MiB, and a refusal's text is counted. A caller that does not read can end only its own session |
-| 64 puts of 1 MiB at once are refused | A node has only 1 MiB of values open. Those that are refused were never sent |
-| writes stay with a follower that loses large packets; two stopping servers pass leadership to and fro | Time only, and not looked into. See [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) |
+| 64 puts of 1 MiB at once are refused | A node has only 1 MiB of values open. Those that are refused were never sent. It is a known issue: [large-writes-refused](bug-large-writes-refused.md) |
+| writes stay with a follower that loses large packets | A node that had just joined did stay. [Fixed](bug-relay-through-a-bad-server.md#a-node-that-has-just-joined), and [so it is for two](bug-two-stuck-followers.md) |
+| stopping servers pass leadership to and fro | Reproduced, and harmless. When all three are stopped at once they go through 60 to 160 terms, and have exited within 0.7 s. When the leader and one other of five were, or two others of seven, 40 rounds took at most two terms each, and no write waited over 0.14 s |
 
 These had been dealt with already: [a rebound name](bug-rebound-name.md), [a stand that touches many pages](bug-costly-command.md), [idle gRPC connections](bug-idle-connections.md),
 [the Python client's ids](bug-python-client.md), [a step of the clock at a certificate's expiry](bug-renewed-certificate.md), [dead candidates](bug-dead-nodes-use-the-limits.md),
 [a repair that takes another cluster's spare](bug-repair-takes-anothers-server.md), [a slow source](bug-snapshot-never-arrives.md), and the unit's read-only paths.
+We have since followed the manual through a move, a late `vouch`, a recovery and a restore, with each server under another user and all else read-only, though not under systemd itself.
 
 ## Runs that were not explained
 
@@ -50,4 +52,5 @@ We read what was recorded of each. Only the power cuts were run again; the rest 
 | [the audit's](../docs/evidence/audit.md) (l), (n) and 9203 | A lease that lapsed, refusals that came late, and a share of traffic. No check of an answer failed |
 | the audit's 9206 | Explained: a stopped server died of `SIGHUP`, and the script then took away the majority |
 | [runs 21, 27 and 29](../docs/evidence/scale-earlier.md), run 41, campaign run 2200027, and the waits of `follower-lost`, the riding run, the lossy leader and the hostile clusters | Waits and lapses. See [full-size-waits](bug-full-size-waits.md) |
+| eight rare waits of 2.2 to 3.4 s in the first check of the promises, a lease of 3 s that lapsed under a quota, and a revoked one that lasted 3 s too long | Time only. None was reduced to a script. The check [has been repeated](../docs/evidence/promises.md) on later code |
 | elections with no fault: past the knee, at 3,750,000 renewals, in a long reading back, and on a swamped machine | An election costs time. They resemble [overload-elects](bug-overload-elects.md) and [slow-list-deposes](bug-slow-list-deposes.md) |

@@ -14,8 +14,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [accusations](accusations.md) | the accused sits out a moment, and a limit doubles only beyond what ill servers explain | stands |  |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
-| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | stands; extended by in-flight | giving up on a stuck server, `cdf1e9e` |
-| [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | stands |  |
+| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | the rule of `--restart=majority`; the default is in [old-disk-votes](bug-old-disk-votes.md) | giving up on a stuck server, `cdf1e9e` |
+| [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | in part; see [two-old-disks](bug-two-old-disks.md) |  |
 | [links](links.md) | pulses tell a cut link from a slow one | stands |  |
 
 ## Leases

@@ -11,7 +11,7 @@ To decline in the position hook would save the 2 s, but that hook has only a sec
 
 **A wrong guess.** We first required a postmaster's greeting. On starved machines the peers then never started: each change of holder cancelled their start, which took over 2 s. A start is no longer cancelled, and a refusal counts as an answer.
 So a node that a firewall cuts off by rejecting, and not dropping, still waits for `--promote-time`, as does one whose login is refused.
-For the same reason [a primary that cannot commit](bug-pg-primary-cannot-commit.md) does not give way behind such a firewall. No test shows that.
+For the same reason [a primary that cannot commit](bug-pg-primary-cannot-commit.md) does not give way behind such a firewall (`TestAPrimaryThatAFirewallRejectsGivesWayToItsLivePeers`).
 
 **The test.** `TestAcceptancePostgresDoesNotWaitForAHolderThatIsCutOffFromItsPeers` in `verify/e2e` has no primary without the fix. `TestAHolderThatAFirewallRejectsKnowsThatItReachesNoPeer` in `examples/postgres` shows what is left.
 

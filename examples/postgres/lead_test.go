@@ -3,8 +3,12 @@
 package main
 
 import (
+	"context"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	pb "tenure/api/tenure/v1"
 	"tenure/verify/known"
 )
 
@@ -14,4 +18,29 @@ func TestAHolderThatAFirewallRejectsKnowsThatItReachesNoPeer(t *testing.T) {
 	if bug := known.Bug(t, "pg-cut-off-holder"); n.reachesAPeer(t.Context()) {
 		bug.Errorf("it would keep the lease, and wait for their promises until --promote-time")
 	}
+}
+
+func TestAPrimaryThatAFirewallRejectsGivesWayToItsLivePeers(t *testing.T) {
+	peers := []string{"127.0.0.1:1", "127.0.0.1:2"}
+	n := &node{Address: "127.0.0.1:3", Peers: peers, nodes: liveNodes{addresses: peers}}
+	if !n.isLive(t.Context(), peers[0]) || !n.isLive(t.Context(), peers[1]) {
+		t.Fatal("the peers are not live")
+	}
+	if bug := known.Bug(t, "pg-cut-off-holder"); !n.othersCouldCommit(t.Context()) {
+		bug.Errorf("it would keep the lease for good, and commit nothing")
+	}
+}
+
+// liveNodes is a Tenure that has lately heard from the nodes at these addresses.
+type liveNodes struct {
+	pb.NodeServiceClient
+	addresses []string
+}
+
+func (l liveNodes) List(context.Context, *pb.ListNodesRequest, ...grpc.CallOption) (*pb.ListNodesResponse, error) {
+	page := &pb.ListNodesResponse{}
+	for _, address := range l.addresses {
+		page.Nodes = append(page.Nodes, &pb.ListNodesResponse_Node{Address: address, Live: true})
+	}
+	return page, nil
 }

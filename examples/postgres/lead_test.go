@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -21,6 +22,10 @@ func TestAHolderThatAFirewallRejectsKnowsThatItReachesNoPeer(t *testing.T) {
 }
 
 func TestAPrimaryThatAFirewallRejectsGivesWayToItsLivePeers(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile(charterFile, nil, 0o600); err != nil { // A node without one dials nobody.
+		t.Fatal(err)
+	}
 	peers := []string{"127.0.0.1:1", "127.0.0.1:2"}
 	n := &node{Address: "127.0.0.1:3", Peers: peers, nodes: liveNodes{addresses: peers}}
 	if !n.isLive(t.Context(), peers[0]) || !n.isLive(t.Context(), peers[1]) {

@@ -37,8 +37,8 @@ const (
 // within 2 s. That has a retry hint, and so has [context.DeadlineExceeded]. Once a copy
 // may have been carried out, only a call that is at least [pb.Idempotent] is repeated; any other fails with
 // [ErrOutcomeUnknown]. Give an acquire a request id, or a late copy may win the shard again after a release.
-// A move, a drain or a registration is given an if_none_since, for the same reason. That is read afresh for each call, so a
-// caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
+// A move, a drain or a registration is given an if_none_since, and a reshape an if_config, for the same reason. That is read afresh
+// for each call, so a caller who repeats one for itself should give its own. A registration is TOO_OLD if another overtakes it.
 type Conn struct {
 	cluster Cluster
 	file    *stateFile
@@ -120,7 +120,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 		defer cancel(nil)
 		defer time.AfterFunc(timing.LastMoment, func() { cancel(ErrNoAnswer) }).Stop()
 	}
-	if dated(request, 0) == nil {
+	if dated(request, &pb.StatusResponse{}) == nil {
 		return c.invoke(ctx, method, request, reply, options...)
 	}
 	for {
@@ -128,18 +128,36 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 		if err != nil {
 			return err
 		}
-		err = c.invoke(ctx, method, dated(request, status.Revision), reply, options...)
-		_, registers := request.(*pb.RegisterRequest) // Its id may be what is too old, which no later date would mend.
-		if pb.RefusalOf(err).GetReason() != pb.Reason_TOO_OLD || errors.Is(err, ErrOutcomeUnknown) || registers {
+		err = c.invoke(ctx, method, dated(request, status), reply, options...)
+		if !outdated(request, err) || errors.Is(err, ErrOutcomeUnknown) { // Under a later date it could take effect a second time.
 			return err
 		}
 	}
 }
 
-// dated returns a copy of a request that has the revision as its if_none_since, or nil unless the request is one that
+// outdated reports whether a request was refused for its date alone.
+func outdated(request any, err error) bool {
+	switch reason := pb.RefusalOf(err).GetReason(); request.(type) {
+	case *pb.RegisterRequest: // Its id may be what is too old, which no later date would mend.
+		return false
+	case *pb.ReshapeRequest:
+		return reason == pb.Reason_CONFLICT
+	default:
+		return reason == pb.Reason_TOO_OLD
+	}
+}
+
+// dated returns a copy of a request that has its if_none_since or if_config from the status, or nil unless the request is one that
 // lacks it. These are repeated or given up when an answer is lost, and the first copy, should it come after all, must undo nothing.
-func dated(request any, revision uint64) any {
+func dated(request any, now *pb.StatusResponse) any {
+	revision := now.Revision
 	switch r := request.(type) {
+	case *pb.ReshapeRequest:
+		if r != nil && r.IfConfig == 0 && !r.DryRun {
+			r = proto.CloneOf(r)
+			r.IfConfig = now.Config
+			return r
+		}
 	case *pb.RegisterRequest:
 		if r != nil && r.IfNoneSince == nil {
 			r = proto.CloneOf(r)

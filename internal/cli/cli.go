@@ -145,6 +145,8 @@ func explain(err error) string { return wrapping.ReplaceAllString(err.Error(), "
 // advice says what to do about the failures that do not say so themselves.
 func (p *program) advice(err error) string {
 	switch refusal := pb.RefusalOf(err); {
+	case errors.Is(err, client.ErrOutcomeUnknown) && refusal.GetReason() == pb.Reason_CONFLICT:
+		return "It may have taken effect, and somebody may have acted since. Look at `tenure cluster history` before you run it again."
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "It may have taken effect. Look, or run the same command again."
 	case refusal.GetReason().Transient():

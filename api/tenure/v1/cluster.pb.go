@@ -878,7 +878,9 @@ type ReshapeRequest struct {
 	// The addresses of the 3 to 7 voters wanted. Those that are not members must be running spares.
 	Voters []string `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
 	DryRun bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Begin only from this configuration, or else refuse with CONFLICT.
+	// Begin only from this configuration, or else refuse with CONFLICT. Give it, and the same in every copy, if the request may be
+	// repeated: otherwise a copy begins the change again after it has been cancelled or succeeded by another. If the answer to an
+	// earlier copy was lost, a CONFLICT leaves open whether that began it. History says, since its id would be the next number.
 	IfConfig      uint64 `protobuf:"varint,3,opt,name=if_config,json=ifConfig,proto3" json:"if_config,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

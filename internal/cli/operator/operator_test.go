@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -191,5 +192,83 @@ func TestAFounderWithASlowDiskIsAskedAgain(t *testing.T) {
 	defer o.Close()
 	if _, err := callAt(t.Context(), o, address, pb.ClusterServiceClient.Found, &pb.FoundRequest{}); err != nil {
 		t.Error(err)
+	}
+}
+
+// A contestedLeader makes the first change that it is asked for, and loses the answer. Another operator changes the cluster
+// just before each of the first two requests arrives.
+type contestedLeader struct {
+	pb.UnimplementedClusterServiceServer
+	self *pb.Server
+
+	mu           sync.Mutex
+	config       uint64
+	asked, begun int
+}
+
+func (l *contestedLeader) configuration() *pb.Configuration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &pb.Configuration{ClusterId: "ours", Number: l.config, Servers: []*pb.Server{l.self}}
+}
+
+func (l *contestedLeader) Describe(context.Context, *pb.DescribeRequest) (*pb.Description, error) {
+	return &pb.Description{Server: l.self, Stage: pb.Description_MEMBER, Configuration: l.configuration(), Leader: l.self.Name}, nil
+}
+
+func (l *contestedLeader) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{Config: l.configuration().Number}, nil
+}
+
+func (l *contestedLeader) History(context.Context, *pb.HistoryRequest) (*pb.HistoryResponse, error) {
+	return &pb.HistoryResponse{Configurations: []*pb.Configuration{l.configuration()}}, nil
+}
+
+func (l *contestedLeader) Reshape(_ context.Context, r *pb.ReshapeRequest) (*pb.ReshapeResponse, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.asked++; l.asked <= 2 {
+		l.config++
+	}
+	if r.IfConfig != 0 && r.IfConfig != l.config {
+		return nil, pb.Refuse(pb.Reason_CONFLICT, "the configuration has changed")
+	}
+	l.config += 2 // It begins, and is cancelled.
+	if l.begun++; l.begun == 1 {
+		return nil, pb.Refuse(pb.Reason_OUTCOME_UNKNOWN, "the answer is lost").After(time.Millisecond)
+	}
+	return &pb.ReshapeResponse{}, nil
+}
+
+func TestAReshapeWhoseAnswerIsLostBeginsOnlyOnce(t *testing.T) {
+	voters := Addresses(servers(2, 3))
+	for name, ask := range map[string]func(*Operator) (*pb.ReshapeResponse, error){
+		"reshape": func(o *Operator) (*pb.ReshapeResponse, error) {
+			return o.Cluster.Reshape(t.Context(), &pb.ReshapeRequest{Voters: voters})
+		},
+		"add": func(o *Operator) (*pb.ReshapeResponse, error) {
+			return o.Amend(t.Context(), Edit{Add: voters}, false, 0)
+		},
+	} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		leader := &contestedLeader{self: &pb.Server{Id: 1, Name: "s1", Address: listener.Addr().String()}, config: 1}
+		serving := grpc.NewServer()
+		pb.RegisterClusterServiceServer(serving, leader)
+		go serving.Serve(listener)
+		defer serving.Stop()
+		o, err := Dial(client.Cluster{Servers: []string{leader.self.Address}}, time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer o.Close()
+		_, err = ask(o)
+		leader.mu.Lock()
+		if leader.begun != 1 || !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("%s: it began %d changes, and ended with %v", name, leader.begun, err)
+		}
+		leader.mu.Unlock()
 	}
 }

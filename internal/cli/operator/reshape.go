@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/client"
 )
 
 // pollEvery is how late Await can be in noticing that a change is over.
@@ -72,7 +73,8 @@ type Edit struct {
 // or already made comes to the same voters again, so repeating one is harmless.
 //
 // The voters are worked out from one configuration and asked for only from that one. Otherwise a
-// change that slipped in between would be undone.
+// change that slipped in between would be undone. Nor are they worked out again once a copy may have
+// begun the change: the conflict may be with whoever cancelled that.
 func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig uint64) (*pb.ReshapeResponse, error) {
 	for {
 		history, err := o.Cluster.History(ctx, &pb.HistoryRequest{})
@@ -87,7 +89,7 @@ func (o *Operator) Amend(ctx context.Context, edit Edit, dryRun bool, ifConfig u
 			return nil, pb.Refuse(pb.Reason_CONFLICT, "the configuration is %d, not %d", from, ifConfig)
 		}
 		response, err := o.Cluster.Reshape(ctx, &pb.ReshapeRequest{Voters: voters, DryRun: dryRun, IfConfig: cmp.Or(ifConfig, from)})
-		if pb.RefusalOf(err).GetReason() != pb.Reason_CONFLICT || ifConfig != 0 {
+		if pb.RefusalOf(err).GetReason() != pb.Reason_CONFLICT || ifConfig != 0 || errors.Is(err, client.ErrOutcomeUnknown) {
 			return response, err
 		}
 	}

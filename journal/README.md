@@ -187,6 +187,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stand-half-done](bug-stand-half-done.md) | a Stand that was refused had entered 4,096 candidacies | fixed |
 | [replica-behind-wins](bug-replica-behind-wins.md) | a move that never happened, or a late bid, gave a shard to the replica that was behind | fixed |
 | [repair-takes-anothers-server](bug-repair-takes-anothers-server.md) | a repair swapped in a spare that kept another cluster's data | fixed |
+| [hung-disk-is-green](bug-hung-disk-is-green.md) | a voter whose disk had hung was "0s behind" for as long as the fleet only renewed | fixed |
 | [status-misleads](bug-status-misleads.md) | a voter that took no part was "0s behind", and any read could raise the alarm for lost writes | fixed |
 | [pg-renamed-data](bug-pg-renamed-data.md) | a server whose data had been renamed was invisible | fixed |
 | [pg-confirms-an-unsafe-row](bug-pg-confirms-an-unsafe-row.md) | a new primary showed rows that only it had | fixed |

@@ -138,6 +138,8 @@ func stateOf(s *pb.StatusResponse, server *pb.Server) string {
 		return s.Progress[i].Reason
 	case !s.Progress[i].Live:
 		return "not heard from"
+	case server.Name == s.Leader && s.Progress[i].Reason != "":
+		return "leader; " + s.Progress[i].Reason
 	case server.Name == s.Leader:
 		return "leader"
 	}

@@ -60,7 +60,7 @@ func startQueue[T any](h *host, workers int, doing string, work func([]T) error)
 }
 
 func (h *host) startWorkers() {
-	h.identities = startQueue(h, 1, "save the identity", func(all []*wire.Identity) error { return h.dir.SaveIdentity(all[len(all)-1]) })
+	h.identities = startQueue(h, 1, "save the identity", h.saveIdentity)
 	if h.store == nil {
 		h.workers.Go(h.surveyAsides)
 		return
@@ -75,6 +75,12 @@ func (h *host) startWorkers() {
 	h.workers.Go(h.reclaim)
 	h.workers.Go(h.scrub)
 	h.workers.Go(h.seekOriginal)
+}
+
+func (h *host) saveIdentity(all []*wire.Identity) error {
+	h.post((*replica.Replica).Saving)
+	defer h.post((*replica.Replica).Saved)
+	return h.dir.SaveIdentity(all[len(all)-1])
 }
 
 // writeLog is the group commit: all that came during one sync shares the next.

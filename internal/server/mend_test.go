@@ -10,6 +10,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -206,4 +209,49 @@ func TestASpareThatCannotReadItsIdentityTakesAnother(t *testing.T) {
 		return nil
 	})))
 	m.await(t, m.start(t), func(d *pb.Description) bool { return d.Server.Id != id && len(d.Asides) == 0 })
+}
+
+// A fleet that only renews writes nothing to the log, so no voter falls behind.
+func TestAVoterWhoseDiskHangsInAQuietClusterIsNotCountedOn(t *testing.T) {
+	t.Parallel()
+	var addresses []string
+	var hanging sync.RWMutex
+	host := fmt.Sprintf("127.253.%d.%d", rand.N(256), 1+rand.N(254))
+	for i := range 3 {
+		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
+		m := newMachine(fmt.Sprint("s", i+1), addresses[i])
+		m.Disk = disktest.On(errorfs.Wrap(m.Disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if i == 2 && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "identity") {
+				hanging.RLock()
+				defer hanging.RUnlock()
+			}
+			return nil
+		})))
+		m.start(t)
+	}
+	o, err := operator.Dial(client.Cluster{Servers: addresses}, patience)
+	disktest.Must(t, err)
+	defer o.Close()
+	_, err = o.Init(t.Context())
+	disktest.Must(t, err)
+	await := func(tolerates uint32, reason string) {
+		t.Helper()
+		for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+			status, _ := o.Cluster.Status(t.Context(), &pb.StatusRequest{})
+			plan, _ := o.Cluster.Reshape(t.Context(), &pb.ReshapeRequest{Voters: addresses, DryRun: true})
+			says := slices.ContainsFunc(status.GetProgress(), func(p *pb.Progress) bool { return p.Name == "s3" && p.Reason == reason })
+			if says && plan != nil && status.Tolerates == tolerates && plan.Before.Servers == tolerates {
+				return
+			} else if time.Since(began) > patience {
+				t.Fatalf("%d may fail. The status is %v, and a dry run has %v", tolerates, status, plan.GetBefore())
+			}
+		}
+	}
+	await(1, "")
+	hanging.Lock()
+	heal := sync.OnceFunc(hanging.Unlock)
+	defer heal()
+	await(0, "its disk has stalled")
+	heal()
+	await(1, "")
 }

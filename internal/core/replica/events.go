@@ -120,6 +120,17 @@ func (r *Replica) Pulsed(id uint64) { r.peers.Pulsed(id) }
 // Late takes how late the host's pulses have lately been, though its process was running.
 func (r *Replica) Late(by time.Duration) { r.peers.SetLateness(by) }
 
+// Saving notes that the host has begun to save an Identity, and Saved that it has finished. Only the status goes by them.
+func (r *Replica) Saving(now mono.Instant) {
+	r.env.Now = now
+	r.disks.Saving()
+}
+
+func (r *Replica) Saved(now mono.Instant) {
+	r.env.Now = now
+	r.disks.Saved()
+}
+
 // OwnPause is for how long this server is frozen between its slices. Its links must bear silences of that order.
 func (r *Replica) OwnPause() time.Duration { return r.disks.OwnPause() }
 

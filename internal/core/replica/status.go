@@ -55,7 +55,7 @@ func (r *Replica) InOffice() uint64 {
 
 func (r *Replica) Status() Status {
 	s := Status{
-		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall,
+		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall || r.disks.Hung(r.env.ID),
 		CallTimeout: r.requests.PausedTimeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
 		Load: r.requests.Load(),
 	}

@@ -30,6 +30,7 @@ type Gauge struct {
 
 	syncs       syncTimes
 	pauses      pauses
+	saves       saves
 	usualCommit time.Duration // As of our last tick as leader.
 	stopping    bool
 }
@@ -184,6 +185,7 @@ func (g *Gauge) commitTime(leaderWait time.Duration) time.Duration {
 // Tell adds this server's figures to its gossip.
 func (g *Gauge) Tell(gossip *wire.Gossip) {
 	gossip.DelayNanos = int64(g.Delay(g.env.ID))
+	gossip.Hung = g.Hung(g.env.ID)
 	if g.raft != nil {
 		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))
 		gossip.PauseNanos = int64(g.pauses.likely(g.env.Now))

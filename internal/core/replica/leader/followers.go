@@ -177,6 +177,9 @@ func (f *followers) useless(a, b uint64) bool { return f.missing(a, b) || f.Peer
 // server with the most such links first, or one that reached nobody could be counted in place of all the others.
 func (f *followers) tolerated() int {
 	config, failed := f.State.Members.Config(), map[uint64]bool{}
+	for _, s := range config.Servers {
+		failed[s.Id] = f.Disks.Hung(s.Id) // While nothing is written, its lag would not show that.
+	}
 	bad := func(s *pb.Server) int {
 		return len(f.badLinks(s.Id, func(a, b uint64) bool { return !failed[a] && !failed[b] && f.useless(a, b) }))
 	}
@@ -214,6 +217,9 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 	case p.Deaf:
 		p.Ready = false
 		p.Reason = "it runs, but takes no part, since nothing from the leader reaches it at " + s.RaftAddress
+	case p.Live && f.Disks.Hung(s.Id):
+		p.Ready = false
+		p.Reason = "its disk has stalled"
 	case health.KeepingUp() && f.walledIn(s, health) && (s.Joining || choked != nil || f.State.Members.Config().Joint):
 		p.Ready = false
 		p.Reason = "it has no link with " + listLinks(health.CutFrom)

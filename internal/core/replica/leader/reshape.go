@@ -117,7 +117,7 @@ func (r *reshaper) decide(c *requests.Call) *pb.Answer {
 	case c.GetCancel() != nil:
 		return r.cancel(c)
 	}
-	sound := func(id uint64) bool { return r.followers.takesPart(id) && !r.Peers.Choked(id) }
+	sound := func(id uint64) bool { return r.followers.takesPart(id) && !r.Peers.Choked(id) && !r.Disks.Hung(id) }
 	answer, step, refusal := r.State.Members.Plan(c.GetReshape(), c.Reshape.Sightings, sound)
 	switch {
 	case refusal != nil:

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -71,13 +72,11 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		return errors.New("neither of the other two can be reached, and they may do without this one")
 	}
 	// We seal last. If the old primary still runs, whoever seals first falls behind.
-	var theirs []promise
-	select {
-	case p := <-promises:
-		theirs = append(theirs, p)
-	case <-ctx.Done():
-		return ctx.Err()
+	first, err := n.firstPromise(ctx, promises, patience)
+	if err != nil {
+		return err
 	}
+	theirs := []promise{first}
 	return exclusively(ctx, func() error {
 		last, err := promised()
 		if err != nil {
@@ -132,6 +131,56 @@ func reaches(ctx context.Context, address string) bool {
 		conn.Close()
 	}
 	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+var errShutOut = errors.New("both of the other two refuse this node's connections or its login, and they may do without it")
+
+// firstPromise waits for as long as a peer may be replaying. A firewall that rejects answers as a machine does whose server has yet to
+// start, so only time tells the two apart: it fails once both peers have turned us away for the whole of the limit.
+func (n *node) firstPromise(ctx context.Context, promises <-chan promise, limit time.Duration) (promise, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	welcomes := make(chan struct{})
+	for _, peer := range n.Peers {
+		go func() {
+			for {
+				select {
+				case <-time.After(limit / 10): // Most promotions are over by then.
+				case <-ctx.Done():
+					return
+				}
+				if !turnsAway(ctx, peer) {
+					select {
+					case welcomes <- struct{}{}:
+					case <-ctx.Done():
+					}
+				}
+			}
+		}()
+	}
+	for {
+		select {
+		case p := <-promises:
+			return p, nil
+		case <-welcomes:
+		case <-time.After(limit):
+			return promise{}, errShutOut
+		case <-ctx.Done():
+			return promise{}, ctx.Err()
+		}
+	}
+}
+
+// turnsAway reports whether a peer takes no connection of ours, or rejects our login. One that is starting or mute does neither.
+func turnsAway(ctx context.Context, address string) bool {
+	conn, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return true
+	}
+	conn.Close()
+	const invalidAuthorization = "28" // A class of errors.
+	var refusal *pgconn.PgError
+	return errors.As(ask(ctx, address, "select"), &refusal) && strings.HasPrefix(refusal.Code, invalidAuthorization)
 }
 
 // gatherPromises yields each peer's promise once it has sealed for the token.

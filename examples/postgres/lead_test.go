@@ -4,20 +4,58 @@ package main
 
 import (
 	"context"
+	"errors"
+	"net"
 	"os"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"google.golang.org/grpc"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/verify/known"
 )
 
-// A firewall that rejects answers as a port does on which nobody listens.
-func TestAHolderThatAFirewallRejectsKnowsThatItReachesNoPeer(t *testing.T) {
-	n := &node{Peers: []string{"127.0.0.1:1", "127.0.0.1:2"}}
-	if bug := known.Bug(t, "pg-cut-off-holder"); n.reachesAPeer(t.Context()) {
-		bug.Errorf("it would keep the lease, and wait for their promises until --promote-time")
+// nobody answers as a firewall does that rejects.
+const nobody = "127.0.0.1:1"
+
+// refusing is the address of a server that refuses every login with a code.
+func refusing(t *testing.T, code string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go refuse(conn, &pgproto3.ErrorResponse{Severity: "FATAL", Code: code})
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAHolderWaitsOnlyForPeersThatDoNotTurnItAway(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile(charterFile, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	const badPassword = "28P01"
+	for _, peer := range []string{nobody, refusing(t, badPassword)} {
+		n := &node{Peers: []string{nobody, peer}}
+		if _, err := n.firstPromise(ctx, nil, 200*time.Millisecond); !errors.Is(err, errShutOut) {
+			t.Errorf("turned away by %v, it waits until: %v", n.Peers, err)
+		}
+	}
+
+	const limit = 2 * time.Second
+	replaying := &node{Peers: []string{nobody, refusing(t, cannotConnectNow)}}
+	promises := make(chan promise, 1)
+	time.AfterFunc(limit*5/4, func() { promises <- promise{} })
+	if _, err := replaying.firstPromise(ctx, promises, limit); err != nil {
+		t.Errorf("it does not wait for a peer that is replaying: %v", err)
 	}
 }
 

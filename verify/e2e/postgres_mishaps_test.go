@@ -551,13 +551,21 @@ func TestAcceptancePostgresRefusesAnotherVersion(t *testing.T) {
 
 // It is back before its lease has ended, has the most WAL, and can get no promise.
 func TestAcceptancePostgresDoesNotWaitForAHolderThatIsCutOffFromItsPeers(t *testing.T) {
-	d, primary := idle(t, "TENURE_TTL=15s", "PROMOTE_TIME=1h")
+	cutOffFromItsPeers(t, "drop", "15s")
+}
+
+func TestAcceptancePostgresDoesNotWaitForAHolderThatAFirewallRejects(t *testing.T) {
+	cutOffFromItsPeers(t, "reject with tcp reset", "6s")
+}
+
+func cutOffFromItsPeers(t *testing.T, verdict, ttl string) {
+	d, primary := idle(t, "TENURE_TTL="+ttl, "PROMOTE_TIME=1h")
 	table, host := fmt.Sprint("ip tenure", primary.group), strings.Split(primary.address, ":")[0]
 	d.diverge(primary)
 	d.crash(primary)
 	succeeding(t, "nft", fmt.Sprintf(`table %[1]s { chain out { type filter hook output priority 0;
-		meta skgid %[2]d tcp dport 15432 ip daddr != %[3]s drop;
-		meta skgid != %[2]d tcp dport 15432 ip daddr %[3]s ip saddr != %[4]s drop; }; }`, table, primary.group, host, applicationHost))
+		meta skgid %[2]d tcp dport 15432 ip daddr != %[3]s %[5]s;
+		meta skgid != %[2]d tcp dport 15432 ip daddr %[3]s ip saddr != %[4]s %[5]s; }; }`, table, primary.group, host, applicationHost, verdict))
 	defer func() { check(t, exec.Command("nft", "delete table "+table).Run()) }()
 	d.start(primary)
 	primary.prints("msg=standing")

@@ -229,6 +229,42 @@ func TestAKilledHoldsLeaseIsReleasedOnceItsDatabaseCannotLead(t *testing.T) {
 	}
 }
 
+// withUsers gives hold a second shard.
+const withUsers = `tenure=$1; shift 2; exec "$tenure" hold users "$@"`
+
+// Each shard has a watchdog, and all act under one incarnation. The ttl and the promote time are longer than the test's patience.
+func TestEachShardOfAKilledHoldIsReleasedInItsOwnTime(t *testing.T) {
+	p := newPair(t)
+	proceed := p.delayPromotions()
+	a := p.nodeUnder(withUsers, "a", "--ttl=60s", "--promote-time=10m", "--promote", "[ $TENURE_SHARD = users ] || (./db slowly 1 &)")
+	a.prints("msg=leading shard=users")
+	a.prints("msg=leading shard=orders")
+	b := p.nodeUnder(withUsers, "b", "--promote", "[ $TENURE_SHARD = users ] || ./db promote b")
+	b.prints("standing")
+	killed(p, a)
+	b.prints("msg=leading shard=users")
+	proceed()
+	p.comes("b.leads")
+	p.comes("promoted")
+	p.neverBothLed()
+}
+
+// The holder has finished nothing for the node that was named, so another may be further ahead.
+func TestAMoveEndsWithAKilledHoldOfSeveralShards(t *testing.T) {
+	p := newPair(t)
+	p.touch("waiting")
+	a := p.nodeUnder(withUsers, "a", "--ttl=60s", "--stop-time=20s", "--stop", "while [ -e waiting ]; do sleep 0.05; done")
+	a.prints("msg=leading shard=users")
+	a.prints("msg=leading shard=orders")
+	p.holding("b", 1)
+	p.holding("c", 9)
+	killed(p, a)
+	p.tenure("lease", "move", "orders", "b", "--no-wait").succeeds()
+	check(t, os.Remove(p.path("waiting")))
+	eventually(t, "a promotion", func() bool { return len(p.hooks()) > 0 })
+	equal(t, p.hooks(), []string{"c promote"})
+}
+
 // Hooks that end at once would be in time even if they began at the deadline.
 func TestAFrozenHoldsStopHookIsLeftItsTime(t *testing.T) {
 	p := newPair(t)

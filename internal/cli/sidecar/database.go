@@ -31,6 +31,8 @@ type database struct {
 	Hooks
 	Node, Shard string
 	Token       uint64
+	// HasSiblings means that the node stands for other shards too, each of which may have a watchdog.
+	HasSiblings bool
 	host        Host
 	demotions   *demotions
 }

@@ -50,3 +50,35 @@ func (e executor) withdraw(revision uint64) {
 		Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation, Key: pb.IntentKey, IfRevision: &revision,
 	})
 }
+
+// release is for a keeper that is dead. Its will ends the incarnation, after which the watchdogs of its other shards could neither renew
+// their leases nor withdraw their intents. So where there may be any, that is the last resort.
+func (e executor) release() error {
+	if e.db.HasSiblings && e.releaseAlone() {
+		return nil
+	}
+	return e.will.Release(context.Background(), e.db.Token)
+}
+
+// releaseAlone gives up this shard and nothing else, and reports whether it has.
+func (e executor) releaseAlone() bool {
+	conn, err := e.dial()
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	call, cancel := context.WithTimeout(context.Background(), callTime)
+	defer cancel()
+	// Or the canvass would wait for a dead node's bid.
+	_, err = pb.NewNodeServiceClient(conn).Stand(call, &pb.StandRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Withdrawn: []string{e.db.Shard}})
+	if err != nil {
+		return false
+	}
+	leases := pb.NewLeaseServiceClient(conn)
+	// Only the will calls off a move, whose node may be behind another, since the holder has finished nothing for it.
+	if lease, err := leases.Get(call, &pb.GetLeaseRequest{Shard: e.db.Shard}); err != nil || lease.Successor != "" {
+		return false
+	}
+	_, err = leases.Release(call, &pb.ReleaseRequest{Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation})
+	return err == nil
+}

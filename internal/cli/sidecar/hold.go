@@ -116,7 +116,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	keepers := map[string]*keeper{}
 	for _, c := range o.Candidacies {
-		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, host: o.Host, demotions: newDemotions()})
+		keepers[c.Shard] = newKeeper(database{Hooks: o.Hooks, Node: o.Node.Name, Shard: c.Shard, HasSiblings: len(o.Candidacies) > 1, host: o.Host, demotions: newDemotions()})
 	}
 	var starting, watching sync.WaitGroup
 	for _, k := range keepers {

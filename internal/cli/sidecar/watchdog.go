@@ -123,7 +123,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	if !keeperDead {
 		return nil
 	}
-	if err := latest.Will.Release(context.Background(), db.Token); err != nil {
+	if err := executor.release(); err != nil {
 		return fmt.Errorf("release shard %s, whose lease will run out instead: %w", db.Shard, err)
 	}
 	db.log().Info("released the lease")

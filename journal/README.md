@@ -280,10 +280,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [late-body-is-invalid](bug-late-body-is-invalid.md) | a JSON call whose body came late was refused for good | fixed |
 | [pg-apply-delay](bug-pg-apply-delay.md) | with `recovery_min_apply_delay`, no standby could seal | fixed |
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
-| [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
-| [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, one that was being promoted waited for the ttl and then for `--promote-time` | fixed |
+| [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, the lease of one that was being promoted ran out, which could make two primaries | fixed |
+| [leftovers-outlive-the-fuse](bug-leftovers-outlive-the-fuse.md) | with `hold` and its watchdog gone, what a promote hook had left made a second primary in spite of `--pids` | fixed |
+| [pause-uses-up-promote-time](bug-pause-uses-up-promote-time.md) | after a pause of the promoter or its hook, the lease was released while the promotion could take effect | fixed |
 | [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |
 | [stop-hook-ends-demotions](bug-stop-hook-ends-demotions.md) | once its stop hook failed, a `hold` without the lease never demoted again | fixed |
 | [guard-needs-its-first-directory](bug-guard-needs-its-first-directory.md) | a `Guard` refused new tokens once the process's old working directory was removed | fixed |

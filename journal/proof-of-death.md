@@ -57,7 +57,7 @@ looking at what is there. In a busy database that could be any number. The pipe 
 - The dead node would count as a live candidate for a second, and the canvass for its own shards would wait for its bid. So its candidacies go too.
 
 `hold` has a watchdog for each lease, and each can vouch only for its own shard. So the call releases all, one or none, and an empty request releases
-none. Where there are several, each [first tries to do without ending the incarnation](bug-watchdog-ends-its-siblings.md), which the others may need. A watchdog releases only if `hold` is dead. One that is frozen may thaw, find its lease renewed, and promote again.
+none. Where there are several, each [does without ending the incarnation](bug-watchdog-ends-its-siblings.md), which the others may need. A watchdog releases only if `hold` is dead. One that is frozen may thaw, find its lease renewed, and promote again.
 
 Our first version gave all of a call's releases one revision. The watch cuts its batches at a revision, so a router could have missed the rest. We
 saw that by reading; each now has its own.

@@ -249,17 +249,30 @@ func TestEachShardOfAKilledHoldIsReleasedInItsOwnTime(t *testing.T) {
 	p.neverBothLed()
 }
 
+func TestAHoldOfSeveralShardsThatIsBackAtOnceHasItsOldLeasesReleased(t *testing.T) {
+	p := newPair(t)
+	p.touch("waiting")
+	a := p.nodeUnder(withUsers, "a", "--ttl=60s", "--stop-time=20s", "--stop", "while [ -e waiting ]; do sleep 0.05; done")
+	a.prints("msg=leading shard=orders")
+	p.successor()
+	killed(p, a)
+	p.node("a").prints("standing")
+	check(t, os.Remove(p.path("waiting")))
+	p.comes("b.leads")
+}
+
 // The holder has finished nothing for the node that was named, so another may be further ahead.
 func TestAMoveEndsWithAKilledHoldOfSeveralShards(t *testing.T) {
 	p := newPair(t)
 	p.touch("waiting")
-	a := p.nodeUnder(withUsers, "a", "--ttl=60s", "--stop-time=20s", "--stop", "while [ -e waiting ]; do sleep 0.05; done")
+	const slow = `while [ -n "$TENURE_TOKEN" ] && [ -e waiting ]; do sleep 0.05; done`
+	a := p.nodeUnder(withUsers, "a", "--ttl=8s", "--demote", slow, "--stop", slow)
 	a.prints("msg=leading shard=users")
 	a.prints("msg=leading shard=orders")
 	p.holding("b", 1)
 	p.holding("c", 9)
-	killed(p, a)
 	p.tenure("lease", "move", "orders", "b", "--no-wait").succeeds()
+	killed(p, a)
 	check(t, os.Remove(p.path("waiting")))
 	eventually(t, "a promotion", func() bool { return len(p.hooks()) > 0 })
 	equal(t, p.hooks(), []string{"c promote"})
@@ -359,6 +372,47 @@ func TestAPromotionDoesNotOutliveTheFuse(t *testing.T) {
 			test.fault(p, a)
 			p.processesEnd("promotions")
 		})
+	}
+}
+
+// The hook has succeeded, and what it has left would promote the database once that had been restarted.
+func TestWhatAPromotionHasLeftDoesNotOutliveTheFuse(t *testing.T) {
+	t.Parallel()
+	const inGroup, outside = "./db slowly 1 &", "(setsid ./db slowly 1 &)"
+	for name, test := range map[string]struct {
+		promote string
+		faults  []fault
+	}{
+		"both are killed":       {outside, []fault{killedWithWatchdog}},
+		"both are frozen":       {outside, []fault{frozenWithWatchdog}},
+		"the promoter dies too": {inGroup, []fault{frozenWithWatchdog, killedBelow("tenure promoter")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			p.delayPromotions()
+			_, pids := p.server()
+			a := p.node("a", pids, "--promote", test.promote, "--promote-time=10m", "--ttl=8s")
+			a.prints("msg=leading")
+			p.comes("promotions")
+			for _, fault := range test.faults {
+				fault(p, a)
+			}
+			p.processesEnd("promotions")
+		})
+	}
+}
+
+// A hook that was held up, as by a pause, may have asked a daemon for the promotion just before it was killed.
+func TestAPromotionThatIsCutShortIsGivenItsWholeTimeFromThen(t *testing.T) {
+	const promoteTime = 3 * time.Second
+	p := newPair(t)
+	p.node("a", "--ttl=60s", fmt.Sprint("--promote-time=", promoteTime), "--promote", "while :; do touch alive; sleep 0.1; done")
+	p.comes("alive")
+	p.successor()
+	p.comes("b.leads")
+	written := func(name string) time.Time { return must(os.Stat(p.path(name))).ModTime() }
+	if waited := written("b.leads").Sub(written("alive")); waited < promoteTime*9/10 { // A file's clock is coarse.
+		t.Errorf("b leads %v after the hook could last ask for a promotion, which may take %v", waited, promoteTime)
 	}
 }
 

@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -52,33 +53,42 @@ func (e executor) withdraw(revision uint64) {
 }
 
 // release is for a keeper that is dead. Its will ends the incarnation, after which the watchdogs of its other shards could neither renew
-// their leases nor withdraw their intents. So where there may be any, that is the last resort.
+// their leases nor withdraw their intents. So where there may be any, the will is used only if the incarnation has ended anyway.
 func (e executor) release() error {
-	if e.db.HasSiblings && e.releaseAlone() {
-		return nil
+	if e.db.HasSiblings {
+		if err := e.releaseAlone(); !isSuperseded(err) {
+			return err
+		}
 	}
 	return e.will.Release(context.Background(), e.db.Token)
 }
 
-// releaseAlone gives up this shard and nothing else, and reports whether it has.
-func (e executor) releaseAlone() bool {
+func isSuperseded(err error) bool {
+	return pb.RefusalOf(err).GetReason() == pb.Reason_STALE_INCARNATION
+}
+
+// releaseAlone gives up this shard and nothing else.
+func (e executor) releaseAlone() error {
 	conn, err := e.dial()
 	if err != nil {
-		return false
+		return err
 	}
 	defer conn.Close()
-	call, cancel := context.WithTimeout(context.Background(), callTime)
+	call, cancel := context.WithTimeout(context.Background(), longestCommit)
 	defer cancel()
-	// Or the canvass would wait for a dead node's bid.
+	// If this fails otherwise, the canvass only waits in vain for a dead node's bid.
 	_, err = pb.NewNodeServiceClient(conn).Stand(call, &pb.StandRequest{Node: e.will.Node, Incarnation: e.will.Incarnation, Withdrawn: []string{e.db.Shard}})
-	if err != nil {
-		return false
+	if isSuperseded(err) {
+		return err
 	}
 	leases := pb.NewLeaseServiceClient(conn)
-	// Only the will calls off a move, whose node may be behind another, since the holder has finished nothing for it.
-	if lease, err := leases.Get(call, &pb.GetLeaseRequest{Shard: e.db.Shard}); err != nil || lease.Successor != "" {
-		return false
+	lease, err := leases.Get(call, &pb.GetLeaseRequest{Shard: e.db.Shard})
+	if err != nil {
+		return err
+	}
+	if lease.Successor != "" { // The holder has finished nothing for that node, so another may be further ahead.
+		return fmt.Errorf("a release would carry out the move to %s", lease.Successor)
 	}
 	_, err = leases.Release(call, &pb.ReleaseRequest{Shard: e.db.Shard, Token: e.db.Token, Node: e.will.Node, Incarnation: e.will.Incarnation})
-	return err == nil
+	return err
 }

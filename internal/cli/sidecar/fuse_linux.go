@@ -91,18 +91,19 @@ func (f *fuse) tie(pid int) error {
 	return signalAtClose(ends, pid, syscall.SIGKILL)
 }
 
-// abortWithUs has the kernel do as promotion.abort does when this process ends, however that is.
-func abortWithUs(promoter int) error {
-	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT} {
-		var ends [2]int
+// abortWithUs has the kernel do as promotion.abort does when this process ends, however that is. Unless spare has been called,
+// it also tells the promoter of a death.
+func abortWithUs(promoter int) (spare func(), err error) {
+	var ends [2]int
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGCONT, watchdogsDeath} {
 		if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-			return err
+			return nil, err
 		}
 		if err := signalAtClose(ends, promoter, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
-			return fmt.Errorf("tie the promoter to the watchdog: %w", err)
+			return nil, fmt.Errorf("tie the promoter to the watchdog: %w", err)
 		}
 	}
-	return nil
+	return func() { silence(ends) }, nil // The last.
 }
 
 // killAtClose has the kernel kill a process when the other end of a pipe is closed.
@@ -123,10 +124,15 @@ func signalAtClose(ends [2]int, pid int, signal syscall.Signal) error {
 }
 
 func (f *fuse) untie(pid int) {
-	for _, end := range f.pipes[pid] {
+	silence(f.pipes[pid])
+	f.close(pid)
+}
+
+// silence undoes signalAtClose.
+func silence(ends [2]int) {
+	for _, end := range ends {
 		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0) // It is open, and ours.
 	}
-	f.close(pid)
 }
 
 func (f *fuse) close(pid int) {

@@ -115,7 +115,7 @@ func (k *keeper) withdraw(ctx context.Context, lease *client.Lease) {
 func (k *keeper) withdrawWhenSettled(ctx context.Context, lease *client.Lease, p *promoter) {
 	p.over.await(lingerTime) // Most hooks leave nothing running.
 	for ; k.intents.ours != 0 && ctx.Err() == nil; _ = pause(ctx, feedEvery) {
-		if p.settled(client.Instant(k.doubtUntil.Load()), p.deadline) {
+		if p.settled(client.Instant(k.doubtUntil.Load())) {
 			k.withdraw(ctx, lease)
 		}
 	}

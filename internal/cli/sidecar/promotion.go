@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -21,13 +22,13 @@ const killEvery = 10 * time.Millisecond
 // An outcome is how a promotion ended. The zero value is that nobody knows.
 type outcome struct {
 	// Answered means that the hook ended by itself, or never began. If it did not, it may have handed work to a
-	// process that is none of ours, and that work may take effect at any time until PromoteTime has passed.
+	// process that is none of ours, and that work may take effect at any time until the promotion's deadline.
 	Answered bool
 	// Error is empty if an answer was success.
 	Error string
 }
 
-// A farewell follows the outcome, and tells a promoter that has done its job from one that was killed.
+// A farewell follows the outcome, and tells a promoter that has seen the promotion to its end from one that was killed, or has lost sight of it.
 type farewell struct{}
 
 // Promote is the promoter's process. It runs the promote hook for the database that its input names, aborts
@@ -42,33 +43,45 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 			_ = json.NewEncoder(to).Encode(message) // Its reader may have died.
 		}
 	}
-	defer report(farewell{})
+	inSight := true
+	defer func() {
+		if inSight {
+			report(farewell{})
+		}
+	}()
+	watchdogDied := make(chan os.Signal, 1)
+	signal.Notify(watchdogDied, watchdogsDeath)
+	defer signal.Stop(watchdogDied)
 	db, hook, err := begin(ctx, input)
 	if err != nil {
 		report(outcome{Answered: true, Error: err.Error()})
 		return
 	}
-	untie := tieHook(hook, db.Pids != "")
+	succeeded, untie := tieHook(hook, db.Pids != "")
+	defer untie()
 	leavePost, _ := db.takePost(Promoter, nil) // See awaitPromotions.
 	defer leavePost()
-	timeUp := time.After(db.PromoteTime)
 	exited, childless := reap(hook)
 	ended := awaitHook(ctx, input, exited)
 	if ended.Error == "" {
-		untie()
-	}
-	report(ended)
-
-	if ended.Error == "" {
+		succeeded()
+		report(ended)
 		leavePost()
-		// What it has left running may be the database, and so must live. But it may also be the rest of the promotion.
+		// What it has left running may be the database, and so must live. But it may also be the rest of the promotion, and so
+		// must die when the fuse kills the database: there may be nobody left to demote that, once it has been restarted.
 		select {
 		case <-childless:
-		case <-timeUp:
+			return
+		case <-time.After(db.PromoteTime): // Counted as a promotion's deadline is.
+			return
+		case <-watchdogDied:
+			inSight = false // What we kill may have handed work on, and its end then proves nothing.
 		}
-		return
+	} else {
+		_ = syscall.Kill(-hook, syscall.SIGKILL) // It may have ended.
+		killDescendants(os.Getpid())
+		report(ended) // Only now that it can hand nothing on, since the deadline counts from here.
 	}
-	_ = syscall.Kill(-hook, syscall.SIGKILL) // It may have ended.
 	for {
 		killDescendants(os.Getpid())
 		select {
@@ -78,6 +91,9 @@ func Promote(ctx context.Context, input io.Reader, reports ...io.Writer) {
 		}
 	}
 }
+
+// watchdogsDeath is what the kernel sends the promoter if a watchdog that has a fuse dies with its work undone.
+const watchdogsDeath = syscall.SIGUSR1
 
 func begin(ctx context.Context, input io.Reader) (db database, hook int, err error) {
 	if db, err = awaitOrder(ctx, input); err != nil {
@@ -113,20 +129,18 @@ const lifelineFD = 4
 
 // tieHook has the kernel kill the hook's process group if we die, in case the keeper and the watchdog die with us. Where the
 // watchdog has a fuse, its death does that too: we may be frozen beyond any signal's reach, and thaw no sooner than the hook.
-func tieHook(hook int, toWatchdog bool) (untie func()) {
+//
+// A success ends the second tie, since a watchdog also ends in good order. Where the database is not tied either, it ends both.
+func tieHook(hook int, toWatchdog bool) (succeeded, untie func()) {
 	f, err := newFuse()
 	if err != nil {
-		return func() {} // Only Linux has one.
+		return func() {}, func() {} // Only Linux has one.
 	}
 	_ = f.set([]int{-hook}, mono.Never) // Without it, there is still the brand.
 	if !toWatchdog {
-		return f.defuse
+		return f.defuse, f.defuse
 	}
-	spare := killAtClose(lifelineFD, -hook)
-	return func() {
-		spare()
-		f.defuse()
-	}
+	return killAtClose(lifelineFD, -hook), f.defuse
 }
 
 func awaitHook(ctx context.Context, input io.Reader, exited <-chan syscall.WaitStatus) outcome {
@@ -175,8 +189,11 @@ func reap(pid int) (exited chan syscall.WaitStatus, childless chan struct{}) {
 
 // A promotion is the other end of Promote. We and the watchdog each have one, so either can see it to its end.
 type promotion struct {
-	pid      int
-	outcome  outcome // Set before reported is closed.
+	pid int
+	// These are set before reported is closed. The deadline is when what is out of sight can no longer take effect. It counts from
+	// the hook's end and not its start: one that was paused, or whose promoter was, may have handed work on at the last moment.
+	outcome  outcome
+	deadline client.Instant
 	reported event
 	exited   event // The promoter has, so its id may be another's.
 	over     event
@@ -188,7 +205,7 @@ type promotion struct {
 
 // followPromotion is called before the hook begins. If the promoter dies, it does the killing that was left undone, provided that
 // the promotion has a brand.
-func followPromotion(pid int, brandValue string, report io.ReadCloser) *promotion {
+func followPromotion(pid int, brandValue string, report io.ReadCloser, promoteTime time.Duration) *promotion {
 	p := &promotion{pid: pid, reported: make(event), exited: make(event), over: make(event)}
 	p.brand = brandOf(pid, brandValue)
 	go func() {
@@ -197,6 +214,7 @@ func followPromotion(pid int, brandValue string, report io.ReadCloser) *promotio
 		if lines.Decode(&p.outcome) != nil {
 			p.outcome = outcome{Error: "the promoter has died"}
 		}
+		p.deadline = client.Now().Add(promoteTime)
 		close(p.reported)
 		p.orphaned = lines.Decode(&farewell{}) != nil
 		close(p.exited)
@@ -246,11 +264,11 @@ func (p *promotion) doom() (doomed event) {
 	return p.doomed
 }
 
-// settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns,
-// and what is out of sight of this one, can no longer take effect.
-func (p *promotion) settled(doubtUntil, deadline client.Instant) bool {
+// settled reports whether a demotion that begins now is the last word. It is told when the promotions of earlier reigns
+// can no longer take effect.
+func (p *promotion) settled(doubtUntil client.Instant) bool {
 	now := client.Now()
-	return now >= doubtUntil && p.over.happened() && (now >= deadline || !p.outOfSight())
+	return now >= doubtUntil && p.over.happened() && (now >= p.deadline || !p.outOfSight())
 }
 
 // abort has the promotion killed unless it has succeeded, and waits a while for that to be done.
@@ -292,8 +310,6 @@ type promoter struct {
 	input      io.WriteCloser
 	// These are for the watchdog.
 	secondReport, lifeline *os.File
-	// deadline is when the PromoteTime of a hook that has begun is up.
-	deadline client.Instant
 }
 
 func (db database) startPromoter() (*promoter, error) {
@@ -332,13 +348,12 @@ func (db database) startPromoter() (*promoter, error) {
 		return nil, errors.Join(err, report.Close(), secondReport.Close(), lifeline.Close())
 	}
 	go cmd.Wait()
-	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report), db: db, brandValue: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
+	return &promoter{promotion: followPromotion(cmd.Process.Pid, brand, report, db.PromoteTime), db: db, brandValue: brand, input: input, secondReport: secondReport, lifeline: lifeline}, nil
 }
 
 // promote begins the hook and waits for its answer. Nothing but the end of the lease or of PromoteTime cuts
 // that short, not even an operator: to kill a client such as ssh does not take back what it has asked for.
 func (p *promoter) promote(lease context.Context) error {
-	p.deadline = client.Now().Add(p.db.PromoteTime)
 	_ = json.NewEncoder(p.input).Encode(p.db) // If it has died, its report says so.
 	select {
 	case <-lease.Done():

@@ -17,7 +17,7 @@ func TestAPromoterThatIsAbortedDoesNotWaitToBeToldToBegin(t *testing.T) {
 	report, reporting := io.Pipe()
 	ctx, abort := context.WithCancel(t.Context())
 	go Promote(ctx, input, reporting)
-	p := followPromotion(0, "", report)
+	p := followPromotion(0, "", report, 0)
 	abort()
 	if !p.over.await(patience) {
 		t.Fatal("the promotion is never over")

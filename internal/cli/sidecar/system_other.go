@@ -57,6 +57,6 @@ func (*fuse) defuse()                         {}
 
 func checkKillable(int) error { return errors.ErrUnsupported }
 
-func abortWithUs(int) error { return nil } // Only a fuse needs it.
+func abortWithUs(int) (func(), error) { return func() {}, nil } // Only a fuse needs it.
 
 func killAtClose(int, int) (spare func()) { return func() {} }

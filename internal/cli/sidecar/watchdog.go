@@ -64,9 +64,14 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	db := c.Database
 	db.host = host
 	db.demotions = newDemotions()
-	promotion := followPromotion(c.Promoter, c.Brand, report)
+	promotion := followPromotion(c.Promoter, c.Brand, report, db.PromoteTime)
 	orders := readOrders(lines, input)
-	setFuse, endFuse, err := db.armFuse(c.order, c.Promoter)
+	sparePromotion, err := db.tiePromotion(c.Promoter)
+	if err != nil {
+		return err
+	}
+	defer sparePromotion()
+	setFuse, endFuse, err := db.armFuse(c.order)
 	if err != nil {
 		return err
 	}
@@ -83,10 +88,9 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		go db.log().Error("stopping the database: tenure hold has died, or has not demoted it in time") // An error waits for the log.
 	}
 	promotion.abort(abortTime)
-	promoteBy := client.Now().Add(db.PromoteTime) // Whenever the hook began, it was before now.
 	// The rule of keeper.stepDown: the last demotion begins when no promotion can take effect any more.
 	stopSuffices := func() bool { return db.StopIsFinal && promotion.hookHasEnded() && client.Now() >= c.DoubtUntil }
-	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil, promoteBy) }
+	safe := func() bool { return stopSuffices() || promotion.settled(c.DoubtUntil) }
 	leftovers := stopSuffices() && promotion.hasLeftovers()
 	last := safe() && !latest.Demoted && !leftovers
 	// The lease has time for one stop, so what could undo that is killed first. To find it may take too long, and so another follows.
@@ -111,7 +115,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		} else {
 			db.under(0).keepDown()
 		}
-		if !last && orders.relieved(db, promotion, max(c.DoubtUntil, promoteBy)) {
+		if !last && orders.relieved(db, promotion, c.DoubtUntil) {
 			return nil
 		}
 	}
@@ -130,17 +134,22 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 	return nil
 }
 
+// tiePromotion has the watchdog's death end the promotion, if there is a pids hook. To kill the database is not enough: it may be
+// restarted, and a promotion that went on would make it lead. What a success has left is spared once the watchdog's work is done.
+func (db database) tiePromotion(promoter int) (spare func(), err error) {
+	if db.Pids == "" {
+		return func() {}, nil
+	}
+	return abortWithUs(promoter)
+}
+
 // armFuse has the kernel stand behind the watchdog, if there is a pids hook. Each order sets the fuse, and the last ends it.
-func (db database) armFuse(first order, promoter int) (set func(order) error, end func(order), err error) {
+func (db database) armFuse(first order) (set func(order) error, end func(order), err error) {
 	if db.Pids == "" {
 		return func(order) error { return nil }, func(order) {}, nil
 	}
 	f, err := newFuse()
 	if err != nil {
-		return nil, nil, err
-	}
-	// To kill the database is not enough. It may be restarted, and a promotion that went on would make it lead.
-	if err := abortWithUs(promoter); err != nil {
 		return nil, nil, err
 	}
 	// After a watchdog that runs has acted, and before the lease can end.
@@ -201,7 +210,7 @@ func (s orders) relieved(db database, p *promotion, doubtUntil client.Instant) b
 		case o, open := <-s:
 			if !open {
 				<-timeout
-				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(doubtUntil)
+				return (p.over.happened() || p.succeeded()) && !(db.StopIsFinal && p.hookHasEnded()) && db.handOver(max(doubtUntil, p.deadline))
 			}
 			if o.Dismissed {
 				return true

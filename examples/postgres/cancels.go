@@ -146,13 +146,7 @@ func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
 		if err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)); errors.Is(err, unix.ENOENT) {
 			return false, err
 		}
-		named, _ := namedMemory()
-		contents := named.attach()
-		if contents == nil {
-			return false, nil // Its data has been renamed, so it is about to be killed.
-		}
-		defer detach(contents)
-		if end, known := acknowledged(contents); !known || end < commit {
+		if !isAcknowledged(commit) {
 			return false, nil
 		}
 		c.allow(listener)

@@ -56,7 +56,7 @@ const (
 	sealed role = `synchronous_standby_names = 'nobody'
 restore_command = 'case %f in *.history) ;; *) : >../` + drainedFile + `;; esac; exit 1'
 `
-	leadingForm = `synchronous_standby_names = 'nobody'  # The command line has ANY 1 of those that follow.
+	leadingForm = `synchronous_standby_names = 'nobody'  # The command line has ANY 1 of those that follow, and the other or a stand-in.
 tenure.token = %d
 `
 	followingForm = `synchronous_standby_names = 'nobody'

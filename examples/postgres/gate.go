@@ -89,7 +89,9 @@ func (n *node) children() ([]int, error) {
 	}), err
 }
 
-// openGate waits until a standby of this reign has the record with which the promotion ended recovery.
+var errReignOver = errors.New("the reign is over")
+
+// openGate waits until the record with which the promotion ended recovery is as safe as a commit.
 func (n *node) openGate(ctx context.Context, token uint64) error {
 	local := session{address: n.Address}
 	defer local.close()
@@ -98,15 +100,14 @@ func (n *node) openGate(ctx context.Context, token uint64) error {
 		if begun == 0 && local.ask(ctx, "select pg_current_wal_flush_lsn() - '0/0'", &begun) != nil {
 			return false, nil
 		}
-		const query = "select from pg_stat_replication where sync_priority > 0 and flush_lsn - '0/0' >= %d"
-		return local.ask(ctx, fmt.Sprintf(query, begun)) == nil, nil
+		return isAcknowledged(begun), nil
 	})
 	if err != nil {
 		return err
 	}
 	return exclusively(ctx, func() error {
 		if !(leading(token) + gate).isSaved() {
-			return errors.New("the reign is over")
+			return errReignOver
 		}
 		return n.assume(leading(token))
 	})

@@ -251,7 +251,8 @@ func (n *node) endRecovery(ctx context.Context) error {
 }
 
 // monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse and the deadline.
-func (n *node) monitor(ctx context.Context, token uint64) error {
+// It is also the stand-in, which so runs for exactly as long as the primary may answer.
+func (n *node) monitor(ctx context.Context, tenure coordinator, token uint64) error {
 	pid, running := n.postmaster()
 	if !running {
 		return errNotRunning
@@ -273,6 +274,7 @@ func (n *node) monitor(ctx context.Context, token uint64) error {
 	}
 	why := make(chan error, 3)
 	go func() { why <- awaitDeath(pid) }()
+	go every(ctx, tendEvery, func() error { return n.standIn(ctx, tenure, token) })
 	go func() {
 		err := fuse.reset(deadlines, lease)
 		for err == nil {

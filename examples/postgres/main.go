@@ -4,7 +4,7 @@
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
 // README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go and mark.go, and the steps
-// that keep them in seal.go, mute.go, lead.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
+// that keep them in seal.go, mute.go, lead.go, standin.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind
@@ -40,7 +40,7 @@ type node struct {
 	Peers   []string `env:"PEERS" help:"The addresses of the other two."`
 	Bin     string   `env:"PGBIN" default:"/usr/lib/postgresql/15/bin" help:"Where PostgreSQL's programs are."`
 
-	// Hooks do without these.
+	// Hooks do without these, but for the stand-in.
 	shard  string
 	leases pb.LeaseServiceClient
 	nodes  pb.NodeServiceClient
@@ -67,7 +67,9 @@ type commands struct {
 	Pids    struct{} `cmd:"" hidden:""`
 	Check   struct{} `cmd:"" hidden:""`
 	Monitor struct {
-		Token uint64 `env:"TENURE_TOKEN" required:""`
+		Tenure coordinator `embed:""`
+		Shard  string      `env:"TENURE_SHARD" required:""`
+		Token  uint64      `env:"TENURE_TOKEN" required:""`
 	} `cmd:"" hidden:""`
 	Demote struct{} `cmd:"" hidden:""`
 	Stop   struct{} `cmd:"" hidden:""`
@@ -107,7 +109,8 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 	case "check":
 		return n.check(ctx)
 	case "monitor":
-		return n.monitor(ctx, c.Monitor.Token)
+		n.shard = c.Monitor.Shard
+		return n.monitor(ctx, c.Monitor.Tenure, c.Monitor.Token)
 	case "demote":
 		return n.demote(ctx)
 	case "stop":

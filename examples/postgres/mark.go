@@ -8,55 +8,91 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 )
 
 // No witness can tell that its machine has been resumed from an old image of its memory, since it is in the image. So the primary
 // keeps a mark in Tenure, of WAL that is on two nodes. Two nodes that both fall short of it have lost some, whatever they say:
-// see promise.suffices. The mark comes after the commit, so it tells only of an image that is older than the last mark.
+// see promise.suffices. A commit that is not on all three nodes waits for the mark: see standin.go.
 
 const markKey = "committed" // Among the shard's metadata.
 
-// mark is given the end of a record that has been committed. It does nothing unless this node leads. If its reign ends meanwhile,
-// Tenure refuses the token.
-func (n *node) mark(ctx context.Context, end lsn) error {
+// A marker raises the mark under one token. Once the reign is over Tenure refuses that, so whoever seals for the next reads every
+// mark that was made. It is of no use after an error.
+type marker struct {
+	meta    pb.MetaServiceClient
+	history history
+	// put has the revision that was last seen. So a write that has timed out cannot land after a later one, and lower the mark.
+	put *pb.PutRequest
+
+	end lsn // Of the last record that is marked, or else the reign's start.
+}
+
+func (n *node) newMarker(ctx context.Context, token uint64) (*marker, error) {
 	h, err := loadHistory()
-	if err != nil || !mayLead() || !leading(h.last().Token).isSaved() {
-		return nil
-	}
-	text, err := json.Marshal(position{Reign: h.last().Token, End: end})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	if h.last().Token != token {
+		return nil, errReignOver
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	list, err := n.nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1}) // The incarnation is hold's.
-	for _, self := range list.GetNodes() {
-		_, err = n.meta.Put(ctx, &pb.PutRequest{Shard: n.shard, Token: h.last().Token, Node: n.Name, Incarnation: self.Incarnation, Key: markKey, Value: text})
+	if err != nil || len(list.Nodes) == 0 {
+		return nil, errors.Join(errors.New("Tenure has not said which incarnation this node is"), err)
 	}
+	last, revision, err := n.lastMark(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m := &marker{meta: n.meta, history: h, end: h.last().Start}
+	m.put = &pb.PutRequest{Shard: n.shard, Token: token, Node: n.Name, Incarnation: list.Nodes[0].Incarnation, Key: markKey, IfRevision: &revision}
+	if last.Reign == token {
+		m.end = last.End
+	}
+	return m, nil
+}
+
+// raise returns when the mark covers every whole record of the reign that a standby has flushed. It leaves out a part of one,
+// since a seal does, and two sound nodes would fall short of that.
+func (m *marker) raise(ctx context.Context, flushed lsn) error {
+	end, err := lastRecordEnd(m.history, m.end, flushed)
+	if err != nil || end == m.end {
+		return err
+	}
+	if m.put.Value, err = json.Marshal(position{Reign: m.put.Token, End: end}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	written, err := m.meta.Put(ctx, proto.CloneOf(m.put)) // A copy may still be on its way when the next is made.
 	if err != nil {
 		return fmt.Errorf("mark what has been committed: %w", err)
 	}
+	m.end, m.put.IfRevision = end, &written.Revision
 	return nil
 }
 
-// lastMark is zero if there is none. A hook cannot ask, and need not: each promotion has the promise of a peer.
-func (n *node) lastMark(ctx context.Context) (mark position, err error) {
+// lastMark is zero if there is none. The promote hook cannot ask, and need not: each promotion has the promise of a peer.
+func (n *node) lastMark(ctx context.Context) (mark position, revision uint64, err error) {
 	if n.meta == nil {
-		return mark, nil
+		return mark, 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	item, err := n.meta.Get(ctx, &pb.GetMetaRequest{Shard: n.shard, Key: markKey})
 	switch {
 	case pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND:
-		return mark, nil
+		return mark, 0, nil
 	case err != nil:
-		return mark, fmt.Errorf("read the mark of what has been committed: %w", err)
+		return mark, 0, fmt.Errorf("read the mark of what has been committed: %w", err)
 	case json.Unmarshal(item.Value, &mark) != nil:
-		return position{}, nil // An outsider has written it. The next primary writes over that.
+		return position{}, item.Revision, nil // An outsider has written it. The next primary writes over that.
 	}
-	return mark, nil
+	return mark, item.Revision, nil
 }
 
 var errShortOfMark = errors.New("the third node has not promised, and these two lack rows that were committed. Start it. " +

@@ -9,6 +9,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,7 +46,7 @@ func (n *node) checkVersion(ctx context.Context) error {
 // The parts of its layout that we read.
 const (
 	indexAt, deviceAt, inodeAt = 32, 40, 48 // In PGShmemHeader.
-	nameSize                   = 48         // An entry of the index is a name, and then an address.
+	nameSize                   = 48         // An entry of the index is a name, and then an address and a size.
 	indexWithin                = 16 << 20   // Only locks come before the index.
 
 	versionsAt, stateAt            = 8, 16 // In ControlFileData.
@@ -52,15 +54,20 @@ const (
 
 	flushedAt  = 48 // WalRcvData.flushedUpto.
 	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
+
+	sendersAt, senderSize   = 80, 96 // WalSndCtlData.walsnds, each of which begins with a process id and a state.
+	isStreaming, isStopping = 3, 4
 )
 
 // attach returns nil if the segment has gone.
-func (m memory) attach() []byte {
+func (m memory) attach() []byte { return m.attachWith(unix.SHM_RDONLY) }
+
+func (m memory) attachWith(flags int) []byte {
 	var s unix.SysvShmDesc
 	if _, err := unix.SysvShmCtl(m.ID, unix.IPC_STAT, &s); err != nil || m.Postmaster == 0 || int(s.Cpid) != m.Postmaster {
 		return nil
 	}
-	contents, _ := unix.SysvShmAttach(m.ID, 0, unix.SHM_RDONLY) // It may have just gone.
+	contents, _ := unix.SysvShmAttach(m.ID, 0, flags) // It may have just gone.
 	return contents
 }
 
@@ -123,32 +130,77 @@ func uint64At(contents []byte, at uint64) uint64 {
 	return native.Uint64(contents[at:])
 }
 
-// acknowledged is the end of the WAL that a standby has told its primary of, or that a primary has told its clients of.
-// Nothing is known of another version's memory, or of a server that has only just started.
-func acknowledged(contents []byte) (_ lsn, known bool) {
+// locate returns a function that gives the place and size of one of the server's structures, by its name. It returns nil
+// for another version's memory, or a server that has only just started.
+func locate(contents []byte) func(name string) (at, size uint64) {
 	index := contents[:min(len(contents), indexWithin)]
-	address := func(name string) uint64 {
+	entry := func(name string) (address, size uint64) {
 		_, entry, _ := bytes.Cut(index, []byte(name+"\x00"))
-		return uint64At(entry, uint64(nameSize-len(name)-1))
+		return uint64At(entry, uint64(nameSize-len(name)-1)), uint64At(entry, uint64(nameSize-len(name)-1+8))
 	}
-	control := address("Control File")
+	control, _ := entry("Control File")
 	if control == 0 {
-		return 0, false
+		return nil
 	}
 	// The addresses are the server's own. Its segment began at that page before the index which puts pg_control in its place.
 	const page = 4096
 	indexed := uint64At(contents, indexAt)
 	for base := indexed / page * page; indexed-base < indexWithin; base -= page {
-		if uint64At(contents, control-base+versionsAt) != native.Uint64(native.AppendUint32(native.AppendUint32(nil, controlVersion), catalogVersion)) {
-			continue
+		if uint64At(contents, control-base+versionsAt) == pair(controlVersion, catalogVersion) {
+			return func(name string) (at, size uint64) {
+				address, size := entry(name)
+				return address - base, size
+			}
 		}
-		// What a primary had received as a standby may have ended in a torn record, which it has written over.
-		if state := native.Uint32(contents[control-base+stateAt:]); state != inRecovery && state != shutDownInRecovery {
-			return lsn(uint64At(contents, address("Wal Sender Ctl")-base+releasedAt)), true
-		}
-		return lsn(uint64At(contents, address("Wal Receiver Ctl")-base+flushedAt)), true
 	}
-	return 0, false
+	return nil
+}
+
+// pair is two fields of four bytes, read as one.
+func pair(first, second uint32) uint64 {
+	return native.Uint64(native.AppendUint32(native.AppendUint32(nil, first), second))
+}
+
+// acknowledged is the end of the WAL that a standby has told its primary of, or that a primary has told its clients of.
+func acknowledged(contents []byte) (_ lsn, known bool) {
+	find := locate(contents)
+	if find == nil {
+		return 0, false
+	}
+	// What a primary had received as a standby may have ended in a torn record, which it has written over.
+	control, _ := find("Control File")
+	if state := native.Uint32(contents[control+stateAt:]); state != inRecovery && state != shutDownInRecovery {
+		senders, _ := find("Wal Sender Ctl")
+		return lsn(uint64At(contents, senders+releasedAt)), true
+	}
+	receiver, _ := find("Wal Receiver Ctl")
+	return lsn(uint64At(contents, receiver+flushedAt)), true
+}
+
+// listAsStopping changes the state in which pg_stat_replication shows the stand-in's sender. Whatever counts the streaming standbys,
+// as before a machine is serviced, would take it for one. PostgreSQL counts its acknowledgements all the same, and nothing else
+// depends on this. The swap is of the process id too, so it cannot hit another sender.
+func listAsStopping(contents []byte, sender uint32) {
+	find := locate(contents)
+	if find == nil {
+		return
+	}
+	senders, size := find("Wal Sender Ctl")
+	for at := senders + sendersAt; at+senderSize <= min(senders+size, uint64(len(contents))); at += senderSize {
+		atomic.CompareAndSwapUint64((*uint64)(unsafe.Pointer(&contents[at])), pair(sender, isStreaming), pair(sender, isStopping))
+	}
+}
+
+// isAcknowledged reports whether a primary would let a commit that ends there go.
+func isAcknowledged(commit lsn) bool {
+	named, _ := namedMemory()
+	contents := named.attach()
+	if contents == nil {
+		return false // Its data has been renamed, so it is about to be killed.
+	}
+	defer detach(contents)
+	end, known := acknowledged(contents)
+	return known && end >= commit
 }
 
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.

@@ -18,10 +18,16 @@ type alias string
 
 func newAlias() alias { return alias(fmt.Sprint("reign_", rand.Uint64())) }
 
-// option has each commit wait for one standby of that name.
-func (a alias) option() string { return fmt.Sprintf("--synchronous_standby_names=ANY 1 (%s)", a) }
+// standIn is the name of the server's stand-in: see standin.go.
+func (a alias) standIn() string { return string(a) + "_mark" }
 
-var aliasForm = regexp.MustCompile(`(?:ANY 1 \(|application_name=)(reign_[1-9]\d*)`)
+// option has each commit wait for both standbys of that name, or for one and the stand-in.
+func (a alias) option() string {
+	return fmt.Sprintf("--synchronous_standby_names=ANY 2 (%s, %s)", a, a.standIn())
+}
+
+// aliasForm also takes the ANY 1 of a primary that has yet to be upgraded.
+var aliasForm = regexp.MustCompile(`(?:ANY [12] \(|application_name=)(reign_[1-9]\d*)`)
 
 // aliasIn is the one in a setting, a role or a command line, if there is one.
 func aliasIn(text string) alias {

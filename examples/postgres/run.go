@@ -26,7 +26,12 @@ type runCommand struct {
 	Shard       string        `env:"SHARD" default:"postgres" help:"The name of the lease. Each database needs its own."`
 	TTL         time.Duration `env:"TENURE_TTL" default:"2s" help:"How long commits stop if the primary's machine dies."`
 	PromoteTime time.Duration `env:"PROMOTE_TIME" default:"1m" help:"The longest that a standby takes to replay what it has received."`
-	Servers     []string      `env:"TENURE_SERVERS" required:"" help:"Tenure's servers."`
+	Tenure      coordinator   `embed:""`
+}
+
+// A coordinator is the way to Tenure.
+type coordinator struct {
+	Servers []string `env:"TENURE_SERVERS" required:"" help:"Tenure's servers."`
 	// Certs gains mutual TLS with Tenure, at about 0.8 ms of a core for a handshake. It is off because it needs the operator's certificates.
 	// Turn it on unless Tenure is on loopback. See journal/handshakes.md.
 	Certs string `env:"TENURE_CERTS" help:"This node's directory from 'tenure certs'."`
@@ -41,7 +46,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	if err != nil {
 		return err
 	}
-	conn, err := c.dial()
+	conn, err := c.Tenure.dial()
 	if err != nil {
 		return err
 	}
@@ -76,7 +81,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	return errors.Join(err, n.haltWithin(context.Background(), patience), exclusively(context.Background(), attest))
 }
 
-func (c *runCommand) dial() (_ *client.Conn, err error) {
+func (c coordinator) dial() (_ *client.Conn, err error) {
 	cluster := client.Cluster{Servers: c.Servers, StateFile: "watch.json"}
 	// Discovery gains a way back when every known server has been replaced, which was not measured here. It is off because only the operator
 	// has a source. Turn it on if a node may be away for a whole swap. See journal/rediscovery.md.
@@ -100,14 +105,15 @@ func (c *runCommand) hold(ctx context.Context, n *node) error {
 	}
 	// A fifth of the ttl for a clean shutdown and a fifth for a kill leave the rest for renewing.
 	hookTime := (c.TTL / 5).String()
+	servers := strings.Join(c.Tenure.Servers, ",")
 	args := []string{"hold", c.Shard, "--node", n.Name, "--address", n.Address, "--ttl", c.TTL.String(),
-		"--servers", strings.Join(c.Servers, ","), "--certs", c.Certs, "--state-file", "servers.json",
+		"--servers", servers, "--certs", c.Tenure.Certs, "--state-file", "servers.json",
 		"--promote-time", c.PromoteTime.String(), "--demote-time", hookTime, "--stop-time", hookTime, "--stop-is-final"}
 	for _, hook := range []string{"position", "promote", "pids", "check", "monitor", "demote", "stop"} {
 		args = append(args, "--"+hook, `exec "$TENURE_POSTGRES" `+hook)
 	}
 	cmd := exec.CommandContext(ctx, "tenure", args...)
-	cmd.Env = append(os.Environ(), "TENURE_POSTGRES="+self,
+	cmd.Env = append(os.Environ(), "TENURE_POSTGRES="+self, "TENURE_SERVERS="+servers, "TENURE_CERTS="+c.Tenure.Certs,
 		"NODE="+n.Name, "NODE_DIR="+n.Dir, "ADDRESS="+n.Address, "PEERS="+strings.Join(n.Peers, ","), "PGBIN="+n.Bin)
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // A node that cannot seal should not stand.

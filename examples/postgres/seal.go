@@ -47,7 +47,7 @@ func (n *node) seal(ctx context.Context, p primary) (history, promise, error) {
 	if err := n.forgetAcknowledged(end); err != nil {
 		return nil, promise{}, err
 	}
-	mark, err := n.lastMark(ctx)
+	mark, _, err := n.lastMark(ctx)
 	if err != nil {
 		return nil, promise{}, err
 	}

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 )
@@ -20,7 +18,7 @@ import (
 // This file ends the reign of a primary that answers and cannot commit, as when its disk has hung or it reaches neither
 // standby. A wrong verdict costs a failover, and never a row.
 
-// probeEvery is how often a primary commits a record that belongs to no table. Each becomes the mark: see mark.go.
+// probeEvery is how often a primary commits a record that belongs to no table.
 const probeEvery = time.Second
 
 // watchCommits kills the primary when nothing has committed for that long, though all that time the others might have.
@@ -35,14 +33,10 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 			if !mayLead() || local.connect(ctx) != nil {
 				return nil // A server that does not let us in is for the check hook.
 			}
-			var end lsn
 			waitingSince.Store(int64(client.Now()))
-			err := local.conn.QueryRow(ctx, "select pg_logical_emit_message(true, '"+ownName+"', '') - '0/0'", pgx.QueryExecModeExec).Scan(&end)
+			_, _ = local.conn.Exec(ctx, "select pg_logical_emit_message(true, '"+ownName+"', '')") // So is one that has gone.
 			waitingSince.Store(0)
-			if err != nil {
-				return nil // So is one that has gone.
-			}
-			return n.mark(ctx, end)
+			return nil
 		})
 	})
 	excused := client.Now()
@@ -62,7 +56,7 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 // othersCouldCommit is false if a standby is on its way, or one of the others is known to be dead or to have no server.
 // Such a node may need this primary to clone. That a live one does not answer us says nothing against it.
 func (n *node) othersCouldCommit(ctx context.Context) bool {
-	if ask(ctx, n.Address, "select from pg_stat_replication where state in ('backup', 'catchup')") == nil {
+	if ask(ctx, n.Address, "select from pg_stat_replication where state in ('backup', 'catchup') and application_name !~ '_mark$'") == nil {
 		return false
 	}
 	for _, peer := range n.Peers {

@@ -136,6 +136,29 @@ func fallsShort(h history, end, had lsn) (bool, error) {
 	return !beginsRecord(r.page[r.at%pageSize:], r.at), nil
 }
 
+// lastRecordEnd is the end of the last whole record in a primary's WAL, as far as that has been flushed or sent. It is
+// given the end of an earlier one, and returns no less.
+func lastRecordEnd(h history, end, flushed lsn) (lsn, error) {
+	if flushed <= end || flushed%pageSize != 0 { // See fallsShort.
+		return max(end, flushed), nil
+	}
+	size, err := readSegmentSize()
+	if err != nil {
+		return 0, err
+	}
+	r := &walReader{history: h, segmentSize: size, at: end, timeline: h.timeline()}
+	defer func() { r.segment.Close() }()
+	for err = r.load(end - end%pageSize); err == nil || err == errOverwritten; {
+		if _, err = r.record(0); err == nil && r.at <= flushed {
+			end = r.at
+		}
+		if r.at > flushed || r.at == flushed && (err == nil || err == errEndOfWAL && r.unread > 0) {
+			return end, nil
+		}
+	}
+	return 0, fmt.Errorf("read the WAL at %X/%X: %w", r.at>>32, uint32(r.at), err)
+}
+
 // beginsRecord reports whether some bytes could be the first of a record at that place. Its checksum is of no use without the
 // rest. But it points back to the record before, and its data begins with a header for each part, whose lengths add up to its own.
 // This is PostgreSQL 15's DecodeXLogRecord.

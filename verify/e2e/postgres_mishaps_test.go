@@ -251,6 +251,61 @@ func TestAcceptancePostgresDoesNotCountAnImageFromBeforeTheLastMark(t *testing.T
 	d.standbysAloneLoseNothing(primary)
 }
 
+// The same, but the primary is lost the moment that the commit is confirmed. Its tenure-postgres is frozen, so that nothing
+// which runs once a second can mark the commit by chance.
+func TestAcceptancePostgresDoesNotCountAnImageFromJustBeforeACommit(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=4s")
+	resumed, behind := d.others(primary)[0], d.others(primary)[1]
+	d.crash(behind)
+	resumed.signal(syscall.SIGSTOP)
+	primary.signal(syscall.SIGSTOP)
+	d.run(primary, "checkpoint") // So that none is due, whose record would be missed.
+	loseTheRest := primary.walEraser()
+	d.commit(primary)
+	d.crash(primary)
+	d.crash(resumed)
+	resumed.freeMemory()
+	d.shell(resumed, loseTheRest)
+	d.shell(resumed, `setpriv --reuid=postgres sed -i 's/"memory":{[^}]*}/"memory":{}/' `+d.witness(resumed))
+	d.standbysAloneLoseNothing(primary)
+}
+
+// Tenure stops for far less than the lease, and reads go on all the while.
+func TestAcceptancePostgresCommitsWaitForTenureOnlyWhileAStandbyIsMissing(t *testing.T) {
+	d, primary := idle(t, "TENURE_TTL=60s")
+	for _, m := range d.servers[:3] {
+		m.freeze()
+	}
+	d.commit(primary)
+	d.crash(d.others(primary)[0])
+	session := must(primary.connectApplication(t.Context()))
+	defer session.Close(t.Context())
+	send(session, insertOnce)
+	time.Sleep(time.Second) // Long enough for it to be shown, if it were going to be.
+	const shown = "select count(*) from writes where id = -1"
+	equal(t, primary.column(shown), []int64{0})
+	for _, m := range d.servers[:3] {
+		m.thaw()
+	}
+	eventually(t, "the commit", func() bool { return slices.Equal(primary.column(shown), []int64{1}) })
+}
+
+// The only standby has acknowledged the whole pages of a record that never ends. Were they marked, the two would wait for the third.
+func TestAcceptancePostgresMarksNoTornRecord(t *testing.T) {
+	d, first := idle(t, "TENURE_TTL=4s")
+	ahead, behind := d.others(first)[0], d.others(first)[1]
+	first.signal(syscall.SIGSTOP) // Or its next probe would flush the rest.
+	d.crash(behind)
+	end := first.column("select (pg_logical_emit_message(false, 'ballast', repeat('x', 2 << 20)) - '0/0')::bigint")[0]
+	eventually(t, "the pages to reach "+ahead.name, func() bool {
+		return len(ahead.column(fmt.Sprint("select 1 where pg_last_wal_receive_lsn() - '0/0' >= ", end-end%8192))) == 1
+	})
+	time.Sleep(300 * time.Millisecond) // Long enough for them to be marked, if they were going to be.
+	d.crash(first)
+	d.start(behind)
+	d.noRowIsLost(d.commit(ahead, behind).rows())
+}
+
 // Each start makes a segment, and no server may remove one.
 func TestAcceptancePostgresLeavesNoMemoryBehind(t *testing.T) {
 	d, primary := idle(t)

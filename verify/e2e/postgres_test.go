@@ -684,7 +684,7 @@ func TestAcceptancePostgresRestartsAnOldPrimarySealed(t *testing.T) {
 	d.crash(primary)
 	d.start(primary)
 	eventually(t, "it to start as a standby", func() bool { return primary.startedAt() != nil })
-	counted := primary.column(`select hashtext(substring(current_setting('synchronous_standby_names') from '^ANY 1 \((\w+)\)$'))`)
+	counted := primary.column(`select hashtext(substring(current_setting('synchronous_standby_names') from '^ANY 2 \((\w+), \1_mark\)$'))`)
 	equal(t, len(counted), 1)
 	for _, n := range d.others(primary) {
 		equal(t, n.column(fmt.Sprintf(`select (hashtext(substring(current_setting('primary_conninfo') from 'application_name=(\w+)')) = %d)::int`, counted[0])), []int64{0})

@@ -42,7 +42,7 @@ func (n *node) newMarker(ctx context.Context, token uint64) (*marker, error) {
 	defer cancel()
 	list, err := n.nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1}) // The incarnation is hold's.
 	if err != nil || len(list.Nodes) == 0 {
-		return nil, errors.Join(errors.New("Tenure has not said which incarnation this node is"), err)
+		return nil, errors.Join(errors.New("this node's incarnation is not known"), err)
 	}
 	last, revision, err := n.lastMark(ctx)
 	if err != nil {

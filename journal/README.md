@@ -135,6 +135,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [large-write-on-thin-links](bug-large-write-on-thin-links.md) | a value that takes a second to pass between servers is never seen to be written | open |
 | [large-writes-refused](bug-large-writes-refused.md) | a burst of large writes is refused by an idle cluster's client | open |
 | [full-size-waits](bug-full-size-waits.md) | at full size some workloads have waits of over 2 s | open |
+| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | partly fixed |
 
 ### Fixed
 
@@ -143,7 +144,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [refused-heartbeat-renews](bug-refused-heartbeat-renews.md) | a heartbeat that a follower refuses may have renewed its leases | fixed |
 | [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
 | [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |
-| [two-stuck-followers](bug-two-stuck-followers.md) | a new Go node went from one stuck follower to another | fixed |
 | [refused-transfer-happens](bug-refused-transfer-happens.md) | a transfer that was refused took effect afterwards | fixed |
 | [image-keeps-its-id](bug-image-keeps-its-id.md) | an image of a running server, started on another machine, kept its id | fixed |
 | [pg-old-copy](bug-pg-old-copy.md) | a standby that was put back from a copy lost acknowledged rows | fixed |

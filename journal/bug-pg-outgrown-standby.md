@@ -16,3 +16,5 @@ A start now keeps the limits that the last server was given, unless that was shu
 **The tests.** `TestAcceptancePostgresFollowsAPrimaryThatHasAHigherLimit` in `verify/e2e`, and `TestAStandbyKeepsItsRaisedLimitsUntilItIsShutDown` in `examples/postgres`.
 
 **The cost.** One more query twice a second on each standby. The restart ends its readers' sessions. It then runs with the higher limit, so its own promotion may cost the others a restart too, until all their units have been restarted under a primary that has the lower.
+
+It was suspected that `earlierLimits` keeps a raised limit for good. It does so only until the standby is shut down or promoted. With 100 lowered to 50, the standbys had 100 through four moves and a crash, each primary had 50, and all had 50 once the standbys' units had been restarted.

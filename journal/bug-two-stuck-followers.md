@@ -1,6 +1,6 @@
 # two-stuck-followers: a new Go node went from one stuck follower to another
 
-**Fixed.** Found by a tester who had not written the code. It is what [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) left. No data was lost.
+**Partly fixed.** Found by a tester who had not written the code. It is what [relay-through-a-bad-server](bug-relay-through-a-bad-server.md) left. No data was lost.
 
 **How it showed.** Two followers of five servers lose large packets, and twelve nodes start. In 4 rounds of 17 one node's writes were refused for 4 to 6 s, while the leader served others. With one such follower none was.
 
@@ -12,5 +12,8 @@
 
 **Cost.** None was found. A node's writes still wait for about 0.7 s at each stuck follower that it tries.
 
-**Seen since, and not traced.** With three stuck followers of seven, on a heavily loaded machine, a tester had one write refused at 1.9 s in 2 rounds of 28. We could not make a test of it: against the holder's model servers, with every follower of seven stuck,
-the slowest write of 1,500 new nodes took 1.2 s.
+**With slow handshakes.** With three stuck followers of seven, on a heavily loaded machine, a tester had one write refused at 1.9 s in 2 rounds of 28. Against model servers that answer at once, the slowest write of 1,500 new nodes took 1.2 s.
+With handshakes of 300 ms and answers of 100 ms, the first write of 95 nodes in 2,000 takes over 2 s (`TestANodeWithSlowAnswersGoesRoundItsStuckFollowersInTime`).
+
+The node hastens its next dial in order to reach the leader. If its turn to dial the leader has just come anyway, the dial that is hastened is that of its own follower, which takes over the writes before the first has been judged.
+Once the second has been gone round, they go back to the first. We take this to be what the tester saw, but have not traced it on real servers.

@@ -1,13 +1,16 @@
 package holder
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
+	"tenure/verify/known"
 )
 
 // writeThrough makes a write every 100 ms, and has the given servers answer them. It returns the longest that one waited.
@@ -164,5 +167,57 @@ func TestANodeThatHasJustJoinedGoesRoundTwoStuckFollowersInTime(t *testing.T) {
 		if longest := w.writeThrough(12*time.Second, func(server string) bool { return server == "s1" }); longest > timing.Promise {
 			t.Errorf("seed %d: a write waited %v", seed, longest)
 		}
+	}
+}
+
+// On a crowded machine handshakes and answers are slow. The node may then reach its own follower before it has judged the first.
+func TestANodeWithSlowAnswersGoesRoundItsStuckFollowersInTime(t *testing.T) {
+	const step, handshake, lag = 10 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
+	bug := known.Bug(t, "two-stuck-followers")
+	for seed := range uint64(200) {
+		w, err := newWorld(seed, Config{Servers: []string{"s2"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.configure(1, "s1", "s2", "s3", "s4", "s5", "s6", "s7")
+		w.advance(step)
+		arrived := map[*pb.Call]mono.Instant{}
+		var writes []*Op
+		for i := range timing.Promise / step {
+			if i%10 == 0 {
+				writes = append(writes, put(fmt.Sprint("k", i), 1))
+				w.node.Submit(w.now, writes[len(writes)-1])
+			}
+			for _, server := range w.config.Servers {
+				w.states[server.Name] = mute
+			}
+			for _, l := range w.links {
+				if l.view != "" || w.now.Sub(l.dialed) >= handshake {
+					w.states[l.Address] = holding
+				}
+			}
+			w.advance(step)
+			w.answerPastStuckFollowers(lag, arrived)
+		}
+		if first := writes[0]; first.Ended == 0 || first.Err != nil {
+			bug.Errorf("seed %d: the first write has not succeeded in %v (%v), and the node has dialed %v", seed, timing.Promise, first.Err, w.dials)
+			return
+		}
+	}
+}
+
+// answerPastStuckFollowers has the leader answer every call after a lag, and the followers only heartbeats.
+func (w *world) answerPastStuckFollowers(lag time.Duration, arrived map[*pb.Call]mono.Instant) {
+	for _, l := range w.links {
+		l.pending = slices.DeleteFunc(l.pending, func(call *pb.Call) bool {
+			arrived[call] = cmp.Or(arrived[call], w.now)
+			if w.now.Sub(arrived[call]) < lag || l.Address != w.leader && call.GetHeartbeat() == nil {
+				return false
+			}
+			answer := cmp.Or(w.reflex("up", w.view(l.Address), call), &pb.Answer{})
+			answer.Id = call.Id
+			w.node.Delivered(w.now, l.Session, &pb.Delivery{Answers: []*pb.Answer{answer}})
+			return true
+		})
 	}
 }

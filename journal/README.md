@@ -221,6 +221,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [too-many-open-files](bug-too-many-open-files.md) | an aged state needed more open files than the page allows | fixed |
 | [damaged-server-never-starts](bug-damaged-server-never-starts.md) | a panic, or a refusal, at every start | fixed |
 | [own-old-disk-retires](bug-own-old-disk-retires.md) | a server that got its earlier disk back retired, and was never repaired | fixed |
+| [unread-log](bug-unread-log.md) | a server died when its log's reader did, and one whose reader hung read no new certificate | fixed |
 | [renewed-certificate](bug-renewed-certificate.md) | connections outlived the certificate that they were made with | fixed |
 | [conn-loses-the-cluster](bug-conn-loses-the-cluster.md) | a Conn stayed with a removed server, or stopped following once its leader had died | fixed |
 | [close-inside-onlease](bug-close-inside-onlease.md) | Close waited for the OnLease that had called it, and the shard was unled for ever | fixed |

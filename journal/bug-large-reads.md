@@ -54,6 +54,12 @@ A caller that heeds no hint could keep 256 large reads open through each followe
 that it was [taken to be sick](bug-leader-reads-slowly.md): five elections in 10 s, and another caller's read waited 4 s. Now, when a relay has 8 MB on their way, the store looks at a value's size and does not fetch a large one
 (`host.read`). There was then no election in two runs, twice as many reads were served, and the other caller waited under 1 s. Those who share a follower with such a caller still have their own values of over 16 KiB turned away at times.
 
+## One caller's flood, on every way in
+
+We later ran 14 floods of 12 s by JSON, from one certificate whose 400 to 1,500 readers heeded no hint: values of 1 MiB and lists of them, over HTTP/1.1 and HTTP/2, at the leader, at its followers and at all three. The three servers had two cores,
+which in seven of the runs the flood shared. There was no election, no lease ended, and another caller's reads and writes took 0.6 s at most. The flood's own slowest answer or refusal took 1.8 to 9.3 s, by its own clock, since a caller that is in debt is not read.
+That is part of [full-size-waits](bug-full-size-waits.md).
+
 ## Tests
 
 `TestLargeValuesThatARelayHasNoRoomForAreNotRead`, `TestLargeValuesThatAUnaryCallerHasNoRoomForAreNotRead`, `TestACallersUnaryReadsAreRefusedWhileItHasManyAnswersUnsent` and `TestALargeJSONReadWaitsForACoreOrIsRefusedInTime` in `internal/server`, and `TestManyLargeReadsAreAllAnsweredInTime`, `TestMoreLargeReadsThanCanBeAnsweredAreRefusedInTime` and `TestAReadThatIsTurnedAwayOnceAfterAnElectionIsAskedAgain` in `internal/core/holder`, in simulated time.

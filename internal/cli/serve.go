@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/logqueue"
 	"tenure/internal/server"
 )
 
@@ -62,7 +64,11 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}
-	if options.Certs, err = c.security(p, options.Log); err != nil {
+	withstand(syscall.SIGPIPE) // Or the first line after the log's reader has gone would end the server.
+	// The server queues its own lines. These are written from within a handshake.
+	certsLog, closeLog := logqueue.New(options.Log)
+	defer closeLog()
+	if options.Certs, err = c.security(p, certsLog); err != nil {
 		return err
 	}
 	if p.adjust != nil {

@@ -33,9 +33,8 @@ type Health struct {
 	Silence time.Duration
 	// The voters, old and new, with which it has no link that carries packets of any size both ways.
 	CutFrom []*pb.Server
-	// It lacked links that the change needs within the ProbationTime. One that loses large packets comes and goes, and each time
-	// looks well until a probe has been missed.
-	NewlyLinked bool
+	// And those with which it has had one for less than the ProbationTime.
+	NewlyLinked []*pb.Server
 }
 
 func (h Health) KeepingUp() bool { return h.KeepingUpSince != mono.Never }
@@ -88,7 +87,8 @@ func (s State) nextWhileCatchingUp(now mono.Instant, health func(id uint64) Heal
 // reaches the new voters is not enough, since they will have to do without it.
 func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) Health) bool {
 	linked := func(id uint64, sets ...[]*pb.Server) bool {
-		return health(id).Reaches(sets...) && !health(id).NewlyLinked
+		h := health(id)
+		return Margin(func(other uint64) bool { return !contains(h.CutFrom, other) && !contains(h.NewlyLinked, other) }, sets...) >= 0
 	}
 	unready := func(s *pb.Server) bool { return !health(s.Id).MayVote(now) || !linked(s.Id, from, to) }
 	keepingUp := func(id uint64) bool { return health(id).KeepingUp() }

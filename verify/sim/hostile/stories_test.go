@@ -599,8 +599,8 @@ func TestARestartJustBeforeAShrinkHidesNoBadLink(t *testing.T) {
 	staying[1].Start()
 	c.Run(300 * ms)
 	c.reshape(staying, world.Entering)
-	if bug := known.Bug(t, "shrink-onto-sick-voters"); c.Phase() >= world.Entering {
-		bug.Errorf("the change is in the phase %q", c.Phase())
+	if c.Phase() >= world.Entering {
+		t.Errorf("the change is in the phase %q", c.Phase())
 	}
 }
 

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -29,11 +30,14 @@ type followers struct {
 	commits   []commitAt // The last lagWindow of them, to turn a position into a time.
 	keepingUp map[uint64]mono.Instant
 	deafSince map[uint64]mono.Instant
-	walledAt  map[uint64]mono.Instant // When one of the voters wanted last lacked links that it needs.
+	uselessAt map[link]mono.Instant // For the links that have been so within the probation.
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
 	returnedAt    mono.Instant // When a server last restarted, or began to keep up.
 }
+
+// A link is between two servers, the lower id first.
+type link [2]uint64
 
 type commitAt struct {
 	index uint64
@@ -44,6 +48,7 @@ type commitAt struct {
 func (f *followers) track() {
 	if n := len(f.commits); n == 0 || f.Env.Since(f.commits[n-1].at) >= commitSampleEvery {
 		f.commits = append(f.commits[max(0, n+1-lagWindow):], commitAt{f.Raft.Hard().GetCommit(), f.Env.Now})
+		f.trackLinks()
 	}
 	for _, s := range f.State.Members.Config().Servers {
 		switch {
@@ -53,9 +58,6 @@ func (f *followers) track() {
 			f.keepingUp[s.Id] = f.Env.Now
 			f.returnedAt = f.Env.Now
 		}
-		if f.State.Members.Change().GetPhase() == pb.Change_CATCHING_UP && f.walledIn(s, f.health(s.Id)) {
-			f.walledAt[s.Id] = f.Env.Now
-		}
 		f.returnedAt = max(f.returnedAt, f.Peers.Get(s.Id).MetAt) // A restart may be too quick to be seen above.
 		switch _, was := f.deafSince[s.Id]; {
 		case !f.Peers.Live(s.Id) || f.Peers.Linked(f.Env.ID, s.Id):
@@ -64,6 +66,29 @@ func (f *followers) track() {
 			f.deafSince[s.Id] = f.Env.Now
 		}
 	}
+}
+
+// trackLinks does not wait for a change, since a removal is judged the moment that it is asked for.
+func (f *followers) trackLinks() {
+	maps.DeleteFunc(f.uselessAt, func(_ link, at mono.Instant) bool { return f.Env.Since(at) >= membership.ProbationTime })
+	servers := f.State.Members.Config().Servers
+	for _, a := range servers {
+		for _, b := range servers {
+			if a.Id < b.Id && f.useless(a.Id, b.Id) {
+				f.uselessAt[link{a.Id, b.Id}] = f.Env.Now
+			}
+		}
+	}
+}
+
+// unproved reports whether a link has yet to pass its probation. One that loses large packets looks well until a probe has been
+// missed, each time that it comes up. A restart may be too quick for it to be seen to go down.
+func (f *followers) unproved(a, b uint64) bool {
+	restarted := func(id uint64) bool {
+		return id != f.Env.ID && f.Env.Since(f.Peers.Get(id).MetAt) < membership.ProbationTime
+	}
+	_, lately := f.uselessAt[link{min(a, b), max(a, b)}]
+	return a != b && (lately || restarted(a) || restarted(b))
 }
 
 // beginAgain is for a leader that has just taken office. While it committed nothing no server could fall behind, not
@@ -126,15 +151,14 @@ func (f *followers) health(id uint64) membership.Health {
 	if f.keepsUp(id) {
 		h.KeepingUpSince = f.keepingUp[id]
 	}
-	if at, was := f.walledAt[id]; was {
-		h.NewlyLinked = f.Env.Since(at) < membership.ProbationTime
-	}
 	if !f.Peers.Live(id) {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
 	}
 	for _, s := range f.State.Members.Config().Servers {
 		if f.useless(id, s.Id) {
 			h.CutFrom = append(h.CutFrom, s)
+		} else if f.unproved(id, s.Id) {
+			h.NewlyLinked = append(h.NewlyLinked, s)
 		}
 	}
 	return h

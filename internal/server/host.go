@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +68,8 @@ type host struct {
 
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
-	sure          bool // The directory knows that it is, or is being told.
+	runs          []uint64 // Of the directory, as the replica began.
+	sure          bool     // The directory knows that it is, or is being told.
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
 }
@@ -99,10 +101,12 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	if h.sure = s.dir.Sure(); h.sure {
-		image.Trust = lifecycle.Witnessed
-	} else if last := s.host.Load(); last != nil {
+	h.sure, h.runs = s.dir.Sure(), s.dir.Runs()
+	image.Runs = h.runs
+	if last := s.host.Load(); last != nil && (!h.sure || slices.Equal(last.runs, h.runs)) {
 		image.Trust = last.replica.Trust()
+	} else if h.sure {
+		image.Trust = lifecycle.Witnessed(h.runs)
 	}
 	if err := s.dir.Testify(); err != nil { // A snapshot is acknowledged without another write.
 		return nil, err
@@ -333,6 +337,12 @@ func (h *host) fail(doing string, err error) {
 }
 
 func (h *host) carryOut(out replica.Effects) {
+	if out.Identity != nil {
+		if err := h.dir.Hear(out.Identity); err != nil {
+			h.finish(&ending{fault: fmt.Errorf("tell the witness: %w", err)})
+			out.Sends = nil
+		}
+	}
 	if len(out.Notes) > 0 {
 		h.publish() // Whatever is worth a line is worth showing at once, and the links greet by it.
 	}

@@ -16,6 +16,7 @@ var forgetfulFaults = []*fault{
 	{"lost writes", (*run).loseWrites},
 	{"forgotten write", (*run).forgetAWrite},
 	{"restored blocks", (*run).restoreBlocks},
+	{"moved and back", (*run).moveAndBack},
 	{"forgotten in flight", (*run).forgetInFlight},
 	{"forgotten in flight", (*run).forgetInFlight},
 }
@@ -54,6 +55,41 @@ func (r *run) forgetAWrite(s *world.Server) bool {
 		})
 	})
 	return true
+}
+
+// moveAndBack runs a snapshot of a server's disk elsewhere, where a bare majority commits a write with it. Then it goes back to its
+// first machine, and the laggards return, while the other holders of that write are away.
+func (r *run) moveAndBack(s *world.Server) bool {
+	if !s.Up() || s.InOffice() {
+		return false
+	}
+	image, first := s.Disk(), s.Move()
+	return r.lift(r.between(20*ms, 400*ms), func() {
+		leader := r.Leader()
+		if leader == nil {
+			return
+		}
+		others := slices.DeleteFunc(shuffled(r, r.intact(r.sets()[0])), among([]*world.Server{leader, s}))
+		laggards := others[:min(len(others), (len(r.sets()[0])-1)/2)]
+		for _, laggard := range laggards {
+			laggard.Kill()
+			r.lift(r.between(100*ms, 500*ms), laggard.Start)
+		}
+		write := register("moved")
+		write.GetRegister().RequestId = uint64(r.Now())
+		leader.Call(write, func(*pb.Answer) {
+			r.lift(0, func() {
+				if s.Up() && s.ID() == image.Identity.Id && r.mayRollBack(s, image) {
+					for _, holder := range append(others[len(laggards):], leader) {
+						r.pause(&holder.Machine)
+					}
+					s.MoveBack(first)
+					r.tally.Rollbacks++
+					s.Start()
+				}
+			})
+		})
+	})
 }
 
 // forgetInFlight has a leader or a candidate be heard by one server alone. It is frozen with that one's acknowledgement

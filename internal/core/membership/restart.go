@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,13 +24,13 @@ func Forgotten(holds, held *wire.HighWater) string {
 	return ""
 }
 
-// Merge returns the most that a server is known to have held, from two high-water marks.
+// Merge returns the most that a server is known to have held, from two high-water marks. The second is the newer.
 func Merge(a, b *wire.HighWater) *wire.HighWater {
 	later := a
 	if b.GetTerm() > a.GetTerm() || b.GetTerm() == a.GetTerm() && b.GetVoted() {
 		later = b
 	}
-	return &wire.HighWater{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex())}
+	return &wire.HighWater{Term: later.GetTerm(), Voted: later.GetVoted(), Index: max(a.GetIndex(), b.GetIndex()), Run: cmp.Or(b.GetRun(), a.GetRun())}
 }
 
 // Unheard returns the voters from which a restarted server must still hear, before it can know what it may have forgotten.

@@ -55,6 +55,8 @@ type Disk struct {
 	SyncTime time.Duration
 	// From a witness, or from the replica before in this same process.
 	Trust lifecycle.Trust
+	// The last runs that the disk has had (package hosting), which end with this one.
+	Runs []uint64
 }
 
 // What a host and a replica pass to each other.

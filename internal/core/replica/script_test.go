@@ -55,6 +55,7 @@ type script struct {
 	twin, onlyPromises bool
 
 	backups map[string]*world.Disk
+	left    map[string]world.Image // The machines that servers have moved from.
 	network
 	callers
 }
@@ -152,7 +153,7 @@ func (s *script) play(c command) {
 }
 
 func (s *script) found(c command) {
-	*s = script{World: world.New(1), t: s.t, twin: s.twin, backups: map[string]*world.Disk{}, network: newNetwork(), callers: newCallers()}
+	*s = script{World: world.New(1), t: s.t, twin: s.twin, backups: map[string]*world.Disk{}, left: map[string]world.Image{}, network: newNetwork(), callers: newCallers()}
 	s.Trace, s.Intercept = &s.trace, s.intercept
 	s.Replica.BareMajority = !c.has("strict") && c.has("majority") != s.twin
 	s.NoWitnesses = s.Replica.BareMajority
@@ -219,6 +220,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.RestoreFiles(s.backups[server.Name])
 	case "restore-blocks":
 		server.RestoreBlocks(s.backups[server.Name])
+	case "move": // To another machine, by a snapshot of its disk.
+		s.left[server.Name] = server.Move()
+	case "move-back":
+		server.MoveBack(s.left[server.Name])
 	case "restore-identity": // As if the saves since the backup had been slower than the log's.
 		disk := server.Disk()
 		disk.Identity = s.backups[server.Name].Identity

@@ -1704,7 +1704,9 @@ type HighWater struct {
 	// It had voted in that term.
 	Voted bool `protobuf:"varint,3,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Its log reached this index, and the entry there is committed.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// The run in which its id was last used, on whatever disk, or zero if that is not known.
+	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1763,6 +1765,13 @@ func (x *HighWater) GetVoted() bool {
 func (x *HighWater) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *HighWater) GetRun() uint64 {
+	if x != nil {
+		return x.Run
 	}
 	return 0
 }
@@ -1962,12 +1971,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x125\n" +
 	"\n" +
-	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\"c\n" +
+	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\"u\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05voted\x18\x03 \x01(\bR\x05voted\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05indexB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03runB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
 	file_wire_disk_proto_rawDescOnce sync.Once

@@ -33,6 +33,8 @@ type IdentityFile struct {
 	LogWrites uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
 	// Drawn anew by each process that opens the directory, so that a witness can tell whether any has since its own.
 	Run uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
+	// Some of the runs before that, oldest first.
+	EarlierRuns []uint64 `protobuf:"fixed64,12,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
 	// The newest joint configuration that the log has a step to leave. It repeats the note beside this file.
 	SteppedFrom   uint64 `protobuf:"varint,11,opt,name=stepped_from,json=steppedFrom,proto3" json:"stepped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -102,6 +104,13 @@ func (x *IdentityFile) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *IdentityFile) GetEarlierRuns() []uint64 {
+	if x != nil {
+		return x.EarlierRuns
+	}
+	return nil
 }
 
 func (x *IdentityFile) GetSteppedFrom() uint64 {
@@ -470,7 +479,7 @@ var File_wire_files_proto protoreflect.FileDescriptor
 
 const file_wire_files_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xc4\x01\n" +
+	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xe7\x01\n" +
 	"\fIdentityFile\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.tenure.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
@@ -479,6 +488,7 @@ const file_wire_files_proto_rawDesc = "" +
 	"log_writes\x18\x04 \x01(\x04R\tlogWrites\x12\x10\n" +
 	"\x03run\x18\n" +
 	" \x01(\x06R\x03run\x12!\n" +
+	"\fearlier_runs\x18\f \x03(\x06R\vearlierRuns\x12!\n" +
 	"\fstepped_from\x18\v \x01(\x04R\vsteppedFrom\"D\n" +
 	"\tAsideNote\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1f\n" +

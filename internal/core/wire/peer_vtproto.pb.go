@@ -204,6 +204,14 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.Run != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.Unheard != nil {
 		size, err := m.Unheard.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1328,6 +1336,9 @@ func (m *Gossip) SizeVT() (n int) {
 	if m.Unheard != nil {
 		l = m.Unheard.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Run != 0 {
+		n += 10
 	}
 	if m.Hung {
 		n += 3
@@ -3125,6 +3136,16 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			m.Run = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hung", wireType)

@@ -141,7 +141,7 @@ func (d *Dir) notedStep(home string) (config uint64, err error) {
 }
 
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
-	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, SteppedFrom: d.steppedFrom.Load()}
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, EarlierRuns: d.watch.earlier, SteppedFrom: d.steppedFrom.Load()}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}

@@ -27,20 +27,27 @@ type watch struct {
 
 	mu      sync.Mutex // Never held while the disk works.
 	id, run uint64
+	earlier []uint64 // The runs before this one.
 	sure    bool
+	heard   hosting.Heard
 }
 
-// begin draws the run for data that is being opened. It must be saved before Testify.
+// begin draws the run for data that is being opened, and brings the file up to date. That must be saved before Testify.
 func (w *watch) begin(file *wire.IdentityFile, writes uint64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.id = file.Identity.Id
 	w.run = rand.Uint64() | 1
-	w.sure = w.witness.Recall(w.id).Vouches(file.Run, writes)
+	w.earlier = hosting.WithRun(file.EarlierRuns, file.Run)
+	recalled := w.witness.Recall(w.id)
+	w.sure = recalled.Vouches(file.Run, writes)
 	if !w.sure {
+		w.heard = hosting.HeardIn(file.Identity)
 		return w.witness.Record(w.id, hosting.Testimony{})
 	}
-	return w.witness.Record(w.id, hosting.Testimony{Run: file.Run, NextRun: w.run, Writes: writes})
+	w.heard = recalled.Heard
+	file.Identity = w.heard.Restore(file.Identity)
+	return w.witness.Record(w.id, hosting.Testimony{Run: file.Run, NextRun: w.run, Writes: writes, Heard: w.heard})
 }
 
 // end is for data that is being given up.
@@ -59,11 +66,31 @@ func (d *Dir) Sure() bool {
 	return d.watch.sure
 }
 
+// Runs returns the last runs that the data has had, which end with this one.
+func (d *Dir) Runs() []uint64 {
+	d.watch.mu.Lock()
+	defer d.watch.mu.Unlock()
+	return hosting.WithRun(d.watch.earlier, d.watch.run)
+}
+
 // CaughtUp takes word that the data is sure, and begins a testimony.
 func (d *Dir) CaughtUp() error {
 	d.watch.mu.Lock()
 	d.watch.sure = true
 	d.watch.mu.Unlock()
+	return d.Testify()
+}
+
+// Hear tells the witness of the runs in an identity that has yet to be saved. It waits for no disk.
+func (d *Dir) Hear(identity *wire.Identity) error {
+	heard := hosting.HeardIn(identity)
+	d.watch.mu.Lock()
+	news := heard != d.watch.heard
+	d.watch.heard = heard
+	d.watch.mu.Unlock()
+	if !news {
+		return nil
+	}
 	return d.Testify()
 }
 
@@ -75,5 +102,5 @@ func (d *Dir) Testify() error {
 	if !w.sure {
 		return nil
 	}
-	return w.witness.Record(w.id, hosting.Testimony{Run: w.run, NextRun: w.run, Writes: d.Log().SyncedWrites()})
+	return w.witness.Record(w.id, hosting.Testimony{Run: w.run, NextRun: w.run, Writes: d.Log().SyncedWrites(), Heard: w.heard})
 }

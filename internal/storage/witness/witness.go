@@ -1,6 +1,6 @@
 // Package witness keeps a server's testimony (see package hosting) in a file outside its volume, as a rule in a file system in memory.
 //
-//	FOLDER/tenure-UID/ID:  run | next run | writes | SHA-256 of those, of the id, and of the setting
+//	FOLDER/tenure-UID/ID:  run | next run | writes | 14 × (server | run) | SHA-256 of those, of the id, and of the setting
 //
 // The setting is the kernel's boot and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
 // it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
@@ -16,12 +16,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"tenure/internal/core/hosting"
 )
-
-const numberBytes = 3 * 8
 
 // A Folder is a datadir.Witness. It is for one goroutine at a time.
 type Folder struct {
@@ -99,13 +98,25 @@ func within(path string, ancestor fs.FileInfo) bool {
 
 func name(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-func (f *Folder) encode(id uint64, t hosting.Testimony) []byte {
-	var numbers []byte
-	for _, n := range []uint64{t.Run, t.NextRun, t.Writes} {
-		numbers = binary.BigEndian.AppendUint64(numbers, n)
+// numbers lists a testimony's fields in the order of the file.
+func numbers(t *hosting.Testimony) []*uint64 {
+	fields := []*uint64{&t.Run, &t.NextRun, &t.Writes}
+	for i := range t.Heard {
+		fields = append(fields, &t.Heard[i].Server, &t.Heard[i].Run)
 	}
-	sum := sha256.Sum256(fmt.Append(nil, string(numbers), name(id), f.setting))
-	return append(numbers, sum[:]...)
+	return fields
+}
+
+func (f *Folder) encode(id uint64, t hosting.Testimony) (body []byte) {
+	for _, n := range numbers(&t) {
+		body = binary.BigEndian.AppendUint64(body, *n)
+	}
+	return f.seal(id, body)
+}
+
+func (f *Folder) seal(id uint64, body []byte) []byte {
+	sum := sha256.Sum256(fmt.Append(nil, string(body), name(id), f.setting))
+	return slices.Concat(body, sum[:])
 }
 
 // Recall takes a file that is damaged, or from another setting, for none.
@@ -114,13 +125,15 @@ func (f *Folder) Recall(id uint64) hosting.Testimony {
 		return hosting.Testimony{}
 	}
 	data, err := f.root.ReadFile(name(id))
-	if err != nil || len(data) < numberBytes {
+	body := data[:max(0, len(data)-sha256.Size)]
+	if err != nil || !bytes.Equal(data, f.seal(id, body)) {
 		return hosting.Testimony{}
 	}
-	number := binary.BigEndian.Uint64
-	t := hosting.Testimony{Run: number(data), NextRun: number(data[8:]), Writes: number(data[16:])}
-	if !bytes.Equal(data, f.encode(id, t)) {
-		return hosting.Testimony{}
+	var t hosting.Testimony
+	for i, n := range numbers(&t) {
+		if len(body) >= 8*(i+1) { // An earlier version wrote only the first three.
+			*n = binary.BigEndian.Uint64(body[8*i:])
+		}
 	}
 	return t
 }

@@ -23,6 +23,7 @@ type Disk struct {
 	Entries  []*raftpb.Entry
 
 	run, writes uint64 // For the witness.
+	runs        []uint64
 	asides      []*pb.Aside
 
 	state *store // As last flushed; nil until one is installed.
@@ -82,7 +83,7 @@ func (d *Disk) install(s *store) {
 
 // load reads what a replica starts from.
 func (d *Disk) load() replica.Disk {
-	loaded := replica.Disk{Identity: d.Identity}
+	loaded := replica.Disk{Identity: d.Identity, Runs: d.runs}
 	if d.state == nil {
 		return loaded
 	}

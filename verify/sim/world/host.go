@@ -176,6 +176,9 @@ func (h *host) carryOut(fx replica.Effects) {
 		h.latestTerm = max(h.latestTerm, a.Hard.GetTerm())
 	}
 	h.w.observe(h, &fx)
+	if fx.Identity != nil {
+		h.hear(fx.Identity)
+	}
 	for _, send := range fx.Sends {
 		h.w.send(&Message{h.Server, h.w.serverAt(send.Address), send.Lane, send.Envelope})
 	}

@@ -98,7 +98,10 @@ func (w *World) send(m *Message) {
 	}
 	fate := Pass
 	if w.Intercept != nil {
-		fate = w.Intercept(m)
+		gossip := m.Envelope.Gossip != nil
+		if fate = w.Intercept(m); gossip && fate == Drop && m.To.Up() { // It cannot be told of a record, though the link is sound.
+			m.To.host.uncontradictedAt[m.From] = w.now
+		}
 	}
 	switch link := m.From.To(&m.To.Machine); {
 	case fate == Drop:

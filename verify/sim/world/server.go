@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
@@ -28,8 +29,9 @@ type Server struct {
 	cpu       cpu
 	disk      *Disk
 	witness   witness
-	ids, runs uint64 // How many it has had.
-	host      *host  // Nil while it is down.
+	heard     hosting.Heard // By its process.
+	ids, runs uint64        // How many it has had.
+	host      *host         // Nil while it is down.
 	sessions  []*session
 	off       bool // The machine is down too, so nothing refuses a connection.
 
@@ -147,8 +149,9 @@ func (s *Server) Start() {
 		s.startSpare()
 		return
 	}
+	trust := s.beginRun()
 	disk := s.disk.load()
-	disk.Trust = s.beginRun()
+	disk.Trust = trust
 	s.boot(disk)
 }
 

@@ -4,6 +4,7 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/replica/lifecycle"
+	"tenure/internal/core/wire"
 )
 
 // A witness is what a machine remembers of its server's disk until it loses power. This file keeps the rules of package hosting.
@@ -14,12 +15,18 @@ type witness struct {
 
 // beginRun is for a process that starts on the disk, and says what is known of that.
 func (s *Server) beginRun() (trust lifecycle.Trust) {
-	if s.Witnessed() {
-		trust = lifecycle.Witnessed
+	witnessed := s.Witnessed()
+	if witnessed {
+		s.disk.Identity = s.witness.Heard.Restore(s.disk.Identity)
 	}
+	s.heard = hosting.HeardIn(s.disk.Identity)
 	s.witness = witness{}
 	s.runs++
 	s.disk.run = s.runs
+	s.disk.runs = hosting.WithRun(s.disk.runs, s.runs)
+	if witnessed {
+		trust = lifecycle.Witnessed(s.disk.runs)
+	}
 	return trust
 }
 
@@ -31,7 +38,14 @@ func (s *Server) Witnessed() bool {
 // testify comes between each sync and the news of it.
 func (h *host) testify() {
 	if h.sure = h.sure || h.replica.Sure(); h.sure {
-		h.witness = witness{hosting.Testimony{Run: h.disk.run, NextRun: h.disk.run, Writes: h.disk.writes}, h.ID()}
+		h.witness = witness{hosting.Testimony{Run: h.disk.run, NextRun: h.disk.run, Writes: h.disk.writes, Heard: h.heard}, h.ID()}
+	}
+}
+
+// hear comes before anything is sent.
+func (h *host) hear(identity *wire.Identity) {
+	if h.heard = hosting.HeardIn(identity); h.sure {
+		h.witness.Heard = h.heard
 	}
 }
 
@@ -40,7 +54,7 @@ func (s *Server) startSpare() {
 	s.beginRun()
 	disk := s.disk.load()
 	if !s.w.NoWitnesses {
-		disk.Trust = lifecycle.Witnessed
+		disk.Trust = lifecycle.Witnessed(disk.Runs)
 	}
 	s.boot(disk)
 }
@@ -67,4 +81,20 @@ func (s *Server) ResumeImage(image Image) {
 	s.RestoreBlocks(image.disk)
 	s.witness = image.witness
 	s.Start()
+}
+
+// Move stops the server, and starts a snapshot of its disk on another machine. It returns the first machine, which stays on.
+func (s *Server) Move() Image {
+	s.Kill()
+	first := s.Image()
+	s.logf("moves to another machine")
+	s.witness = witness{}
+	s.Start()
+	return first
+}
+
+// MoveBack stops the server, and leaves it on the machine that it had moved from, whose witness still vouches for the disk there.
+func (s *Server) MoveBack(first Image) {
+	s.RestoreBlocks(first.disk)
+	s.witness = first.witness
 }

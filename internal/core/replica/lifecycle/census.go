@@ -64,7 +64,7 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 		return
 	}
 	l.doubt(p.ID, p.Boot)
-	if g.HeardBoot != l.env.Boot || g.Answers != c.question {
+	if !l.knowsOfUs(g) || g.Answers != c.question {
 		return
 	}
 	// Each answer is true by itself, so we keep the one that asks least of a candidate.
@@ -77,8 +77,8 @@ func (l *Life) takeAnswer(p *peers.Peer) {
 	}
 }
 
-// Asking reports whether a census is open. It may need any server that we count by.
-func (l *Life) Asking() bool { return l.asking() && l.Applying() }
+// Asking reports whether a census is open, or a witness is being checked. Either may need any server that we count by.
+func (l *Life) Asking() bool { return (l.asking() || l.recovery.unchecked) && l.Applying() }
 
 func (l *Life) asking() bool { return l.strict && !l.recovery.caughtUp }
 

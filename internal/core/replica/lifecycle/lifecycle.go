@@ -8,7 +8,7 @@
 // A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
 // is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go). What it
 // must catch up with it learns from a leader, or from all the other voters (census.go). Only a disk that a witness outside it
-// has watched throughout (package hosting) is spared that.
+// has watched throughout (package hosting) is spared that, if nobody knows of another under the same id (runs.go).
 package lifecycle
 
 import (
@@ -45,6 +45,7 @@ type Life struct {
 	disks  *latency.Gauge
 	self   *pb.Server
 	strict bool
+	runs   []uint64
 
 	stage    pb.Description_Stage
 	ended    bool
@@ -73,25 +74,30 @@ type Trust struct {
 	recovery               recovery
 }
 
-// Witnessed is for a disk that is known to hold all that has ever been promised under its id.
-var Witnessed = Trust{verified: true, recovery: recovery{caughtUp: true}}
+// Witnessed is for a disk that is known to hold all that has ever been promised from it, given the runs that it has had. If this is the
+// first, no other disk can have had its id.
+func Witnessed(runs []uint64) Trust {
+	return Trust{verified: len(runs) <= 1, recovery: recovery{caughtUp: true, unchecked: len(runs) > 1}}
+}
 
 // Trust is nothing at a server that had no state and no witness. It may be from before a state that has since been forgotten.
 func (l *Life) Trust() Trust {
-	return Trust{verified: l.stage == pb.Description_MEMBER || l.recovery.caughtUp, riskAccepted: !l.strict, recovery: l.recovery}
+	r := l.recovery
+	return Trust{verified: l.stage == pb.Description_MEMBER || r.caughtUp && !r.unchecked, riskAccepted: !l.strict, recovery: r}
 }
 
 type Options struct {
 	Self   *pb.Server
 	Strict bool
 	Trust  Trust
+	Runs   []uint64
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
 	l := &Life{
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict && !opts.Trust.riskAccepted, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: opts.Trust.recovery, census: newCensus(),
-		savedConfig: identity.Configuration, electableAt: env.Now,
+		savedConfig: identity.Configuration, electableAt: env.Now, runs: opts.Runs,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -185,7 +191,9 @@ func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
 func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	g := e.Gossip
 	l.raiseMark(p.ID, g.Own)
+	l.noteRun(p)
 	l.saveNews()
+	l.checkWitness(p)
 	known := l.peers.Known()
 	removed := g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil // Stale news must not undo a later invitation.
 	switch reason := l.forgotten(g); {
@@ -205,13 +213,13 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 func (l *Life) hearVerdict(p *peers.Peer) {
 	g := p.Gossip
 	// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
-	if g.HeardBoot == l.env.Boot && g.Own != nil {
+	if l.knowsOfUs(g) && g.Own != nil {
 		l.recoverFrom(p)
 		l.confirm(p)
 	}
 	l.takeAnswer(p)
 	switch {
-	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil:
+	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil, l.witnessBorneOut():
 		l.takePart()
 	case l.Member() && g.Trimmed != 0 && p.ID == l.raft.Role().Leader:
 		l.catchUp(g.Trimmed)
@@ -224,7 +232,7 @@ func (l *Life) Verify() {
 	enough := func(c *pb.Configuration) bool {
 		return !l.strict && membership.Verified(c, l.env.ID, l.confirmed, l.env.Since(l.bootedAt))
 	}
-	if !l.Member() && (l.recovery.bar != nil || enough(l.peers.Applied()) || enough(l.peers.Known())) {
+	if !l.Member() && !l.recovery.unchecked && (l.recovery.bar != nil || enough(l.peers.Applied()) || enough(l.peers.Known())) {
 		l.takePart()
 	}
 }
@@ -234,6 +242,7 @@ func (l *Life) takePart() {
 		panic(fmt.Sprintf("a server takes part from the stage %v", l.stage))
 	}
 	l.stage = pb.Description_MEMBER
+	l.recovery.unchecked = false
 	l.peers.GossipNow()
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
 }
@@ -297,7 +306,7 @@ func (l *Life) save() {
 	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
-		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index})
+		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Run: mark.Run})
 	}
 	l.env.Out.Identity = identity
 	l.savedConfig = identity.Configuration
@@ -311,6 +320,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Download = l.snapshots.download
 	g.Yours = l.marks[p.ID]
 	g.Recovering = !l.recovery.caughtUp
+	g.Run = l.run()
 	if l.asking() {
 		g.Question = l.census.question
 	}

@@ -27,6 +27,9 @@ import (
 // The longest log may be a sick leader's, which can pass it to nobody. That leader then steps down, and says what it had
 // committed. The rest of its term was acknowledged to no caller, and is not waited for.
 type recovery struct {
+	// The disk is caught up only by its witness's word, which the others have yet to bear out; or they have contradicted that.
+	unchecked, contradicted bool
+
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.
 	bar       *bar          // Nil until a leader or a census has set one.
@@ -94,7 +97,7 @@ func (l *Life) recoverFrom(p *peers.Peer) {
 		}
 	}
 	// If our own term is later than that leader's, no vote of ours in it can count: a majority has not been there.
-	if g.Vouches && r.goal == nil {
+	if g.Vouches && r.goal == nil && l.widelyKnown(p.ID) {
 		r.goal = g.LogEnd
 		l.spend(g.LeaderTerm)
 	}

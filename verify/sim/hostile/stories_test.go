@@ -604,7 +604,14 @@ func TestARestartJustBeforeAShrinkHidesNoBadLink(t *testing.T) {
 	}
 }
 
+// The quick disks are those of servers that keep rebooting, or that no entry reaches.
 func TestClustersWithVerySlowDisksComeToServeBesideSickServers(t *testing.T) {
 	t.Parallel()
-	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765, 4008117)
+	requireSeeds(t, 4007577, 4008117, 4011402, 4012665, 4014713)
+}
+
+// Two of three servers are frozen for a second or more at a time, and the third's links are long.
+func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
+	t.Parallel()
+	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765)
 }

@@ -48,6 +48,8 @@ type Health struct {
 	Silence, Timeout time.Duration
 	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us.
 	InTouch, Willing bool
+	// It would vote for nobody just now, as when its log has hung.
+	Refuses bool
 	// How long its disk, and its own pauses, would keep a write waiting.
 	Delay time.Duration
 	// How much longer its work may wait, because its process is saturated.
@@ -129,6 +131,7 @@ type Judge struct {
 	standsUntil mono.Instant // As a candidate, in whatever term it has.
 	backed      Health       // As it was then.
 	accounts    map[uint64]account
+	awayAt      map[uint64]mono.Instant // When each server was last out of touch.
 	// A server is electable only once a majority has left the leader. An ill one with the longest log needs only the first
 	// majority to do so, and a sound one may need all that are sound. Without a bench, two ill servers could take turns for ever.
 	benchedUntil mono.Instant
@@ -145,8 +148,6 @@ type Judge struct {
 type account struct {
 	// For how long it has kept us waiting, and how much of that we have run for and backed it.
 	owed, watched time.Duration
-	// What it was last allowed for disks.
-	disks time.Duration
 	// The term that it was in when we accused it, or zero if we have not.
 	accusedIn uint64
 }
@@ -291,11 +292,11 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	if v.self().Claim != wire.Gossip_LEADER || v.majority(func(Health) bool { return true }) {
 		j.alone = 0
 	}
+	j.noteAbsent(v)
 	backed := v.health(j.backed.ID)
 	limit := j.limit(v, backed)
 	if j.backed.ID != nobody && limit != membership.Forever {
 		j.debit(backed, passed, ran)
-		j.excuse(v, backed)
 	}
 	for _, h := range v.Servers {
 		j.credit(v, h)
@@ -311,7 +312,7 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 		j.silence.strike(j.backed, v.Applied)
 	case j.sitting(backed) && j.turnsWorkAway(v, backed):
 	case resigned, j.overdue(v, backed, limit):
-		if !v.toBlame(backed, v.disksFor(backed)) {
+		if !v.toBlame(backed, j.disksFor(v, backed)) {
 			j.idleness.strike(j.backed, v.Applied)
 		}
 	default:
@@ -320,6 +321,17 @@ func (j *Judge) charge(v View, ran time.Duration) (accused uint64) {
 	}
 	j.accuse(v, backed)
 	return backed.ID
+}
+
+func (j *Judge) noteAbsent(v View) {
+	if j.awayAt == nil {
+		j.awayAt = map[uint64]mono.Instant{}
+	}
+	for _, h := range v.Servers {
+		if !h.InTouch {
+			j.awayAt[h.ID] = v.Now
+		}
+	}
 }
 
 func (j *Judge) sitting(h Health) bool { return h.Claim == wire.Gossip_LEADER && !j.accused(h) }
@@ -333,7 +345,7 @@ func (j *Judge) overdue(v View, h Health, limit time.Duration) bool {
 	// But the disk that it was waiting for must have had its time.
 	watch := v.Stall
 	if j.sitting(h) && h.Admits > limit+h.Saturation {
-		watch = min(watch, watch/4+v.disksFor(h))
+		watch = min(watch, watch/4+j.disksFor(v, h))
 	}
 	if a := j.accounts[h.ID]; a.owed <= limit+h.Saturation || a.watched <= watch {
 		return false
@@ -364,7 +376,7 @@ func (j *Judge) patience(v View) time.Duration { return v.Stall << j.idleness.do
 
 // limit is for how long a server may finish nothing.
 func (j *Judge) limit(v View, h Health) time.Duration {
-	disks := v.disksFor(h)
+	disks := j.disksFor(v, h)
 	switch {
 	case disks == membership.Forever:
 		return membership.Forever
@@ -381,14 +393,25 @@ func (v View) toBlame(h Health, disks time.Duration) bool {
 }
 
 // disksFor allows for the quickest majority that we know of, so when all disks are slow alike, nobody is accused for that. A quick disk
-// that no entry reaches is of no use to a sound leader.
-func (v View) disksFor(leader Health) time.Duration {
+// that no entry reaches is of no use to a sound leader. That may be so of one that has just failed to lead, or has only just come into
+// touch, and so those count as no quicker than the slowest follower. One that has hung would earn a leader time without end.
+func (j *Judge) disksFor(v View, leader Health) time.Duration {
+	var slowest time.Duration
+	for _, h := range v.Servers {
+		if h.InTouch && !h.Refuses && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
+			slowest = max(slowest, h.Delay)
+		}
+	}
 	quickest := func(withChoked bool) time.Duration {
 		return membership.QuorumWait(v.Known, func(id uint64) time.Duration {
-			if h := v.health(id); h.InTouch && (withChoked || !h.Choked) {
+			switch h := v.health(id); {
+			case !h.InTouch, h.Choked && !withChoked:
+				return membership.Forever
+			case id != leader.ID && (j.accounts[id].accusedIn != 0 || v.Now.Sub(j.awayAt[id]) <= v.Stall):
+				return max(h.Delay, slowest)
+			default:
 				return h.Delay
 			}
-			return membership.Forever
 		})
 	}
 	delay := quickest(leader.Choked)
@@ -409,17 +432,6 @@ func (j *Judge) debit(h Health, passed, ran time.Duration) {
 	}
 	a.owed += passed
 	a.watched += ran
-	j.enter(h.ID, a)
-}
-
-// excuse begins the watch on a leader again when a quick disk comes into touch. Work that has waited for a slow one has
-// yet to be sent there. We must have watched all of that wait, or a server that came and went would excuse it for ever.
-func (j *Judge) excuse(v View, h Health) {
-	a, disks := j.accounts[h.ID], v.disksFor(h)
-	if j.sitting(h) && disks < a.disks-v.Stall && a.owed <= min(a.disks, a.watched+v.Stall/4) {
-		a.watched = 0
-	}
-	a.disks = disks
 	j.enter(h.ID, a)
 }
 
@@ -444,7 +456,7 @@ func (j *Judge) credit(v View, h Health) {
 func (j *Judge) accuse(v View, h Health) {
 	patience := j.patience(v)
 	switch { // What other leaders have taught us must not delay this one's successor.
-	case v.toBlame(h, v.disksFor(h)):
+	case v.toBlame(h, j.disksFor(v, h)):
 		patience = v.Stall
 	case !h.there():
 		patience = v.Stall << j.doublings()
@@ -493,6 +505,7 @@ func (j *Judge) Hear(id, turn uint64) {
 func (j *Judge) Forget(id uint64) {
 	j.turns = maps.Clone(j.turns)
 	delete(j.turns, id)
+	delete(j.awayAt, id)
 }
 
 func falseFirst(a, b bool) int {

@@ -119,7 +119,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
-| [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | partly fixed |
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
@@ -174,6 +173,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [slow-list-deposes](bug-slow-list-deposes.md) | one list that passes over many deleted keys holds up other reads, and deposes the leader | fixed |
 | [two-majorities](bug-two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |
 | [old-disk-votes](bug-old-disk-votes.md) | by default one rolled-back disk lost writes while the other holder was away | fixed |
+| [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md) | a disk voted at once, though a snapshot of it had run on another machine | fixed |
+| [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | fixed |
 | [strict-trusts-an-old-configuration](bug-strict-trusts-an-old-configuration.md) | a disk from before a reshape took the word of too few | fixed |
 | [two-old-disks](bug-two-old-disks.md) | two old disks of five vouched for each other | fixed |
 | [strict-never-serves](bug-strict-never-serves.md) | once an old disk was caught, the two sound servers never elected | fixed |

@@ -19,7 +19,7 @@ A restarted server votes for nobody until it has a *bar*: the end of a log that 
 - From a **census** of all the other voters (`lifecycle/census.go`). Fewer will not do: see [two-old-disks](bug-two-old-disks.md).
 
 That alone would stop a cluster whenever a process restarted beside a dead server, which is the weekly swap. So the machine keeps a **witness** outside the volume, in `/dev/shm` or `/run/tenure`
-(`hosting/witness.go` has its rules). It counts the log's synced writes, ahead of every acknowledgement. A process that finds its log no shorter takes part at once.
+(`hosting/witness.go` has its rules). It counts the log's synced writes, ahead of every acknowledgement. A process that finds its log no shorter takes part as soon as a majority answers.
 
 | what might fool a witness | why it does not |
 |---|---|
@@ -27,6 +27,7 @@ That alone would stop a cluster whenever a process restarted beside a dead serve
 | a stale file, put back or left by an earlier start | each start draws a run, and saves it on the disk and in the file. One that does not fit is erased before anything is promised |
 | the server was started where this witness did not see it: on another machine, in a container with another folder, or by hand | the disk has another run |
 | the same, and then it was rolled back to just before that | the volume has been unmounted, and the file is bound to the mount and to the device's `diskseq` |
+| a snapshot of the volume was started elsewhere, and the original left as it was | it would. [The other servers](bug-witness-vouches-for-the-id.md) have heard of that run |
 | a copy that was vouched for | `vouch` clears the run |
 | another user's file, or a link | the folder must be this user's own, and closed to others |
 | a folder that is rolled back with the data | it must be in memory, unless the volume's mount shows the rollback |

@@ -4,29 +4,24 @@
 
 **How it showed.** Of three servers, the leader lost large packets or was slow, and another's syncs took about a second. The failing leader took office every 0.4 s or so, in every second term, and was at once accused again.
 
-**Cause.** There were two.
+**Cause.** There were three.
 
 - *The leader outran its successor.* A candidate takes no more of the old term's entries, and asks for votes only when its own is on disk. The leader learnt of its end from that request, and went on proposing until then. The third
   server took those entries, so both had a longer log than the candidate, and only the old leader could be elected.
 - *A limit fell on a wait that had been within it.* A leader is allowed the time of the quickest majority. When a quick follower came back from a reboot, the time that work had waited for the slow one was held against the leader
   before the quick one could be sent that work.
+- *Quick disks counted that were of no use.* They were those of servers that no entry reached, or that kept rebooting. Every sound leader then failed its turn, the limit doubled, and the ill had long turns too. Three clusters served no write for 40 s.
 
-**Fix.** A leader proposes nothing while it backs another server, or while a majority without it has ceased to follow and one of them can be elected (`Decision.Yield`). It goes on renewing. And the watch on a leader begins again,
-once in each wait, when a quick disk comes into touch (`Judge.excuse`).
+**Fix.** A leader proposes nothing while it backs another server, or while a majority without it has ceased to follow and one of them can be elected (`Decision.Yield`). It goes on renewing. And a server that has
+just failed to lead, or has been in touch for under half a second, counts as no quicker than the slowest follower whose disk has not hung (`Judge.disksFor`).
 
-**Tests.** `TestAFailingLeaderDoesNotOutrunItsSuccessor`, `TestALeaderIsNotDeposedByTheReturnOfAQuickFollower` and the seeds in `TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter`, all in `verify/sim/hostile`.
+**Tests.** `TestAFailingLeaderDoesNotOutrunItsSuccessor`, `TestALeaderIsNotDeposedByTheReturnOfAQuickFollower` and the seeds in `TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter` and
+`TestClustersWithVerySlowDisksComeToServeBesideSickServers`, all in `verify/sim/hostile`.
 
-**Cost.** Writes stop one sync sooner before such an election. A sick leader has half a second more if a quick server returns just then.
+**Cost.** Writes stop one sync sooner before such an election. A sick leader has half a second more if a quick server returns just then. It is allowed for a slow follower if the quick ones have all lately failed.
 
 **Wrong guesses.** That the sick server won with a quick vote that only it could get: it won by its log. To step down on hearing of a candidate would have stopped renewals a sync sooner. To begin the watch again at every fall of the limit left a
-leader with a hung disk in office for good, beside a follower that ran in slices (seed 3716). To yield only on giving a pre-vote was a round trip late on long links (seed 4226).
+leader with a hung disk in office for good, beside a follower that ran in slices (seed 3716). To begin it again only once did nothing for a server that kept coming back. To yield only on giving a pre-vote was a round trip late on long links (seed 4226).
 
-**What is left.** On 16,000 new seeds from 4,000,000, 12 of 22,000 clusters broke a rule, against 9 before these fixes. Eight are the same in both, so the fixes have cured the seeds that they were aimed at, and have not lowered the rate.
-
-| seeds | what broke |
-|---|---|
-| 4000036, 4003420, 4007025, 4007860, 4009072, 4009084 | no write for 2.0 to 2.1 s in a zoned cluster, as with [sick leaders in a row](bug-sick-leaders-in-a-row.md); not traced |
-| 4005765, 4007577, 4011402 | 13 to 33 terms, with slow servers; not traced |
-| 4008117, 4012665, 4014713 | no write for 40 to 47 s, beside a needed voter whose syncs take over 2.2 s. In the last two the ill lose only their entries, and patience had doubled to 8 s or more; not traced further |
-
-The search stops at the broken rule, so it has not been shown that these come to serve. `TestClustersWithVerySlowDisksComeToServeBesideSickServers` keeps two of them, and is expected to fail.
+**What is left.** Two of three servers that are frozen for a second or more at a time went through 13 terms, and served between them (seed 4005765). A pause is believed to be a habit only at the fourth, and each before that costs an election.
+`TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail. [The evidence](../docs/evidence/testing.md) has the last large search.

@@ -1,6 +1,6 @@
 # shrink-onto-sick-voters: a change passed the point of no return though its new majority could store nothing
 
-**Partly fixed.** Found by a tester who had not written the code. No data was lost.
+**Fixed.** Found by a tester who had not written the code. No data was lost.
 
 **How it showed.** Two of five voters had hung logs, or heard nobody, while only renewals went on. `tenure cluster remove` of two others entered the joint configuration within 10 ms. Nothing could then commit or be cancelled, and with deaf
 voters the leases lapsed. A change that was rightly waiting did the same at the next election. The dry run counted on a deaf voter, and the status could count three failures for it.
@@ -13,12 +13,10 @@ the server with the most bad links first.
 Another tester broke that with a wrong MTU, which an empty entry passes. A sound cluster could even be moved onto newcomers that lost large packets only among themselves. Such a link now counts as no link, and a majority of the new voters
 must each reach a majority of them, whether they are newcomers or stay. That passed in the simulator, and failed four runs of ten on real servers, where such links also stall, and look well for a second each time that they return. So links have a
 probation too. A third tester found that the voters that stay need it as well, since a restart of one let a waiting change through.
+A fourth asked for a removal within a second of such a restart, when no change had been in flight to watch the links. So the probation now belongs to each link, at all times (`followers.unproved`).
 
-**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu` and `new-link-believed`, and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu`, `new-link-believed` and `restart-proves-a-link`; `TestARestartJustBeforeAShrinkHidesNoBadLink`; and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
 
-**Cost.** One more commit in each change, and a change waits while probes are a second late. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
-
-**What is left.** A fourth tester found that the leader forgets a bad link for a second when one end restarts, and keeps a probation only during a change. A removal that is asked for in that second still goes through.
-No fix has been tried: the leader could remember each such link until it has been sound for the probation. `TestARestartJustBeforeAShrinkHidesNoBadLink` in `verify/sim/hostile` shows it.
+**Cost.** One more commit in each change, and a change waits while probes are a second late, and for 2 s after a link that it needs has come up. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
 
 **Wrong guess.** That it was enough to have stored the change's first step. That may be hours old, if the change has waited for a newcomer.

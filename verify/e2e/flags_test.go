@@ -81,9 +81,13 @@ func (c *cluster) reboot(env ...string) {
 	for _, m := range c.servers {
 		m.kill()
 	}
+	c.env = append(env, "TENURE_WITNESS_DIR="+c.memory())
+}
+
+func (c *cluster) memory() string {
 	memory := must(os.MkdirTemp("/dev/shm", "tenure-test-"))
 	c.t.Cleanup(func() { os.RemoveAll(memory) })
-	c.env = append(env, "TENURE_WITNESS_DIR="+memory)
+	return memory
 }
 
 func TestOnlyAStrictServerWaitsForMoreThanABareMajority(t *testing.T) {
@@ -125,6 +129,34 @@ func TestARestartBesideADeadServerNeedsNoSetUp(t *testing.T) {
 	}
 	c.servers[0].start()
 	c.servers[1].start()
+	c.status()
+}
+
+// A hard link keeps the identity's inode, as a snapshot of the blocks would.
+func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	holder, moved, laggard := c.servers[0], c.servers[1], c.servers[2]
+	moved.kill()
+	firstDir, firstEnv, snapshot := moved.dir, c.env, t.TempDir()
+	check(t, os.CopyFS(snapshot, os.DirFS(firstDir)))
+	check(t, os.Remove(snapshot+"/data/identity"))
+	check(t, os.Link(firstDir+"/data/identity", snapshot+"/data/identity"))
+	moved.dir, c.env = snapshot, append(slices.Clip(c.env), "TENURE_WITNESS_DIR="+c.memory())
+	moved.start()
+	c.settles(c.servers...)
+
+	for _, m := range []*member{laggard, holder, moved} {
+		m.kill()
+	}
+	moved.dir, c.env = firstDir, firstEnv
+	moved.start()
+	laggard.start()
+	moved.prints("been run from another disk")
+	if d := moved.describe(); d.Stage == pb.Description_MEMBER {
+		t.Errorf("it takes part: %v", d)
+	}
+	holder.start()
 	c.status()
 }
 

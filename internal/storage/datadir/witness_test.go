@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -149,4 +150,23 @@ func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testin
 	if a := dir.Asides()[0]; a.ServerId != 0 || a.ClusterId != "ours" || a.Config != 2 {
 		t.Errorf("it is described as %v", a)
 	}
+}
+
+func TestARunThatWasHeardOfOutlivesAKillBeforeItIsSaved(t *testing.T) {
+	v, m := &volume{t, vfs.NewCrashableMem()}, newMachine()
+	var first []uint64
+	v.run(m, func(dir *Dir) {
+		first = dir.Runs()
+		must(t, dir.Hear(&wire.Identity{
+			Configuration: &pb.Configuration{Servers: []*pb.Server{{Id: 7}}}, HighWater: []*wire.HighWater{{Server: 7, Run: 9}},
+		}))
+	})
+	v.run(m, func(dir *Dir) {
+		if marks := dir.Identity().HighWater; len(marks) != 1 || marks[0].Server != 7 || marks[0].Run != 9 {
+			t.Errorf("its marks are %v", marks)
+		}
+		if runs := dir.Runs(); len(first) != 1 || len(runs) != 2 || runs[0] != first[0] {
+			t.Errorf("its runs were %x, and are %x", first, runs)
+		}
+	})
 }

@@ -1,6 +1,8 @@
 package world
 
 import (
+	"slices"
+
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/replica/lifecycle"
@@ -97,4 +99,13 @@ func (s *Server) Move() Image {
 func (s *Server) MoveBack(first Image) {
 	s.RestoreBlocks(first.disk)
 	s.witness = first.witness
+}
+
+// BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs.
+func (s *Server) BorneOut() bool {
+	return s.Witnessed() && !slices.ContainsFunc(s.w.Servers, func(other *Server) bool {
+		return slices.ContainsFunc(other.heard[:], func(note struct{ Server, Run uint64 }) bool {
+			return note.Server == s.ID() && !slices.Contains(s.disk.runs, note.Run)
+		})
+	})
 }

@@ -243,6 +243,9 @@ func (l *Life) takePart() {
 	}
 	l.stage = pb.Description_MEMBER
 	l.recovery.unchecked = false
+	if !l.recovery.caughtUp && l.strict {
+		l.forgetRuns()
+	}
 	l.peers.GossipNow()
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
 }

@@ -17,6 +17,8 @@ import (
 // That is enough, because the snapshot had no witness. It had to recover, and did so only when its run had been noted by servers that
 // meet every majority. A disk that is contradicted is not set aside, since the other run may have promised nothing. It recovers too.
 
+const unknownRun = 1<<64 - 2 // No disk has had it.
+
 // noteRun hands the note to the host before any gossip can tell of it.
 func (l *Life) noteRun(p *peers.Peer) {
 	if run := p.Gossip.Run; run != 0 && run != l.marks[p.ID].GetRun() {
@@ -44,23 +46,53 @@ func (l *Life) run() uint64 {
 // checkWitness ceases to go by the witness, if another server knows of a run that this disk has not had.
 func (l *Life) checkWitness(p *peers.Peer) {
 	if run := p.Gossip.Yours.GetRun(); l.recovery.unchecked && run != 0 && !slices.Contains(l.runs, run) {
-		l.env.Note(slog.LevelWarn, "this server has been run from another disk since it last used this one, which must catch up first", "says", l.peers.Name(p.ID))
+		l.env.Note(slog.LevelWarn, "this server may have been run from another disk since it last used this one, which must catch up first", "says", l.peers.Name(p.ID))
 		l.recovery = recovery{contradicted: true}
 		clear(l.confirmers)
 		l.peers.GossipNow()
 	}
 }
 
-// witnessBorneOut does not count a server that is waiting for word of its own disk, which may have lost the note.
-func (l *Life) witnessBorneOut() bool {
-	agrees := func(id uint64) bool {
-		g := l.peers.Get(id).Gossip
-		return id == l.env.ID || l.confirmed(id) && g != nil && (!g.Recovering || g.Stage == pb.Description_MEMBER)
+// forgetRuns is for a disk that takes part without a witness. It may be old and have lost a note, so it bears out nobody unheard.
+func (l *Life) forgetRuns() {
+	for _, s := range l.peers.Known().Servers {
+		if s.Id != l.env.ID && l.peers.Get(s.Id).Gossip.GetRun() == 0 {
+			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
+		}
 	}
-	return l.recovery.unchecked && (membership.IsQuorum(l.peers.Applied(), agrees) || membership.IsQuorum(l.peers.Known(), agrees))
+	l.save()
 }
 
-// widelyKnown reports whether our run has been noted by enough others, counting one that has just said so. A census has seen to that.
+// witnessBorneOut counts members, and other witnessed disks that have heard a majority of the same servers. Of any that were left
+// behind, the first would be contradicted by those: its noters still had the disks that they have now.
+func (l *Life) witnessBorneOut() bool {
+	if !l.recovery.unchecked {
+		return false
+	}
+	agree := slices.DeleteFunc(slices.Clone(l.peers.All()), func(p *peers.Peer) bool {
+		return !l.confirmed(p.ID) || p.Gossip == nil || p.Gossip.Recovering && !l.isMember(p.ID)
+	})
+	majority := func(heard func(id uint64) bool) bool {
+		counts := func(id uint64) bool {
+			return heard(id) && (id == l.env.ID || slices.Contains(agree, l.peers.Get(id)))
+		}
+		return membership.IsQuorum(l.peers.Applied(), counts) || membership.IsQuorum(l.peers.Known(), counts)
+	}
+	hasty := func(p *peers.Peer) bool {
+		return !l.isMember(p.ID) && !majority(func(id uint64) bool { return id == p.ID || slices.Contains(p.Gossip.Hears, id) })
+	}
+	for i := slices.IndexFunc(agree, hasty); i >= 0; i = slices.IndexFunc(agree, hasty) {
+		agree = slices.Delete(agree, i, i+1)
+	}
+	return majority(func(uint64) bool { return true })
+}
+
+// widelyKnown reports whether our run has been noted by enough members, counting one that has just said so. A census has seen to that.
 func (l *Life) widelyKnown(by uint64) bool {
-	return !l.strict || l.Member() || membership.MeetEveryMajority(l.peers.Known(), func(id uint64) bool { return id == by || l.confirmed(id) })
+	noted := func(id uint64) bool { return id == by || l.confirmed(id) && l.isMember(id) }
+	return !l.strict || l.Member() || membership.MeetEveryMajority(l.peers.Known(), noted)
+}
+
+func (l *Life) isMember(id uint64) bool {
+	return l.peers.Get(id).Gossip.GetStage() == pb.Description_MEMBER
 }

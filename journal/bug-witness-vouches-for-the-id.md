@@ -1,0 +1,28 @@
+# witness-vouches-for-the-id: a disk voted at once, though a snapshot of it had run on another machine
+
+**Fixed.** Found by a tester who had not written the code. It was in [our own cure](bug-old-disk-votes.md) for old disks.
+
+**How it showed.** A migration is undone. b is stopped, and a snapshot of its volume is started on another machine, where it acknowledges a write while c is down. Then b is started on its first machine again, which was neither
+rebooted nor unmounted. With a away, b and c elected. The write was lost, and two nodes held the shard under one token.
+
+**Cause.** A witness shows that *this disk* has lost nothing. We took that to show that *this id* had promised nothing more.
+
+**Fix** (`lifecycle/runs.go`). Each start already draws a run. A disk now keeps its last hundred, and every server notes the run in which it last heard each id.
+
+- A witnessed server takes part only when a majority, with itself, knows of no run that its disk has not had. If one does, it recovers like a disk with no witness.
+- A server with no witness recovers only once its run has been noted by servers that meet every majority. So every later majority has one that knows.
+- The note goes into the noter's own witness before it is mentioned. So it outlives a kill, and yet waits for no disk.
+- A noter that has had to recover may have lost the note, and so bears out no server that it has not heard since. One that is being checked itself counts only if it has heard a majority.
+
+**Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug
+`witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out` and `left-disks-bear-each-other-out`.
+
+**Cost.**
+
+- A restarted process takes part a round trip later, and shows as `verifying` while it is in touch with no majority.
+- A rebooted server must reach as many voters as confirm its leader: both others of three. The leader's word alone used to do.
+- A server waits as if it had rebooted if a copy of its disk has been started meanwhile, however briefly, or if a voter that it meets has rebooted while it was down, or has missed a hundred of its starts.
+- Gossip, the identity and the witness have new fields. Versions without them still talk to these, and are not protected.
+
+**Wrong guesses.** To set a contradicted disk aside: the other run may have promised nothing, and one stale note could then destroy a sound server. To wait until the notes were on disk: one hung disk would then keep a rebooted server out.
+To pass the notes on through the leader: that left half a second in which a server could recover unnoted.

@@ -14,8 +14,9 @@ Another tester broke that with a wrong MTU, which an empty entry passes. A sound
 must each reach a majority of them, whether they are newcomers or stay. That passed in the simulator, and failed four runs of ten on real servers, where such links also stall, and look well for a second each time that they return. So links have a
 probation too. A third tester found that the voters that stay need it as well, since a restart of one let a waiting change through.
 A fourth asked for a removal within a second of such a restart, when no change had been in flight to watch the links. So the probation now belongs to each link, at all times (`followers.unproved`).
+A fifth hung a newcomer's disk during its probation, and it replaced a sound server. Every newcomer must now store the empty entry.
 
-**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu`, `new-link-believed` and `restart-proves-a-link`; `TestARestartJustBeforeAShrinkHidesNoBadLink`; and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
+**Tests.** The story `shrink_onto_sick_voters`, with the planted bugs `entered-untried`, `entered-with-a-wrong-mtu`, `new-link-believed`, `newcomer-untried` and `restart-proves-a-link`; `TestARestartJustBeforeAShrinkHidesNoBadLink`; and `TestADryRunDoesNotCountOnAVoterThatAnswersButTakesNoPart`.
 
 **Cost.** One more commit in each change, and a change waits while probes are a second late, and for 2 s after a link that it needs has come up. A hung log still shows in the status only once something is written, and a fault within a commit of the decision cannot be foreseen.
 

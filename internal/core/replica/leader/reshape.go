@@ -2,6 +2,7 @@ package leader
 
 import (
 	"log/slog"
+	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
@@ -49,7 +50,7 @@ func (r *reshaper) advance() {
 	}
 }
 
-// tried holds back the step into the joint configuration until both majorities have stored an entry that is no older than the
+// tried holds back the step into the joint configuration until both majorities and every newcomer have stored an entry that is no older than the
 // decision to take it. While nothing is written, a server that can store nothing has no lag, and so seems to keep up.
 func (r *reshaper) tried(step *wire.Step) bool {
 	if step.GetKind() != wire.Step_ENTER {
@@ -60,7 +61,9 @@ func (r *reshaper) tried(step *wire.Step) bool {
 		r.trial = r.proposals.empty()
 	}
 	change := r.State.Members.Change()
-	return membership.Margin(func(id uint64) bool { return r.Raft.Progress(id).Match >= r.trial }, change.From, change.To) >= 0
+	stored := func(id uint64) bool { return r.Raft.Progress(id).Match >= r.trial }
+	awaited := func(s *pb.Server) bool { return s.Role != pb.Voter && !stored(s.Id) }
+	return membership.Margin(stored, change.From, change.To) >= 0 && !slices.ContainsFunc(r.State.Members.Config().Servers, awaited)
 }
 
 func (r *reshaper) propose(step *wire.Step) {

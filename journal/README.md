@@ -260,6 +260,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [relief-drops-the-doubt](bug-relief-drops-the-doubt.md) | a restarted hold relieved the watchdog and left, and a promotion was never undone | fixed |
 | [all-disks-turn-slow](bug-all-disks-turn-slow.md) | an election took 17 syncs if every disk turned slow as it began | fixed |
 | [reshape-takes-effect-twice](bug-reshape-takes-effect-twice.md) | one command whose answer was lost began two changes | fixed |
+| [switch-off-a-voter](bug-switch-off-a-voter.md) | a reshape could call a server that stayed "safe to switch off" | fixed |
 | [edit-undoes-a-change](bug-edit-undoes-a-change.md) | `replace`, typed in the last phase of an `add`, removed the servers just added | fixed |
 | [rot-meets-a-rewrite](bug-rot-meets-a-rewrite.md) | one flipped bit in a stored value made a server panic at every start | fixed |
 | [stale-page-of-the-log](bug-stale-page-of-the-log.md) | after one slow read of its log, a leader sent entries that had been replaced, and a follower applied them | fixed |

@@ -122,6 +122,7 @@ func newcomers(status *pb.StatusResponse) (lines string) {
 
 // removedBy goes by address, since a server that lost its data stays on under a new id.
 func removedBy(c *pb.Change) []*pb.Server {
-	kept := operator.Addresses(c.To)
-	return slices.DeleteFunc(slices.Clone(c.From), func(s *pb.Server) bool { return slices.Contains(kept, s.Address) })
+	return slices.DeleteFunc(slices.Clone(c.From), func(old *pb.Server) bool {
+		return slices.ContainsFunc(c.To, func(kept *pb.Server) bool { return operator.SamePlace(kept.Address, old.Address) })
+	})
 }

@@ -109,7 +109,7 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	}
 	gone := "" // One that was removed before.
 	for _, old := range e.Remove {
-		is := func(s *pb.Server) bool { return s.Name == old || samePlace(s.Address, old) }
+		is := func(s *pb.Server) bool { return s.Name == old || SamePlace(s.Address, old) }
 		had := func(c *pb.Configuration) bool {
 			return slices.ContainsFunc(c.Servers, func(s *pb.Server) bool { return s.Role == pb.Voter && is(s) })
 		}
@@ -124,7 +124,7 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	addresses = Addresses(voters)
 	kept := len(addresses)
 	for _, added := range e.Add {
-		if !slices.ContainsFunc(addresses[:kept], func(a string) bool { return samePlace(a, added) }) {
+		if !slices.ContainsFunc(addresses[:kept], func(a string) bool { return SamePlace(a, added) }) {
 			addresses = append(addresses, added)
 		}
 	}
@@ -137,8 +137,8 @@ func (e Edit) apply(history *pb.HistoryResponse) (addresses []string, from uint6
 	return addresses, config.Number, nil
 }
 
-// samePlace reports whether two addresses lead to one port, as a host's name and its IP do.
-func samePlace(a, b string) bool {
+// SamePlace reports whether two addresses lead to one port, as a host's name and its IP do.
+func SamePlace(a, b string) bool {
 	if a == b {
 		return true
 	}

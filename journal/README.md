@@ -285,6 +285,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
+| [rest-after-a-move](bug-rest-after-a-move.md) | for a second after a move `hold` declined, so a replica that was behind could win | fixed |
 | [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, the lease of one that was being promoted ran out, which could make two primaries | fixed |
 | [leftovers-outlive-the-fuse](bug-leftovers-outlive-the-fuse.md) | with `hold` and its watchdog gone, what a promote hook had left made a second primary in spite of `--pids` | fixed |
 | [pause-uses-up-promote-time](bug-pause-uses-up-promote-time.md) | after a pause of the promoter or its hook, the lease was released while the promotion could take effect | fixed |

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tenure/internal/certs"
 )
@@ -127,6 +128,18 @@ func TestHoldEndsOneReignBeforeTheNextBegins(t *testing.T) {
 			equal(t, c.hooks(), []string{"a promote", test.ending, "c promote"})
 		})
 	}
+}
+
+func TestAShardWhoseMoveFailsGoesBackToTheFurthestReplica(t *testing.T) {
+	c := newCluster(t).founded()
+	a := c.holding("a", 9)
+	a.prints("msg=leading")
+	c.holding("b", 0, "--promote", "false", "--demote", "true")
+	c.holding("c", 1)
+	time.Sleep(time.Second) // A shorter reign is followed by a rest.
+	c.tenure("lease", "move", "orders", "b", "--no-wait").succeeds()
+	eventually(t, "the next promotion", func() bool { return len(c.hooks()) >= 3 })
+	equal(t, c.hooks(), []string{"a promote", "a demote", "a promote"})
 }
 
 func TestAKilledHoldsWatchdogReleasesUnderTheNodesCertificate(t *testing.T) {

@@ -158,6 +158,7 @@ var (
 // lead sees one lease through. It does not return, or release, while a promotion of ours may be in effect.
 func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	db := k.db.under(lease.Token())
+	granted := client.Now()
 	k.declineUntil(mono.Never)
 	why := errBusy
 	if k.awaitTurn() {
@@ -179,7 +180,11 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 		k.declineUntil(0)
 		return
 	}
-	k.declineUntil(client.Now().Add(restTime))
+	restFrom := client.Now()
+	if errors.Is(why, errYield) {
+		restFrom = granted // It has not failed, and may be the furthest if its successor does. But a drain that nobody takes must not spin.
+	}
+	k.declineUntil(restFrom.Add(restTime))
 	_ = lease.Release(context.Background()) // It goes on by itself.
 }
 

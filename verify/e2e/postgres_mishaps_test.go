@@ -296,7 +296,11 @@ func TestAcceptancePostgresMarksNoTornRecord(t *testing.T) {
 	ahead, behind := d.others(first)[0], d.others(first)[1]
 	first.signal(syscall.SIGSTOP) // Or its next probe would flush the rest.
 	d.crash(behind)
-	end := first.column("select (pg_logical_emit_message(false, 'ballast', repeat('x', 2 << 20)) - '0/0')::bigint")[0]
+	session := must(first.connect(t.Context()))
+	defer session.Close(t.Context())
+	must(session.Begin(t.Context())) // So would the end of the transaction.
+	var end int64
+	check(t, session.QueryRow(t.Context(), "select (pg_logical_emit_message(false, 'ballast', repeat('x', 2 << 20)) - '0/0')::bigint").Scan(&end))
 	eventually(t, "the pages to reach "+ahead.name, func() bool {
 		return len(ahead.column(fmt.Sprint("select 1 where pg_last_wal_receive_lsn() - '0/0' >= ", end-end%8192))) == 1
 	})

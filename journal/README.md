@@ -120,6 +120,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
+| [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | open |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
@@ -156,7 +157,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [loosened-tests](bug-loosened-tests.md) | several fault tests were loosened after they had failed | fixed |
 | [leader-reads-slowly](bug-leader-reads-slowly.md) | a leader whose store was steadily too slow served no read, and stayed | fixed |
 | [allowance-keeps-a-sick-leader](bug-allowance-keeps-a-sick-leader.md) | the allowance for slow disks kept a leader whose own was much the slowest | fixed |
-| [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | open |
+| [short-gap-hides-freezes](bug-short-gap-hides-freezes.md) | servers that are frozen in turn may not elect on a crowded machine | fixed |
 | [frozen-in-turn](bug-frozen-in-turn.md) | real servers that were frozen for over a second, and never ran together, did not elect | fixed |
 | [one-lease-costs-the-others](bug-one-lease-costs-the-others.md) | revoking or releasing one lease held up its node's other renewals | fixed |
 | [node-stays-with-a-bad-server](bug-node-stays-with-a-bad-server.md) | a minority's fault cost a healthy holder its lease | fixed |
@@ -175,6 +176,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [two-majorities](bug-two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |
 | [old-disk-votes](bug-old-disk-votes.md) | by default one rolled-back disk lost writes while the other holder was away | fixed |
 | [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md) | a disk voted at once, though a snapshot of it had run on another machine | fixed |
+| [census-of-four](bug-census-of-four.md) | three of four voters did not wait for the fourth, and lost a write to two old disks of five | fixed |
+| [pg-unread-log](bug-pg-unread-log.md) | the PostgreSQL example stopped failing over when nobody read its log | fixed |
 | [shrink-onto-sick-voters](bug-shrink-onto-sick-voters.md) | a change passed the point of no return though its new majority could store nothing | fixed |
 | [strict-trusts-an-old-configuration](bug-strict-trusts-an-old-configuration.md) | a disk from before a reshape took the word of too few | fixed |
 | [two-old-disks](bug-two-old-disks.md) | two old disks of five vouched for each other | fixed |

@@ -54,7 +54,7 @@ With real processes and honest disks. The old default served in every row within
 | 3 | a rolling restart; a power cut from which all return | serves in 0.1 s |
 | 3 | one is down or being replaced, and the process of another is restarted or crashes | serves in 0.1 s |
 | 5 | one or two are down, and the process of another restarts | serves in 0.1 s |
-| 4 | a power cut, and three return | serves in 0.1 s |
+| 4 | a power cut, and three return | **waits** ([why](bug-census-of-four.md)) |
 | 3 | a power cut, and two return; or one is down, and another *reboots* | **waits** |
 | 3 | a power cut, and all return, one with an empty disk ([why](bug-strict-never-serves.md)) | **waits** |
 | 5 | a power cut, and three or four return | **waits** |

@@ -1,13 +1,16 @@
 # short-gap-hides-freezes: servers that are frozen in turn may not elect on a crowded machine
 
-**Open.** Found by a developer, when the test of [frozen-in-turn](bug-frozen-in-turn.md) failed once beside other work. It costs time, and no data.
+**Fixed.** Found by a developer, when the test of [frozen-in-turn](bug-frozen-in-turn.md) failed once beside other work. It costs time, and no data.
 
 **How it shows.** The leader is lost, and the other two never run together: each is frozen for 1.5 s while its fellow runs. They elect in 25 to 42 s. If the running one is also held up for 70 ms in one turn of ten, there was no leader
 after a minute in 3 runs of 8, and at three turns of ten in all 8.
 
 **Cause.** A server takes the shortest of its last four pauses for the length of its freezes (`pauses.likely`), and any gap of over 50 ms is a pause. One short gap therefore hides the freezes until four more have passed.
 
-**Tried.** To have the links alone remember the longer pause was not enough: 9 runs of 16 failed. To leave out of `pauses.note` a gap that comes within two freezes' length of the last, and is under a quarter of each of the last two, gave a leader
-in all of 24 runs, and the simulator's tests passed. That change bears on every election, and has not been made.
+**Fix.** `pauses.note` leaves out a gap that comes within two freezes' length of the last, and is under a quarter of each of the last two. That gave a leader in all of 24 runs.
 
-**Test.** `TestServersThatAreFrozenInTurnElectOnACrowdedMachine` in `verify/e2e`, by `make known`.
+**Tests.** `TestAShortGapBetweenFreezesDoesNotHideThem` in `internal/core/replica/latency`. With real servers, `TestServersThatAreFrozenInTurnElectOnACrowdedMachine` in `verify/e2e`, by `make known`.
+
+**Cost.** None was found.
+
+**Wrong guess.** To have the links alone remember the longer pause: 9 runs of 16 failed.

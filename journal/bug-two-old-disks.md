@@ -14,7 +14,7 @@ Confirmations that meet every majority include a server that *was there*. They n
 
 Count it out. Of 2f+1 voters, f+1 decide and f may be old. If u of those who answer are in doubt, the rest must still meet every majority once min(u, f) are struck off. So either f+1 are sure of their disks, and can
 elect a leader by themselves, or all 2f+1 must answer. There is nothing between, so the rule is simply *a leader, or everybody* (`membership.Unheard`). It replaces the fence of [in-flight.md](in-flight.md).
-Four voters are the exception, since any two majorities share two.
+Four voters were an exception, [wrongly](bug-census-of-four.md).
 
 Two siblings had the same root, that answers gathered over time may never have been true together.
 

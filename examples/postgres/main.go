@@ -20,6 +20,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -28,6 +29,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"tenure/internal/logqueue"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -78,10 +81,19 @@ type commands struct {
 func main() {
 	var c commands
 	parsed := kong.Parse(&c, kong.Name("tenure-postgres"))
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	flush := logTo(os.Stderr)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parsed.FatalIfErrorf(c.execute(ctx, parsed.Command()))
+	err := c.execute(ctx, parsed.Command())
+	flush()
+	parsed.FatalIfErrorf(err)
+}
+
+// logTo lets no line wait for its reader, since some are logged under the directory's lock, which a failover needs.
+func logTo(w io.Writer) (flush func()) {
+	log, flush := logqueue.New(slog.New(slog.NewTextHandler(w, nil)))
+	slog.SetDefault(log)
+	return flush
 }
 
 func (c *commands) execute(ctx context.Context, command string) (err error) {

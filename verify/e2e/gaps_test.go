@@ -3,15 +3,16 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 	"time"
-
-	"tenure/verify/known"
 )
 
 // TestServersThatAreFrozenInTurnElect, on a machine that also holds the running server up for a moment in every third of its turns.
 func TestServersThatAreFrozenInTurnElectOnACrowdedMachine(t *testing.T) {
-	bug := known.ByHand(t, "short-gap-hides-freezes")
+	if os.Getenv("TENURE_KNOWN") != "all" {
+		t.Skip("it takes most of a minute; `make known` runs it")
+	}
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	leader, others := c.roles()
@@ -34,5 +35,5 @@ func TestServersThatAreFrozenInTurnElectOnACrowdedMachine(t *testing.T) {
 		running, frozen = frozen, running
 	}
 	frozen.thaw()
-	bug.Errorf("neither has come to lead in a minute")
+	t.Error("neither has come to lead in a minute")
 }

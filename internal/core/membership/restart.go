@@ -36,12 +36,11 @@ func Merge(a, b *wire.HighWater) *wire.HighWater {
 // Unheard returns the voters from which a restarted server must still hear, before it can know what it may have forgotten.
 //
 // That is all of them. A decision is on a majority of disks, and all but one of those may be old, so any voter that is away may
-// have the only copy. Four voters are the exception: three decide and one may be old, which leaves two copies.
+// have the only copy. Even of four, since the cluster may have grown, and two of them may then be old.
 func Unheard(c *pb.Configuration, heard func(*pb.Server) bool) (unheard []*pb.Server) {
 	for _, set := range Deciders(c) {
-		if away := filter(set, func(s *pb.Server) bool { return !heard(s) }); len(set) != 4 || len(away) > 1 {
-			unheard = append(unheard, without(away, unheard)...)
-		}
+		away := filter(set, func(s *pb.Server) bool { return !heard(s) })
+		unheard = append(unheard, without(away, unheard)...)
 	}
 	return unheard
 }

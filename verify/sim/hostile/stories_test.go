@@ -615,3 +615,21 @@ func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 	t.Parallel()
 	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765)
 }
+
+// A follower is paused a dozen times, and then runs well for longer than it ever did between them.
+func TestPausesThatHaveEndedKeepNoLeaderWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	c := serving(t, 1, 3)
+	leader := c.fallsIll(c.Leader())[0]
+	for range 12 {
+		c.sound[0].Pause()
+		c.Run(2 * time.Second)
+		c.sound[0].Resume()
+		c.Run(500 * ms)
+	}
+	c.Run(3 * time.Second)
+	leader.Stall(world.Log)
+	if bug, outage := known.Bug(t, "old-pauses-keep-a-leader"), c.outageWithin(5*time.Second); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}

@@ -69,7 +69,10 @@ type pauses struct {
 }
 
 func (p *pauses) note(now mono.Instant, sinceLastTick time.Duration) {
-	if sinceLastTick > timing.Gossip {
+	// A crowded machine also has short gaps between two freezes, and each would pass for the length of the next four.
+	freeze := min(p.recent[0], p.recent[1])
+	between := 4*sinceLastTick < freeze && now.Sub(p.endedAt) < 2*freeze
+	if sinceLastTick > timing.Gossip && !between {
 		copy(p.recent[1:], p.recent[:])
 		p.recent[0] = sinceLastTick
 		p.endedAt = now

@@ -18,3 +18,17 @@ func TestOneStallIsNotTakenForASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortGapBetweenFreezesDoesNotHideThem(t *testing.T) {
+	const freeze = 1500 * time.Millisecond
+	var p pauses
+	now := mono.Instant(time.Hour)
+	for range 4 {
+		now = now.Add(2 * freeze)
+		p.note(now, freeze)
+	}
+	now = now.Add(freeze / 2)
+	if p.note(now, 70*time.Millisecond); p.likely(now) != freeze {
+		t.Errorf("it expects a pause of %v", p.likely(now))
+	}
+}

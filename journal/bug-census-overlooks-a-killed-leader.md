@@ -10,6 +10,6 @@ Neither answer had the entry, and b voted for a log without it.
 **Fix.** Every new boot of a voter puts the question again.
 
 **Test.** The story `census_asks_again_after_a_kill`, and the planted bug `census-overlooks-a-witnessed-restart`. The simulator's ordinary search did not find it in 100,000 seeds.
-`TestNoCensusOverlooksACommit` in `verify/sim/world` now searches just such races, and finds it in about one seed of 35. `-censuses` plays more.
+`TestNoCensusOverlooksACommit` in `verify/sim/world` searches just such races, and found it in about one seed of 35; `-censuses` plays more. Since [a witness must be borne out](bug-witness-vouches-for-the-id.md) its 500 seeds no longer do, and only the story shows it.
 
 **Cost.** A round trip more at each census.

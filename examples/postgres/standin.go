@@ -109,10 +109,12 @@ type progress struct {
 	replayed      lsn // By both.
 }
 
+// askProgress does without pg_stat_replication, which reads pg_authid. A commit that waits for the stand-in may have that locked.
 func askProgress(ctx context.Context, local *session, standbys alias) (p progress, err error) {
 	const query = `select pg_current_wal_flush_lsn() - '0/0', coalesce(flushed[1], 0), coalesce(flushed[2], 0), coalesce(replayed[2], 0) from (
 		select array_agg(flush_lsn - '0/0' order by flush_lsn desc) as flushed, array_agg(replay_lsn - '0/0' order by replay_lsn desc) as replayed
-		from pg_stat_replication where application_name = $1 and state = 'streaming' and flush_lsn is not null) as standbys`
+		from pg_stat_get_wal_senders() as sender join pg_stat_get_activity(null) using (pid)
+		where application_name = $1 and sender.state = 'streaming' and flush_lsn is not null) as standbys`
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	// It stays prepared, and on the one connection, which is to the server that leads under the token.

@@ -23,6 +23,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
+
+	"tenure/verify/known"
 )
 
 // idle is a whole database with no application, whose rows come from commit.
@@ -308,6 +310,20 @@ func TestAcceptancePostgresMarksNoTornRecord(t *testing.T) {
 	d.crash(first)
 	d.start(behind)
 	d.noRowIsLost(d.commit(ahead, behind).rows())
+}
+
+// A commit keeps its locks while it waits for the stand-in, which must not need them.
+func TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown(t *testing.T) {
+	bug := known.Sometimes(t, "pg-stand-in-deadlock")
+	d, primary := idle(t, "TENURE_TTL=15s")
+	d.crash(d.others(primary)[0])
+	d.commit(primary)
+	d.run(primary, "vacuum full pg_authid")
+	session := must(primary.connect(t.Context()))
+	defer session.Close(t.Context())
+	if _, err := session.Exec(within(t, 15*time.Second), "vacuum full"); err != nil {
+		bug.Errorf("%v", err)
+	}
 }
 
 // Each start makes a segment, and no server may remove one.

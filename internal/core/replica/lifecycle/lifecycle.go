@@ -245,6 +245,8 @@ func (l *Life) takePart() {
 	l.recovery.unchecked = false
 	if !l.recovery.caughtUp && l.strict {
 		l.forgetRuns()
+	} else if l.peers.Applied().Server(l.env.ID).GetRole() != pb.Voter {
+		l.doubtUnheard()
 	}
 	l.peers.GossipNow()
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())

@@ -63,6 +63,16 @@ func (l *Life) forgetRuns() {
 	l.save()
 }
 
+// doubtUnheard is for a newcomer. It may take the place of a server that had a note, so that it has none must not pass for agreement.
+func (l *Life) doubtUnheard() {
+	for _, s := range l.peers.Known().Servers {
+		if s.Id != l.env.ID && s.Role == pb.Voter && l.marks[s.Id].GetRun() == 0 {
+			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
+			l.save()
+		}
+	}
+}
+
 // witnessBorneOut counts members, and other witnessed disks that have heard a majority of the same servers. Of any that were left
 // behind, the first would be contradicted by those: its noters still had the disks that they have now.
 func (l *Life) witnessBorneOut() bool {

@@ -122,6 +122,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
 | [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | open |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
+| [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ends in a failover | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |

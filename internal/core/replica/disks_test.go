@@ -193,15 +193,14 @@ func TestAMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 
 // s3 is down whenever the snapshot of s2 runs, and the two others that have heard of that are then removed.
 func TestADiskThatWasLeftBeforeAShrinkLosesNothing(t *testing.T) {
-	bug := known.Bug(t, "witness-vouches-for-the-id")
 	s := played(t, "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "run 1s", "kill s3", "move s2", "run 200ms", "kill s2", "start s3", "run 3s",
 		"ask s1 reshape s1 s2 s3", "until settled within=10s", "run 1s", "off s4 s5", "kill s3", "start s2", "run 1s",
-		"ask leader put k acknowledged", "off s1", "move-back s2", "run 100ms")
+		"ask s1 put k acknowledged", "off s1", "move-back s2", "run 100ms")
 	if s.Err() != nil {
 		t.Fatal(s.Err())
 	}
 	s.play(parse("start s2 s3"))
 	if s.Run(world.Promptly); s.Err() != nil {
-		bug.Errorf("%v", s.Err())
+		t.Error(s.Err())
 	}
 }

@@ -281,6 +281,9 @@ func (l *Life) end(end *effects.End) {
 
 // Learn takes a configuration that has been applied, here or elsewhere.
 func (l *Life) Learn(config *pb.Configuration) {
+	if config.GetJoint() && l.Member() {
+		l.doubtAbsent(config)
+	}
 	l.peers.Learn(config)
 	l.saveNews()
 }

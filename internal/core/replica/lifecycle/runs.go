@@ -73,6 +73,19 @@ func (l *Life) doubtUnheard() {
 	}
 }
 
+// doubtAbsent is for a change that removes voters. Those that stay may lack a note that they had, so a voter that is away must recover.
+func (l *Life) doubtAbsent(joint *pb.Configuration) {
+	if !slices.ContainsFunc(joint.Servers, func(s *pb.Server) bool { return s.Leaving }) {
+		return
+	}
+	for _, s := range joint.Servers {
+		if !s.Leaving && !l.peers.Live(s.Id) && l.marks[s.Id].GetRun() != unknownRun {
+			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
+			l.save()
+		}
+	}
+}
+
 // witnessBorneOut counts members, and other witnessed disks that have heard a majority of the same servers. Of any that were left
 // behind, the first would be contradicted by those: its noters still had the disks that they have now.
 func (l *Life) witnessBorneOut() bool {

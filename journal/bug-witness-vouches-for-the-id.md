@@ -14,15 +14,16 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 - The note goes into the noter's own witness before it is mentioned. So it outlives a kill, and yet waits for no disk.
 - A noter that has had to recover may have lost the note, and so bears out no server that it has not heard since. One that is being checked itself counts only if it has heard a majority.
 - The notes are those of one configuration. A second tester lost a write by replacing a noter while the server was down. So a newcomer bears out no voter that it has not heard, and a voter that is away while others are removed must recover.
+  The same tester lost another by the majority of a configuration that had ended. It must be one of the newest that the server has heard of.
 
 **Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug
-`witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out`, `newcomer-bears-out`, `shrink-loses-the-notes` and `left-disks-bear-each-other-out`.
+`witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out`, `newcomer-bears-out`, `shrink-loses-the-notes`, `borne-out-by-an-old-majority` and `left-disks-bear-each-other-out`.
 
 **Cost.**
 
-- A restarted process takes part a round trip later, and shows as `verifying` while it is in touch with no majority.
+- A restarted process takes part a round trip later, and shows as `verifying` until it reaches a majority itself. The leader alone used to do. `tenure cluster accept-risk` ends that wait.
 - A rebooted server must reach as many voters as confirm its leader: both others of three. The leader's word alone used to do.
-- A server waits as if it had rebooted if it was down during a reshape, if a copy of its disk has been started meanwhile, however briefly, or if a voter that it meets has rebooted while it was down, or has missed a hundred of its starts.
+- A server waits as if it had rebooted if it was down during a reshape, if a copy of its disk has been started meanwhile, however briefly, or if a voter that it meets has rebooted while it was down, or has missed a hundred of its starts, failed ones included. So it does after going back to an earlier version and forward again.
 - Gossip, the identity and the witness have new fields. Versions without them still talk to these, and are not protected.
 
 **Wrong guesses.** To set a contradicted disk aside: the other run may have promised nothing, and one stale note could then destroy a sound server. To wait until the notes were on disk: one hung disk would then keep a rebooted server out.

@@ -175,6 +175,12 @@ func (l *Life) lost(voter *pb.Server) bool {
 // Awaited returns the names of the servers without which this one cannot vote, unless the others elect a leader.
 func (l *Life) Awaited() (names []string) {
 	switch b := l.recovery.bar; {
+	case l.recovery.unchecked && l.Applying():
+		for _, s := range l.peers.Known().Servers {
+			if s.Role == pb.Voter && s.Id != l.env.ID && !l.confirmed(s.Id) {
+				names = append(names, s.Name)
+			}
+		}
 	case !l.asking() || !l.Applying():
 	case b == nil:
 		for _, s := range l.unheard() {
@@ -204,5 +210,8 @@ func (l *Life) AcceptRisk() {
 	if len(l.Awaited()) > 0 {
 		l.env.Note(slog.LevelWarn, "an operator has accepted the risk that this disk is old; no longer waiting", "servers", l.Awaited())
 		l.strict = false
+		if l.recovery.unchecked {
+			l.takePart()
+		}
 	}
 }

@@ -46,7 +46,7 @@ func (l *Life) run() uint64 {
 // checkWitness ceases to go by the witness, if another server knows of a run that this disk has not had.
 func (l *Life) checkWitness(p *peers.Peer) {
 	if run := p.Gossip.Yours.GetRun(); l.recovery.unchecked && run != 0 && !slices.Contains(l.runs, run) {
-		l.env.Note(slog.LevelWarn, "this server may have been run from another disk since it last used this one, which must catch up first", "says", l.peers.Name(p.ID))
+		l.env.Note(slog.LevelWarn, "another server cannot rule out that this one has been run from another disk meanwhile, so it must catch up first", "says", l.peers.Name(p.ID))
 		l.recovery = recovery{contradicted: true}
 		clear(l.confirmers)
 		l.peers.GossipNow()
@@ -99,7 +99,7 @@ func (l *Life) witnessBorneOut() bool {
 		counts := func(id uint64) bool {
 			return heard(id) && (id == l.env.ID || slices.Contains(agree, l.peers.Get(id)))
 		}
-		return membership.IsQuorum(l.peers.Applied(), counts) || membership.IsQuorum(l.peers.Known(), counts)
+		return membership.IsQuorum(l.peers.Known(), counts) // The one that this disk has applied may be long over.
 	}
 	hasty := func(p *peers.Peer) bool {
 		return !l.isMember(p.ID) && !majority(func(id uint64) bool { return id == p.ID || slices.Contains(p.Gossip.Hears, id) })

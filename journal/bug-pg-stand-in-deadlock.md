@@ -8,6 +8,7 @@
 
 **Fix.** It no longer reads `pg_authid`, so that table can be rewritten. A whole database still cannot; which lock is in the way then was not traced.
 
-**What is left.** To read the positions from the server's shared memory, and to keep the connections when only Tenure has failed. Neither has been tried.
+**What is left.** If the lock does not hold up the check hook too, commits stop until the third node returns; that was shown only by altering a system view. A standby's machine that is lost with Tenure's leader on it stops commits for 2 s,
+and a switchover with a standby down tends to end in a kill. The cures would be to read the positions from the server's shared memory, and to keep the connections when only Tenure has failed. Neither has been tried.
 
 **Test.** `TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown` in `verify/e2e` requires the first, and is expected to fail at the second.

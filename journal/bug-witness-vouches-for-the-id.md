@@ -19,6 +19,8 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 **Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug
 `witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out`, `newcomer-bears-out`, `shrink-loses-the-notes`, `borne-out-by-an-old-majority` and `left-disks-bear-each-other-out`.
 
+The simulator excuses a bare majority's wait if any server has a note against one of it. That is laxer than it should be, as a reviewer said: a wrong note would excuse the wait that it causes. The stories and the hostile search make no such excuse.
+
 **Cost.**
 
 - A restarted process takes part a round trip later, and shows as `verifying` until it reaches a majority itself. The leader alone used to do. `tenure cluster accept-risk` ends that wait.

@@ -125,6 +125,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ends in a failover | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
+| [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
 | [election-outlasts-a-lease](bug-election-outlasts-a-lease.md) | on very slow disks short leases lapse while a leader is elected | open |
 | [join-waits](bug-join-waits.md) | with no majority `Join` waits for as long as its context | open |
 | [held-open-in-slices](bug-held-open-in-slices.md) | a server that runs in slices keeps calls open for over 2 s | open |

@@ -24,4 +24,7 @@ just failed to lead, or has been in touch for under half a second, counts as no 
 leader with a hung disk in office for good, beside a follower that ran in slices (seed 3716). To begin it again only once did nothing for a server that kept coming back. To yield only on giving a pre-vote was a round trip late on long links (seed 4226).
 
 **What is left.** Two of three servers that are frozen for a second or more at a time went through 13 terms, and served between them (seed 4005765). A pause is believed to be a habit only at the fourth, and each before that costs an election.
-`TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail. [The evidence](../docs/evidence/testing.md) has the last large search.
+`TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail.
+
+The third fix also brought a fault, which seed 6037665 showed. A follower whose *store* has hung still votes, and so passed for slow: a leader whose own store had hung then stayed for good, if a sound server had just been accused.
+A wait of 5 s now counts as hung, so that costs 5 s where it used to cost half of one. `TestAFollowersHungStoreKeepsNoLeaderForGood` requires the bound, and is expected to fail the 2 s. [The evidence](../docs/evidence/testing.md) has the last large search.

@@ -633,3 +633,28 @@ func TestPausesThatHaveEndedKeepNoLeaderWithAHungDisk(t *testing.T) {
 		bug.Errorf("no write for %v", outage)
 	}
 }
+
+// The stores of the leader and of one follower hang, just after a sound server has been accused.
+func besideTwoHungStores(t *testing.T) (outage time.Duration) {
+	c := serving(t, 1, 5)
+	first := c.Leader()
+	first.Kill()
+	c.RunUntil(time.Second, func() bool { return c.Leader() != nil })
+	first.Start()
+	leader := c.fallsIll(c.Leader())[0]
+	follower := c.sound[slices.IndexFunc(c.sound, func(s *world.Server) bool { return s != first })]
+	c.fallsIll(follower)[0].Stall(world.State)
+	leader.Stall(world.State)
+	return c.outageWithin(15 * time.Second)
+}
+
+func TestAFollowersHungStoreKeepsNoLeaderForGood(t *testing.T) {
+	t.Parallel()
+	outage := besideTwoHungStores(t)
+	if outage > 8*time.Second {
+		t.Errorf("no write for %v", outage)
+	}
+	if bug := known.Bug(t, "runs-of-terms"); outage > world.Promptly {
+		bug.Errorf("no write for %v", outage)
+	}
+}

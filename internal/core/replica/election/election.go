@@ -39,6 +39,8 @@ const (
 	nobody = 0
 	// After an accusation, those that have been accused, or lose large packets, are benched for this part of our patience.
 	benchedFor = 5
+	// A server whose store has hung still votes, so only the length of its wait tells it from one that is slow.
+	hungAfter = 10 * timing.Stall
 )
 
 // Health is all that the decision knows of a server, this one included.
@@ -398,7 +400,7 @@ func (v View) toBlame(h Health, disks time.Duration) bool {
 func (j *Judge) disksFor(v View, leader Health) time.Duration {
 	var slowest time.Duration
 	for _, h := range v.Servers {
-		if h.InTouch && !h.Refuses && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
+		if h.InTouch && !h.Refuses && h.Delay < hungAfter && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
 			slowest = max(slowest, h.Delay)
 		}
 	}

@@ -20,6 +20,7 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 `witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out`, `newcomer-bears-out`, `shrink-loses-the-notes`, `borne-out-by-an-old-majority` and `left-disks-bear-each-other-out`.
 
 The simulator excuses a bare majority's wait if any server has a note against one of it. That is laxer than it should be, as a reviewer said: a wrong note would excuse the wait that it causes. The stories and the hostile search make no such excuse.
+The new rule also hides some older planted bugs from the searches that used to find them. `witness-not-told` now has a test of its own, and the two of the census have only their stories.
 
 **Cost.**
 

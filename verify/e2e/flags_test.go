@@ -132,17 +132,45 @@ func TestARestartBesideADeadServerNeedsNoSetUp(t *testing.T) {
 	c.status()
 }
 
-// A hard link keeps the identity's inode, as a snapshot of the blocks would.
+// snapshot copies the directory of a server that is not running. A hard link keeps the identity's inode, as a snapshot of the blocks would.
+func (m *member) snapshot() (dir string) {
+	dir = m.t.TempDir()
+	check(m.t, os.CopyFS(dir, os.DirFS(m.dir)))
+	check(m.t, os.Remove(dir+"/data/identity"))
+	check(m.t, os.Link(m.dir+"/data/identity", dir+"/data/identity"))
+	return dir
+}
+
+// The laggard has seen nothing that tells against the old disk, so only the witness can.
+func TestAWitnessDoesNotVouchForADiskFromEarlierInTheSameRun(t *testing.T) {
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	holder, others := c.roles()
+	victim, laggard := others[0], others[1]
+	laggard.kill()
+	victim.freeze()
+	old := victim.snapshot()
+	victim.thaw()
+	c.holder("n", time.Minute)
+	victim.kill()
+	holder.kill()
+
+	victim.dir = old
+	laggard.start()
+	victim.start()
+	time.Sleep(2 * time.Second)
+	if d := victim.describe(); d.Stage == pb.Description_MEMBER {
+		t.Errorf("it takes part: %v", d)
+	}
+}
+
 func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) {
 	c := newCluster(t).founded()
 	c.settles(c.servers...)
 	holder, moved, laggard := c.servers[0], c.servers[1], c.servers[2]
 	moved.kill()
-	firstDir, firstEnv, snapshot := moved.dir, c.env, t.TempDir()
-	check(t, os.CopyFS(snapshot, os.DirFS(firstDir)))
-	check(t, os.Remove(snapshot+"/data/identity"))
-	check(t, os.Link(firstDir+"/data/identity", snapshot+"/data/identity"))
-	moved.dir, c.env = snapshot, append(slices.Clip(c.env), "TENURE_WITNESS_DIR="+c.memory())
+	firstDir, firstEnv := moved.dir, c.env
+	moved.dir, c.env = moved.snapshot(), append(slices.Clip(c.env), "TENURE_WITNESS_DIR="+c.memory())
 	moved.start()
 	c.settles(c.servers...)
 

@@ -23,7 +23,8 @@ type edit struct{ file, old, new string }
 func (b *bug) namesTests() bool     { return len(b.tests) > 0 }
 func (b *bug) isForSimulator() bool { return b.kind == "bugs" }
 func (b *bug) isForSqueezes() bool  { return b.kind == "squeezes" }
-func (b *bug) isForPowerCuts() bool { return b.kind == "host" && !b.namesTests() }
+func (b *bug) isOfTheHost() bool    { return b.kind == "host" }
+func (b *bug) isForPowerCuts() bool { return b.isOfTheHost() && !b.namesTests() }
 
 func readBugs(root string) (bugs []*bug, err error) {
 	paths, _ := filepath.Glob(filepath.Join(root, "verify/mutants/*/*.txt"))

@@ -18,6 +18,9 @@
 //	squeezes/  the search of package squeeze
 //	host/      the ordinary search of package powercut, unless it names tests
 //	guards/    nothing else
+//
+// Power cuts run on the real clock, so a seed finds a bug only by chance. A bug that they find in less than a third of
+// the seeds must name a test. `-only cuts NAME` still hunts it by power cuts.
 package main
 
 import (
@@ -37,7 +40,7 @@ var (
 	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
 	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
-	only          = flag.String("only", "", "hunt only by the `means` named: simulated (the simulator and squeezes), timed (tests and power cuts) or tests")
+	only          = flag.String("only", "", "hunt only by the `means` named: simulated (the simulator and squeezes), timed (tests and power cuts), tests, or cuts (whatever tests a bug names)")
 )
 
 // Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
@@ -62,6 +65,9 @@ type pack struct {
 func packs() []pack {
 	all := runtime.GOMAXPROCS(0)
 	first := min(firstSeeds, *simSeeds)
+	if *only == "cuts" {
+		return []pack{{[]string{"cuts"}, (*bug).isOfTheHost, []hunter{{cutPower, powercutCores}}}}
+	}
 	return []pack{
 		{[]string{"timed", "tests"}, (*bug).namesTests, []hunter{{failNamedTests, 1}}},
 		{[]string{"simulated"}, (*bug).isForSimulator, []hunter{simulator(1, first, 1), simulator(first+1, *simSeeds, all)}},

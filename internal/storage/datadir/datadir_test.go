@@ -273,3 +273,25 @@ func TestWithoutBirthTimesOnlyAChangedInodeThatWasOnceReliableCounts(t *testing.
 		t.Errorf("the seals matched %v", got)
 	}
 }
+
+func TestWithBirthTimesBothNumbersMustMatch(t *testing.T) {
+	for now, want := range map[seal]bool{{1, 9}: true, {2, 9}: false, {1, 10}: false, {2, 10}: false} {
+		if got := (seal{1, 9}).matches(now); got != want {
+			t.Errorf("the seal {1 9} matches %v: %t", now, got)
+		}
+	}
+}
+
+// The identity is saved in its own time, which may be between a write of the log and its sync.
+func TestAPowerCutMayTakeAWriteThatWasUnsyncedWhenTheIdentityWasSaved(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	dir := member(t, disktest.On(mem), "dir")
+	defer dir.Close()
+	must(t, dir.Store().Flush())
+	must(t, dir.Append(nil, []*raftpb.Entry{{Index: new(uint64(11)), Term: new(uint64(1)), Data: value(11)}}, false))
+	must(t, dir.SaveIdentity(dir.Identity()))
+
+	left := open(t, disktest.On(mem.CrashClone(vfs.CrashCloneCfg{})), "dir")
+	defer left.Close()
+	expect(t, left, summary{applied: 5, base: 1, last: 10, term: 1, vote: 42})
+}

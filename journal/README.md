@@ -120,7 +120,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
 | [patience-outlasts-its-cause](bug-patience-outlasts-its-cause.md) | limits that had doubled in an outage stayed doubled for minutes | partly fixed |
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
-| [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | open |
+| [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
 | [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ends in a failover | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |

@@ -2,10 +2,14 @@
 
 **Open.** Found by seed 26 of `make squeeze`. No answer was wrong.
 
-**How it shows.** Both followers have a fiftieth of their CPU for 16 s, and come to lead in turn. When the squeeze ends, the one that leads renews but commits nothing for 2 s, and is replaced. Writes are then still refused in a second that should be calm.
+**How it shows.** Both followers have a fiftieth of their CPU for 16 s, and come to lead in turn. When the squeeze ends, the one that leads renews but answers no write for 3 s, and is replaced. Writes are then still refused in a second that should be calm.
 
-**Cause.** Why that leader commits nothing was not traced. The seed passed until gossip began to carry [runs](bug-witness-vouches-for-the-id.md), among other changes that shift every schedule. It is not known whether the fault became more likely.
+**Cause.** That leader commits at once, but its store is 14 s behind its log, and needs 3 s to catch up. So does the other's. A leader is allowed for the disks of the quickest majority, stores included, and so it stays beside the one server whose store is level.
 
-**Tried.** To take back the last change to what a leader is allowed for disks ([runs-of-terms](bug-runs-of-terms.md)). The seed failed just the same.
+**Tried.**
+
+- To take back the last change to what a leader is allowed for disks ([runs-of-terms](bug-runs-of-terms.md)). The seed failed just the same.
+- To allow a leader for the logs of a majority, and for only the quickest store that is no further behind than its own. The seed passed, but by luck: the server with that store was not elected, and the other two
+  took turns every 0.7 s while they caught up. A leader that is deposed for a successor that never comes breaks the argument that elections end, so this was not kept.
 
 **Test.** `TestCalmReturnsInTimeAfterAStarvedFollowerHasLed` in `verify/sim/squeeze` plays that seed. It is expected to break this rule, and must keep every other. `make squeeze` plays the other seeds at the same limits as before.

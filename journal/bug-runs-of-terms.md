@@ -27,4 +27,4 @@ leader with a hung disk in office for good, beside a follower that ran in slices
 `TestServersThatAreFrozenForSecondsSettleOnALeader` is expected to fail.
 
 The third fix also brought a fault, which seed 6037665 showed. A follower whose *store* has hung still votes, and so passed for slow: a leader whose own store had hung then stayed for good, if a sound server had just been accused.
-A wait of 5 s now counts as hung, so that costs 5 s where it used to cost half of one. `TestAFollowersHungStoreKeepsNoLeaderForGood` requires the bound, and is expected to fail the 2 s. [The evidence](../docs/evidence/testing.md) has the last large search.
+Gossip now says how much of a server's delay is only its store's, and that part makes no follower the slowest (`TestAFollowersHungStoreKeepsNoLeaderForGood`). One whose log has filled up behind its store, or that runs an earlier version, is given up after 5 s. [The evidence](../docs/evidence/testing.md) has the last large search.

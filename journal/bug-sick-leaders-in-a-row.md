@@ -19,4 +19,4 @@ Such a server could still be elected first, since its log is the longest and it 
 **What is left.** With any other illness, nobody can tell a sick server from a sound one until it has led for half a second. A joint configuration can have four or more, and four cost 2.1 to 2.2 s with syncs of 20 ms.
 `TestFourLeadersThatLoseOnlyTheirEntriesCostNoMoreThanThePromise` in `verify/sim/hostile` shows it.
 
-Two leaders on links that lose 60% took 2.09 s in about one seed of 7,000 (`TestTwoLossyLeadersInARowCostNoMoreThanThePromise`).
+Two leaders on links that lose 60% took 2.09 s in about one seed of 7,000 (`TestTwoLossyLeadersInARowCostNoMoreThanThePromise`). The first limps for 0.7 to 1.1 s. The second has its log, and its votes take another second to get through.

@@ -268,6 +268,8 @@ type Gossip struct {
 	// How long its disk keeps it waiting at present, and how long a sync usually takes.
 	DelayNanos int64 `protobuf:"varint,18,opt,name=delay_nanos,json=delayNanos,proto3" json:"delay_nanos,omitempty"`
 	SyncNanos  int64 `protobuf:"varint,19,opt,name=sync_nanos,json=syncNanos,proto3" json:"sync_nanos,omitempty"`
+	// How much of that delay is only its store's. It would keep writes waiting as leader, but not as a follower.
+	StoreNanos int64 `protobuf:"varint,81,opt,name=store_nanos,json=storeNanos,proto3" json:"store_nanos,omitempty"`
 	// A save of its identity has been waiting for seconds. This is only for the status.
 	Hung bool `protobuf:"varint,80,opt,name=hung,proto3" json:"hung,omitempty"`
 	// If it runs in slices, how long it is frozen between them.
@@ -473,6 +475,13 @@ func (x *Gossip) GetDelayNanos() int64 {
 func (x *Gossip) GetSyncNanos() int64 {
 	if x != nil {
 		return x.SyncNanos
+	}
+	return 0
+}
+
+func (x *Gossip) GetStoreNanos() int64 {
+	if x != nil {
+		return x.StoreNanos
 	}
 	return 0
 }
@@ -1151,7 +1160,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xaf\x0e\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xd0\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1174,7 +1183,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vdelay_nanos\x18\x12 \x01(\x03R\n" +
 	"delayNanos\x12\x1d\n" +
 	"\n" +
-	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x12\n" +
+	"sync_nanos\x18\x13 \x01(\x03R\tsyncNanos\x12\x1f\n" +
+	"\vstore_nanos\x18Q \x01(\x03R\n" +
+	"storeNanos\x12\x12\n" +
 	"\x04hung\x18P \x01(\bR\x04hung\x12\x1f\n" +
 	"\vpause_nanos\x18) \x01(\x03R\n" +
 	"pauseNanos\x12%\n" +

@@ -192,6 +192,13 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreNanos))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Hung {
 		i--
 		if m.Hung {
@@ -1342,6 +1349,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.Hung {
 		n += 3
+	}
+	if m.StoreNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3166,6 +3176,25 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Hung = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreNanos", wireType)
+			}
+			m.StoreNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

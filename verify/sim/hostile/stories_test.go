@@ -617,25 +617,41 @@ func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 }
 
 // A follower is paused a dozen times, and then runs well for longer than it ever did between them.
-func TestPausesThatHaveEndedKeepNoLeaderWithAHungDisk(t *testing.T) {
-	t.Parallel()
+// A follower is paused a dozen times for 2 s. After some calm, the leader's disk hangs.
+func afterPauses(t *testing.T, between, calm time.Duration) (outage time.Duration) {
 	c := serving(t, 1, 3)
 	leader := c.fallsIll(c.Leader())[0]
 	for range 12 {
 		c.sound[0].Pause()
 		c.Run(2 * time.Second)
 		c.sound[0].Resume()
-		c.Run(500 * ms)
+		c.Run(between)
 	}
-	c.Run(3 * time.Second)
+	c.Run(calm)
 	leader.Stall(world.Log)
-	if bug, outage := known.Bug(t, "old-pauses-keep-a-leader"), c.outageWithin(5*time.Second); outage > world.Promptly {
+	return c.outageWithin(5 * time.Second)
+}
+
+func TestPausesThatHaveEndedKeepNoLeaderWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []time.Duration{0, time.Second, 3 * time.Second} {
+		if outage := afterPauses(t, 500*ms, calm); outage > world.Promptly {
+			t.Errorf("after %v of calm, no write for %v", calm, outage)
+		}
+	}
+}
+
+// The next pause is not yet overdue.
+func TestPausesThatMayGoOnKeepNoLeaderWithAHungDisk(t *testing.T) {
+	t.Parallel()
+	if bug, outage := known.Bug(t, "old-pauses-keep-a-leader"), afterPauses(t, 3*time.Second, 0); outage > world.Promptly {
 		bug.Errorf("no write for %v", outage)
 	}
 }
 
 // The stores of the leader and of one follower hang, just after a sound server has been accused.
-func besideTwoHungStores(t *testing.T) (outage time.Duration) {
+func TestAFollowersHungStoreKeepsNoLeaderForGood(t *testing.T) {
+	t.Parallel()
 	c := serving(t, 1, 5)
 	first := c.Leader()
 	first.Kill()
@@ -645,16 +661,7 @@ func besideTwoHungStores(t *testing.T) (outage time.Duration) {
 	follower := c.sound[slices.IndexFunc(c.sound, func(s *world.Server) bool { return s != first })]
 	c.fallsIll(follower)[0].Stall(world.State)
 	leader.Stall(world.State)
-	return c.outageWithin(15 * time.Second)
-}
-
-func TestAFollowersHungStoreKeepsNoLeaderForGood(t *testing.T) {
-	t.Parallel()
-	outage := besideTwoHungStores(t)
-	if outage > 8*time.Second {
+	if outage := c.outageWithin(15 * time.Second); outage > world.Promptly {
 		t.Errorf("no write for %v", outage)
-	}
-	if bug := known.Bug(t, "runs-of-terms"); outage > world.Promptly {
-		bug.Errorf("no write for %v", outage)
 	}
 }

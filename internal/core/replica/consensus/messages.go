@@ -61,7 +61,7 @@ func (n *Node) AcknowledgesUnsent(m *raftpb.Message) bool {
 
 // Takes reports whether Raft can be given a message. If not it is treated as lost, which is always safe.
 func (n *Node) Takes(m *raftpb.Message) bool {
-	return !n.AcknowledgesUnsent(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.backlogged())
+	return !n.AcknowledgesUnsent(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.Backlogged())
 }
 
 // acknowledgesOther reports whether a follower has another entry than ours at the index that it acknowledges. The library answers
@@ -77,9 +77,9 @@ func (n *Node) acknowledgesOther(m *raftpb.Message) bool {
 
 func acknowledges(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 
-// backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to
+// Backlogged reports whether the tail is full, and will shrink by itself. One that is only waiting to
 // commit must go on taking entries, or it could neither commit nor be replaced.
-func (n *Node) backlogged() bool {
+func (n *Node) Backlogged() bool {
 	return n.log.tailBytes > maxTailBytes && (len(n.appends) > 0 || n.applied < n.log.hard.GetCommit())
 }
 

@@ -39,7 +39,7 @@ const (
 	nobody = 0
 	// After an accusation, those that have been accused, or lose large packets, are benched for this part of our patience.
 	benchedFor = 5
-	// A server whose store has hung still votes, so only the length of its wait tells it from one that is slow.
+	// A server whose log has filled up behind a hung store still votes, so only the length of its wait tells it from one that is slow.
 	hungAfter = 10 * timing.Stall
 )
 
@@ -52,8 +52,8 @@ type Health struct {
 	InTouch, Willing bool
 	// It would vote for nobody just now, as when its log has hung.
 	Refuses bool
-	// How long its disk, and its own pauses, would keep a write waiting.
-	Delay time.Duration
+	// How long its disk, and its own pauses, would keep a write waiting, and the part of that which is so only if it leads.
+	Delay, StoreDelay time.Duration
 	// How much longer its work may wait, because its process is saturated.
 	Saturation time.Duration
 	// Its links to a majority lose large packets.
@@ -396,12 +396,12 @@ func (v View) toBlame(h Health, disks time.Duration) bool {
 
 // disksFor allows for the quickest majority that we know of, so when all disks are slow alike, nobody is accused for that. A quick disk
 // that no entry reaches is of no use to a sound leader. That may be so of one that has just failed to lead, or has only just come into
-// touch, and so those count as no quicker than the slowest follower. One that has hung would earn a leader time without end.
+// touch, and so those count as no quicker than the slowest follower's log. One that has hung would earn a leader time without end.
 func (j *Judge) disksFor(v View, leader Health) time.Duration {
 	var slowest time.Duration
 	for _, h := range v.Servers {
 		if h.InTouch && !h.Refuses && h.Delay < hungAfter && h.ID != leader.ID && v.Known.Server(h.ID).GetRole() == pb.Voter {
-			slowest = max(slowest, h.Delay)
+			slowest = max(slowest, h.Delay-h.StoreDelay)
 		}
 	}
 	quickest := func(withChoked bool) time.Duration {

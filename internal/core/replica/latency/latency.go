@@ -98,7 +98,22 @@ func (g *Gauge) Delay(id uint64) time.Duration {
 	if id != g.env.ID {
 		return time.Duration(g.peers.Get(id).Gossip.GetDelayNanos())
 	}
-	delay := max(g.Wait(), g.syncs.expected(g.env.Now), g.UsualSync(id))
+	return g.delayWith(g.Wait())
+}
+
+// StoreDelay is the part of Delay that holds up no commit, because the log takes entries however far the store is behind, until it is full.
+func (g *Gauge) StoreDelay(id uint64) time.Duration {
+	switch {
+	case id != g.env.ID:
+		return time.Duration(g.peers.Get(id).Gossip.GetStoreNanos())
+	case g.raft == nil || g.raft.Backlogged():
+		return 0
+	}
+	return g.Delay(id) - g.delayWith(g.raft.SyncWait())
+}
+
+func (g *Gauge) delayWith(wait time.Duration) time.Duration {
+	delay := max(wait, g.syncs.expected(g.env.Now), g.UsualSync(g.env.ID))
 	if g.stopping {
 		return max(delay, 2*timing.Stall)
 	}
@@ -185,6 +200,7 @@ func (g *Gauge) commitTime(leaderWait time.Duration) time.Duration {
 // Tell adds this server's figures to its gossip.
 func (g *Gauge) Tell(gossip *wire.Gossip) {
 	gossip.DelayNanos = int64(g.Delay(g.env.ID))
+	gossip.StoreNanos = int64(g.StoreDelay(g.env.ID))
 	gossip.Hung = g.Hung(g.env.ID)
 	if g.raft != nil {
 		gossip.SyncNanos = int64(g.UsualSync(g.env.ID))

@@ -66,17 +66,29 @@ func (s *syncTimes) twiceRunning() time.Duration { return min(s.recent[0], s.rec
 type pauses struct {
 	recent  [12]time.Duration // The newest first.
 	endedAt mono.Instant
+	runs    [12]time.Duration // How long it ran before each.
+	ran     time.Duration     // And since the last.
 }
 
 func (p *pauses) note(now mono.Instant, sinceLastTick time.Duration) {
 	// A crowded machine also has short gaps between two freezes, and each would pass for the length of the next four.
 	freeze := min(p.recent[0], p.recent[1])
 	between := 4*sinceLastTick < freeze && now.Sub(p.endedAt) < 2*freeze
-	if sinceLastTick > timing.Gossip && !between {
-		copy(p.recent[1:], p.recent[:])
-		p.recent[0] = sinceLastTick
-		p.endedAt = now
+	if sinceLastTick <= timing.Gossip || between {
+		p.ran += sinceLastTick
+		return
 	}
+	copy(p.recent[1:], p.recent[:])
+	copy(p.runs[1:], p.runs[:])
+	p.recent[0], p.runs[0] = sinceLastTick, p.ran
+	p.endedAt, p.ran = now, 0
+}
+
+// over reports whether the next pause is long overdue. The longest run is left out, since it may be the one before they began.
+func (p *pauses) over() bool {
+	runs := p.runs
+	slices.Sort(runs[:])
+	return p.ran > timing.Stall+2*runs[len(runs)-2]
 }
 
 // usual is the shortest of them, for as long as they go on. A few pauses are faults, and not how the server runs.
@@ -87,7 +99,7 @@ func (p *pauses) likely(now mono.Instant) time.Duration { return p.shortest(now,
 
 func (p *pauses) shortest(now mono.Instant, ofLast int) time.Duration {
 	shortest := slices.Min(p.recent[:ofLast])
-	if now.Sub(p.endedAt) > 10*shortest {
+	if now.Sub(p.endedAt) > 10*shortest || p.over() {
 		return 0
 	}
 	return shortest

@@ -319,5 +319,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [respite-outlives-an-undo](bug-respite-outlives-an-undo.md) | a new drain did not offer a shard that had come back from the last | fixed |
 | [interim-keeps-by-an-old-sum](bug-interim-keeps-by-an-old-sum.md) | a new leader could say `kept` though the sum of tokens differed | fixed |
 | [refused-acquire-spends-its-id](bug-refused-acquire-spends-its-id.md) | an acquire that was refused for its ttl had an effect | fixed |
+| [vouch-for-an-earlier-copy](bug-vouch-for-an-earlier-copy.md) | the documented move, typed a second time, vouched for the first copy and deleted the original | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |

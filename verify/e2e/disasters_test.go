@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -333,4 +335,26 @@ func TestNobodyIsToldToDeleteAnOriginalThatIsReachedByAnotherPath(t *testing.T) 
 	m.kill()
 	check(t, os.Symlink(filepath.Dir(m.dir), parent))
 	c.tenure("vouch", "--data-dir", filepath.Join(parent, filepath.Base(m.dir))).fails("no copy", "Delete nothing")
+}
+
+// The lines are the page's own. The first attempt was called off after the copy, and the server ran on.
+func TestThePagesMoveKeepsTheOriginalIfAnEarlierCopyIsInItsWay(t *testing.T) {
+	c := newCluster(t).founded()
+	m, earlier, fresh := c.servers[0], filepath.Join(c.dir, "earlier"), filepath.Join(c.dir, "fresh")
+	lines := regexp.MustCompile("(?s)## Moving a directory.*?```(.*?)```").FindSubmatch(must(os.ReadFile("../../docs/operate/disasters.md")))[1]
+	moveTo := func(path string) *process {
+		cmd := exec.Command("sh", "-c", strings.NewReplacer("systemctl stop tenure", "true", "runuser -u tenure -- tenure", `"$0"`,
+			"/var/lib/tenure", `"$1"`, "/mnt/new/tenure", `"$2"`).Replace(string(lines)), must(os.Executable()), m.dir, path)
+		cmd.Env = []string{asTenure + "=1", "PATH=" + os.Getenv("PATH")}
+		return start(t, cmd)
+	}
+	c.settles(c.servers...)
+	m.kill()
+	check(t, os.CopyFS(earlier, os.DirFS(m.dir)))
+	m.start()
+	c.settles(c.servers...)
+	m.kill()
+
+	moveTo(earlier).fails()
+	moveTo(fresh).succeeds("will start as the server that it was")
 }

@@ -118,3 +118,14 @@ func TestAStrayFileOfValuesDoesNotStandInForAMissingOne(t *testing.T) {
 		must(t, open(t, disktest.On(fs), "dir").Close())
 	}
 }
+
+// cp puts a copy inside its destination, if that is left from an earlier attempt. It may not get as far as the marker.
+func TestNoVouchIsGivenForAnEarlierCopyThatHasALaterOneInside(t *testing.T) {
+	for stranger, refused := range map[string]bool{"dir": true, "data/data": true, "lost+found": false} {
+		mem, _ := worked(t)
+		must(t, mem.MkdirAll("dir/"+stranger, 0o700))
+		if _, err := Vouch(disktest.On(mem), "dir"); (err != nil) != refused {
+			t.Errorf("with %s/ inside it was told %v", stranger, err)
+		}
+	}
+}

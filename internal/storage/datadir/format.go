@@ -20,6 +20,7 @@ const (
 	oldestFormat = 5
 
 	formatPrefix = "tenure-format-"
+	lostAndFound = "lost+found"
 )
 
 func marker(format int) string { return fmt.Sprint(formatPrefix, format) }
@@ -67,7 +68,7 @@ func (d *Dir) markers() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the data directory: %w", err)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lostAndFound })
 	var markers []string
 	for _, name := range names {
 		if name == marker(Format) || slices.Contains(formerMarkers(), name) {

@@ -3,6 +3,8 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
@@ -23,6 +25,9 @@ func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
 		return nil, err
 	}
 	defer dir.lock.Close()
+	if err := dir.checkHoldsNoCopy(); err != nil {
+		return nil, err
+	}
 	asides, err := dir.asideNames()
 	if err != nil {
 		return nil, err
@@ -45,6 +50,28 @@ func Vouch(d disk.Disk, path string) (*wire.Identity, error) {
 		return nil, fmt.Errorf("there is nothing to vouch for in %s: its server has joined a cluster since it last set data aside. Start it as usual", path)
 	}
 	return dir.reseal(dataDir)
+}
+
+// checkHoldsNoCopy refuses a folder that no server made. A copy to a path that is taken lands in such a folder, and what
+// is around it is then an earlier copy, which the operator does not mean to vouch for.
+func (d *Dir) checkHoldsNoCopy() error {
+	names, err := d.disk.FS.List(d.root)
+	if err != nil {
+		return err
+	}
+	names = append(names, d.disk.FS.PathJoin(dataDir, dataDir)) // Where it lands if the directory is itself called data.
+	for _, name := range names {
+		if slices.Contains([]string{dataDir, seedDir, scratchDir, lostAndFound}, name) || asideNumber(name) != 0 {
+			continue
+		}
+		if info, err := d.disk.FS.Stat(d.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if err == nil && info.IsDir() {
+			return fmt.Errorf("%s was not made by a server. If it is your copy, then what is around it is an earlier one: keep the original, "+
+				"and copy it to a path that does not exist yet. If it is something else, move it out", d.path(name))
+		}
+	}
+	return nil
 }
 
 func (d *Dir) reseal(home string) (*wire.Identity, error) {

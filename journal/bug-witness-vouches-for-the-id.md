@@ -13,8 +13,9 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 - A server with no witness recovers only once its run has been noted by servers that meet every majority. So every later majority has one that knows.
 - The note goes into the noter's own witness before it is mentioned. So it outlives a kill, and yet waits for no disk.
 - A noter that has had to recover may have lost the note, and so bears out no server that it has not heard since. One that is being checked itself counts only if it has heard a majority.
-- The notes are those of one configuration. A second tester lost a write by replacing a noter while the server was down. So a newcomer bears out no voter that it has not heard, and a voter that is away while others are removed must recover.
-  The same tester lost another by the majority of a configuration that had ended. It must be one of the newest that the server has heard of.
+- The notes are those of one configuration. A second tester lost a write by replacing a noter while the server was down. A third lost one by notes that newcomers had taken as learners.
+  So a server doubts all its notes when it becomes a voter, and when voters go. Whoever is running clears that at once, and whoever is away must recover.
+  The second tester lost another by the majority of a configuration that had ended. It must be one of the newest that the server has heard of.
 
 **Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug
 `witness-vouches-for-the-id`. The other rules are planted as `recovers-unheard-of`, `heard-runs-not-restored`, `contradiction-forgotten`, `lost-note-bears-out`, `newcomer-bears-out`, `shrink-loses-the-notes`, `borne-out-by-an-old-majority` and `left-disks-bear-each-other-out`.

@@ -154,6 +154,8 @@ func (s *server) settle(e *ending) error {
 		return e.fault
 	case e.End != nil && e.Quarantined:
 		s.dir.Quarantine(e.Reason)
+	case e.End != nil && e.Superseded:
+		s.Log.Warn("this server has been run elsewhere meanwhile, so it must catch up before it takes part again", "reason", e.Reason)
 	case e.End != nil:
 		s.Log.Info("becoming a spare again", "reason", e.Reason)
 		return s.dir.Discard()

@@ -58,7 +58,7 @@ func (r *run) forgetAWrite(s *world.Server) bool {
 }
 
 // moveAndBack runs a snapshot of a server's disk elsewhere, where a bare majority commits a write with it. Then it goes back to its
-// first machine, and the laggards return, while the other holders of that write are away.
+// first machine, where it may never have stopped. The laggards return, while the other holders of that write are away.
 func (r *run) moveAndBack(s *world.Server) bool {
 	if !s.Up() || s.InOffice() {
 		return false
@@ -83,9 +83,12 @@ func (r *run) moveAndBack(s *world.Server) bool {
 					for _, holder := range append(others[len(laggards):], leader) {
 						r.pause(&holder.Machine)
 					}
-					s.MoveBack(first)
-					r.tally.Rollbacks++
-					s.Start()
+					if r.tally.Rollbacks++; r.Chance(0.5) {
+						s.Return(first)
+					} else {
+						s.MoveBack(first)
+						s.Start()
+					}
 				}
 			})
 		})

@@ -204,3 +204,34 @@ func TestADiskThatWasLeftBeforeAShrinkLosesNothing(t *testing.T) {
 		t.Error(s.Err())
 	}
 }
+
+// s1 can pass its entry to nobody, and s3 has rebooted and waits for it.
+func TestALeaderAbandonsNoTermThatItStillLeads(t *testing.T) {
+	s := played(t, "run 1s", "drop kind=MsgApp,tail", "send s1 put k stuck", "run 10ms", "off s3", "start s3")
+	abandoned := false
+	s.Intercept = func(m *world.Message) world.Fate {
+		g := m.Envelope.Gossip
+		for _, a := range g.GetAbandoned() {
+			if abandoned = true; a.Term == g.LeaderTerm {
+				t.Fatalf("%v abandons the term %d while it is in office", m.From, a.Term)
+			}
+		}
+		return s.intercept(m)
+	}
+	if s.Run(2 * time.Second); !abandoned {
+		t.Error("no term is ever abandoned")
+	}
+}
+
+// s2 and its snapshot are both frozen while s4 and s5 replace the others. The snapshot then thaws beside s4, and the original beside s5.
+func TestTwoFrozenRunsOfOneServerThatNoNewcomerHasHeardLoseNothing(t *testing.T) {
+	bug := known.Bug(t, "original-returns")
+	s := played(t, "run 2s", "move s2", "run 200ms", "pause s2", "ask s1 reshape s2 s4 s5", "until settled within=20s", "run 1s", "off s1 s3",
+		"isolate s5", "resume s2", "run 1s", "ask s4 put k acknowledged", "off s4", "return s2", "heal")
+	if s.Err() != nil {
+		t.Fatal(s.Err())
+	}
+	if s.Run(world.Promptly); s.Err() != nil {
+		bug.Errorf("%v", s.Err())
+	}
+}

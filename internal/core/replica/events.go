@@ -89,7 +89,7 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 		r.standDown()
 		return
 	}
-	if !r.life.Screen(m) || !r.raft.Takes(m) {
+	if !r.life.Admits(p) || !r.life.Screen(m) || !r.raft.Takes(m) {
 		return
 	}
 	r.life.NoteSynced(m)
@@ -99,7 +99,7 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 	}
 }
 
-// standDown is for a server that will not serve again under this id.
+// standDown is for a replica that will not serve again.
 func (r *Replica) standDown() {
 	r.lead = nil
 	r.requests.Follow(r.raft.Role(), nil)
@@ -215,7 +215,7 @@ func (r *Replica) Wants(now mono.Instant, index uint64) bool {
 	return r.life.Wants(index)
 }
 
-// Trust is for the replica that starts from that snapshot.
+// Trust is for the replica that starts from that snapshot, or after this one has been superseded.
 func (r *Replica) Trust() lifecycle.Trust { return r.life.Trust() }
 
 // Sure reports whether the disk holds all that has been promised under its id, so that a witness may vouch for it from now on.

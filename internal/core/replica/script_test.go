@@ -224,6 +224,12 @@ func (s *script) befall(server *world.Server, c command) {
 		s.left[server.Name] = server.Move()
 	case "move-back":
 		server.MoveBack(s.left[server.Name])
+	case "return": // The same, but the process on the first machine was only frozen.
+		server.Return(s.left[server.Name])
+	case "swap": // The same, and the second machine is frozen in its turn.
+		second := server.Freeze()
+		server.Return(s.left[server.Name])
+		s.left[server.Name] = second
 	case "restore-identity": // As if the saves since the backup had been slower than the log's.
 		disk := server.Disk()
 		disk.Identity = s.backups[server.Name].Identity

@@ -1705,7 +1705,7 @@ type HighWater struct {
 	Voted bool `protobuf:"varint,3,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Its log reached this index, and the entry there is committed.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// The run in which its id was last used, on whatever disk, or zero if that is not known.
+	// The run in which its id was last used, on whatever disk, or zero if that is not known. One less if there may have been a later.
 	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -260,6 +260,8 @@ type Gossip struct {
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
 	// The run in which the sender uses its id, unless it has yet to check its witness's word.
 	Run uint64 `protobuf:"fixed64,71,opt,name=run,proto3" json:"run,omitempty"`
+	// The receiver's note of the sender, which that run may replace.
+	Replaces uint64 `protobuf:"fixed64,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The servers that the sender has lately heard from.
 	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// Those of them whose probes do not come, and whether it sends the receiver its own.
@@ -440,6 +442,13 @@ func (x *Gossip) GetHeardBoot() uint64 {
 func (x *Gossip) GetRun() uint64 {
 	if x != nil {
 		return x.Run
+	}
+	return 0
+}
+
+func (x *Gossip) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
 	}
 	return 0
 }
@@ -1160,7 +1169,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xd0\x0e\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\xec\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1176,7 +1185,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x10\n" +
-	"\x03run\x18G \x01(\x06R\x03run\x12\x14\n" +
+	"\x03run\x18G \x01(\x06R\x03run\x12\x1a\n" +
+	"\breplaces\x18R \x01(\x06R\breplaces\x12\x14\n" +
 	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +
 	"\x06misses\x185 \x03(\x06R\x06misses\x12\x16\n" +
 	"\x06probes\x186 \x01(\bR\x06probes\x12\x1f\n" +

@@ -192,6 +192,14 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replaces != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Replaces))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.StoreNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreNanos))
 		i--
@@ -1352,6 +1360,9 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if m.StoreNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreNanos))
+	}
+	if m.Replaces != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3195,6 +3206,16 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 82:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			m.Replaces = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Replaces = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -322,8 +322,16 @@ func (h *host) close() {
 	h.saveIdentity()
 }
 
-// end puts a spare in the place of a replica that must not use its id again.
+// end puts a spare in the place of a replica that must not use its id again, and else another on the same disk.
 func (h *host) end(end *replica.End) {
+	if end.Superseded {
+		h.logf("starts again: %s", end.Reason)
+		h.close()
+		disk := h.disk.load()
+		disk.Trust = h.replica.Trust()
+		h.boot(disk)
+		return
+	}
 	h.logf("gives up the id %x: %s", h.ID(), end.Reason)
 	h.w.ended(h.Server, end)
 	stopping := h.stopAskedAt != 0

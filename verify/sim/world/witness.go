@@ -24,8 +24,8 @@ func (s *Server) beginRun() (trust lifecycle.Trust) {
 	s.heard = hosting.HeardIn(s.disk.Identity)
 	s.witness = witness{}
 	s.runs++
-	s.disk.run = s.runs
-	s.disk.runs = hosting.WithRun(s.disk.runs, s.runs)
+	s.disk.run = 2*s.runs + 1
+	s.disk.runs = hosting.WithRun(s.disk.runs, s.disk.run)
 	if witnessed {
 		trust = lifecycle.Witnessed(s.disk.runs)
 	}
@@ -73,9 +73,15 @@ func (s *Server) AcceptRisk() {
 type Image struct {
 	disk    *Disk
 	witness witness
+	process *process // If it was running when the server moved.
 }
 
-func (s *Server) Image() Image { return Image{s.Disk(), s.witness} }
+type process struct {
+	trust lifecycle.Trust
+	heard hosting.Heard
+}
+
+func (s *Server) Image() Image { return Image{disk: s.Disk(), witness: s.witness} }
 
 // ResumeImage takes the machine back to an image. The process goes on as sure of its disk as it was then.
 func (s *Server) ResumeImage(image Image) {
@@ -85,10 +91,22 @@ func (s *Server) ResumeImage(image Image) {
 	s.Start()
 }
 
-// Move stops the server, and starts a snapshot of its disk on another machine. It returns the first machine, which stays on.
-func (s *Server) Move() Image {
+// Freeze takes the server's machine out of the world, which stays on, and returns it.
+func (s *Server) Freeze() Image {
+	var running *process
+	if h := s.host; h != nil {
+		running = &process{h.replica.Trust(), s.heard}
+		h.land(len(h.appends))
+	}
 	s.Kill()
 	first := s.Image()
+	first.process = running
+	return first
+}
+
+// Move starts a snapshot of the server's disk on another machine, and returns the first.
+func (s *Server) Move() Image {
+	first := s.Freeze()
 	s.logf("moves to another machine")
 	s.witness = witness{}
 	s.Start()
@@ -99,6 +117,21 @@ func (s *Server) Move() Image {
 func (s *Server) MoveBack(first Image) {
 	s.RestoreBlocks(first.disk)
 	s.witness = first.witness
+}
+
+// Return is MoveBack, for a first machine that was only frozen. Its process goes on in the same run, as sure of its disk as it was.
+func (s *Server) Return(first Image) {
+	s.MoveBack(first)
+	if first.process == nil {
+		s.Start()
+		return
+	}
+	s.logf("thaws on its first machine")
+	s.off, s.heard = false, first.process.heard
+	s.disk.Identity = s.heard.Restore(s.disk.Identity)
+	disk := s.disk.load()
+	disk.Trust = first.process.trust
+	s.boot(disk)
 }
 
 // BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs.

@@ -116,8 +116,11 @@ type SnapshotOrder struct {
 
 type End struct {
 	Reason string
-	// Its disk has forgotten something, and should be set aside. Otherwise it is of no more use.
+	// Its disk has forgotten something, and should be set aside.
 	Quarantined bool
+	// Another disk has been run under its id. The host starts the next replica on this one, with this one's Trust.
+	// With neither, the disk is of no more use.
+	Superseded bool
 }
 
 // A Note is a line for the server's log.

@@ -2,7 +2,7 @@
 //
 //	SPARE ──named──▶ JOINING ──state installed──▶ VERIFYING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
 //	  ▲                                              ▲                      │
-//	  │                                              └───────restart────────┤
+//	  │                                              └─restart, superseded──┤
 //	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
 //
 // A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
@@ -49,11 +49,15 @@ type Life struct {
 
 	stage    pb.Description_Stage
 	ended    bool
+	gaveWay  bool // To another disk with its id, and that is why it has ended.
 	led      bool // It has known a leader.
 	bootedAt mono.Instant
 
 	// The most that each other server's disk has been known to hold.
 	marks map[uint64]*wire.HighWater
+	// By server: its replica whose run we have noted, and its note of us that we may replace.
+	noted, replaces map[uint64]uint64
+	votersOf        *pb.Configuration // The last that the notes have been held against.
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
 	confirmers map[uint64]*confirmation
 	recovery   recovery
@@ -83,6 +87,9 @@ func Witnessed(runs []uint64) Trust {
 // Trust is nothing at a server that had no state and no witness. It may be from before a state that has since been forgotten.
 func (l *Life) Trust() Trust {
 	r := l.recovery
+	if l.gaveWay {
+		return Trust{recovery: r}
+	}
 	return Trust{verified: l.stage == pb.Description_MEMBER || r.caughtUp && !r.unchecked, riskAccepted: !l.strict, recovery: r}
 }
 
@@ -98,6 +105,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict && !opts.Trust.riskAccepted, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: opts.Trust.recovery, census: newCensus(),
 		savedConfig: identity.Configuration, electableAt: env.Now, runs: opts.Runs,
+		noted: map[uint64]uint64{}, replaces: map[uint64]uint64{}, votersOf: identity.Configuration,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -191,9 +199,8 @@ func (l *Life) Found(cluster string) (*pb.Configuration, *pb.Refusal) {
 func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	g := e.Gossip
 	l.raiseMark(p.ID, g.Own)
-	l.noteRun(p)
 	l.saveNews()
-	l.checkWitness(p)
+	l.noteRun(p)
 	known := l.peers.Known()
 	removed := g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil // Stale news must not undo a later invitation.
 	switch reason := l.forgotten(g); {
@@ -204,6 +211,8 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 		l.leave()
 	case reason != "":
 		l.quarantine(p.ID, reason)
+	case !l.hearNote(p):
+		l.giveWay(p)
 	case l.Applying():
 		l.hearVerdict(p)
 	}
@@ -245,8 +254,6 @@ func (l *Life) takePart() {
 	l.recovery.unchecked = false
 	if !l.recovery.caughtUp && l.strict {
 		l.forgetRuns()
-	} else if l.peers.Applied().Server(l.env.ID).GetRole() != pb.Voter {
-		l.doubtUnheard()
 	}
 	l.peers.GossipNow()
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
@@ -281,14 +288,12 @@ func (l *Life) end(end *effects.End) {
 
 // Learn takes a configuration that has been applied, here or elsewhere.
 func (l *Life) Learn(config *pb.Configuration) {
-	if config.GetJoint() && l.Member() {
-		l.doubtAbsent(config)
-	}
 	l.peers.Learn(config)
 	l.saveNews()
 }
 
 func (l *Life) saveNews() {
+	l.followVoters()
 	if l.peers.Known() != l.savedConfig {
 		l.save()
 	}
@@ -302,6 +307,8 @@ func (l *Life) Tick() {
 	for _, id := range l.peers.Forget() {
 		delete(l.marks, id)
 		delete(l.confirmers, id)
+		delete(l.noted, id)
+		delete(l.replaces, id)
 		if l.raft != nil {
 			l.raft.Forget(id)
 		}
@@ -328,7 +335,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Download = l.snapshots.download
 	g.Yours = l.marks[p.ID]
 	g.Recovering = !l.recovery.caughtUp
-	g.Run = l.run()
+	g.Run, g.Replaces = l.run(), l.replaces[p.ID]
 	if l.asking() {
 		g.Question = l.census.question
 	}

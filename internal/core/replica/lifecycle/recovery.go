@@ -27,8 +27,12 @@ import (
 // The longest log may be a sick leader's, which can pass it to nobody. That leader then steps down, and says what it had
 // committed. The rest of its term was acknowledged to no caller, and is not waited for.
 type recovery struct {
-	// The disk is caught up only by its witness's word, which the others have yet to bear out; or they have contradicted that.
-	unchecked, contradicted bool
+	// The disk is caught up only by its witness's word, which the others have yet to bear out.
+	unchecked bool
+	// The run that we go by once they have contradicted that, or have heard another while we ran, which is to be superseded.
+	alias      uint64
+	superseded bool
+	replaced   []uint64 // Other disks' runs that we had heard of before we took part.
 
 	caughtUp  bool
 	goal      *wire.EntryID // Where a leader's log ended, after it was confirmed without our old promises.

@@ -1,11 +1,14 @@
 package lifecycle
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
 )
@@ -16,16 +19,33 @@ import (
 //
 // That is enough, because the snapshot had no witness. It had to recover, and did so only when its run had been noted by servers that
 // meet every majority. A disk that is contradicted is not set aside, since the other run may have promised nothing. It recovers too.
+//
+// The original may not even have stopped, but only have been frozen or cut off. So Raft hears an id only in the run that is noted, and a
+// note gives way only to a run that has heard it and asks for that. One that finds itself replaced asks only when it has begun to recover.
 
-const unknownRun = 1<<64 - 2 // No disk has had it.
+// Runs are odd. A note that is even is in doubt: it was of the next number, but there may have been a later run.
+const unknownRun = 1<<64 - 2 // No disk has had the next.
 
 // noteRun hands the note to the host before any gossip can tell of it.
 func (l *Life) noteRun(p *peers.Peer) {
-	if run := p.Gossip.Run; run != 0 && run != l.marks[p.ID].GetRun() {
-		l.raiseMark(p.ID, &wire.HighWater{Run: run})
+	g, note := p.Gossip, l.marks[p.ID].GetRun()
+	if g.Run != 0 && g.Run != note && (note == 0 || g.Replaces == note) {
+		note = g.Run
+		l.raiseMark(p.ID, &wire.HighWater{Run: note})
 		l.save()
 		l.peers.GossipNow()
 	}
+	switch {
+	case g.Run == note|1, g.Run == 0 && g.Stage == pb.Description_MEMBER: // An earlier version has no runs.
+		l.noted[p.ID] = p.Boot
+	case l.noted[p.ID] == p.Boot:
+		delete(l.noted, p.ID)
+	}
+}
+
+// Admits reports whether Raft may hear a server's present replica.
+func (l *Life) Admits(p *peers.Peer) bool {
+	return l.noted[p.ID] == p.Boot || l.marks[p.ID].GetRun() == 0
 }
 
 // knowsOfUs reports whether gossip was sent after its sender had heard of this start, and noted its run if it keeps such notes.
@@ -37,52 +57,83 @@ func (l *Life) run() uint64 {
 	switch r := l.recovery; {
 	case r.unchecked || len(l.runs) == 0: // Or it would replace the very note that it has to hear.
 		return 0
-	case r.contradicted && !l.Sure(): // Its witness goes on vouching for it, so a restart must be contradicted again.
-		return l.env.Boot
+	case r.superseded: // The snapshot's disk has had our run too, and would not know that it had been replaced in its turn.
+		return r.alias
+	case r.alias != 0 && !l.Sure(): // Its witness goes on vouching for it, so a restart must be contradicted again.
+		return r.alias
 	}
 	return l.runs[len(l.runs)-1]
 }
 
-// checkWitness ceases to go by the witness, if another server knows of a run that this disk has not had.
-func (l *Life) checkWitness(p *peers.Peer) {
-	if run := p.Gossip.Yours.GetRun(); l.recovery.unchecked && run != 0 && !slices.Contains(l.runs, run) {
+// hearNote takes the run in which another server last heard our id. It reports false if we must give way to that.
+func (l *Life) hearNote(p *peers.Peer) (ours bool) {
+	r, note := &l.recovery, p.Gossip.Yours.GetRun()
+	switch run := note | 1; {
+	case note == 0, slices.Contains(l.runs, note):
+	case r.unchecked:
 		l.env.Note(slog.LevelWarn, "another server cannot rule out that this one has been run from another disk meanwhile, so it must catch up first", "says", l.peers.Name(p.ID))
-		l.recovery = recovery{contradicted: true}
+		*r = recovery{alias: l.newAlias(), replaced: []uint64{run}}
 		clear(l.confirmers)
 		l.peers.GossipNow()
+	case note == unknownRun, run == r.alias, slices.Contains(l.runs, run), len(l.runs) == 0:
+	case l.confirmed(p.ID): // It has had our run, and has given that up for another.
+		return false
+	case slices.Contains(r.replaced, run):
+	case l.Member():
+		return false
+	default:
+		r.replaced = append(r.replaced, run)
 	}
+	if l.replaces[p.ID] != note {
+		l.replaces[p.ID] = note
+		if note != l.run() {
+			l.peers.GossipNow()
+		}
+	}
+	return true
+}
+
+func (l *Life) newAlias() uint64 { return l.env.Rand.Uint64() | 1 }
+
+// giveWay ends the replica. The next one recovers, as if the machine had rebooted.
+func (l *Life) giveWay(p *peers.Peer) {
+	r := &l.recovery
+	*r = recovery{superseded: true, alias: l.newAlias(), replaced: append(r.replaced, r.alias, p.Gossip.Yours.Run|1)}
+	l.gaveWay = true
+	l.end(&effects.End{Superseded: true, Reason: fmt.Sprintf("server %s has heard its id from another disk", l.peers.Name(p.ID))})
+}
+
+// doubtNotes is for when a server's run may have been noted without us. One that is still running clears that at once.
+func (l *Life) doubtNotes(of func(id uint64) bool) {
+	for _, s := range l.peers.Known().Servers {
+		if s.Id != l.env.ID && of(s.Id) {
+			l.raiseMark(s.Id, &wire.HighWater{Run: cmp.Or(l.marks[s.Id].GetRun()&^1, unknownRun)})
+		}
+	}
+	l.save()
+	l.peers.GossipNow()
 }
 
 // forgetRuns is for a disk that takes part without a witness. It may be old and have lost a note, so it bears out nobody unheard.
 func (l *Life) forgetRuns() {
-	for _, s := range l.peers.Known().Servers {
-		if s.Id != l.env.ID && l.peers.Get(s.Id).Gossip.GetRun() == 0 {
-			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
-		}
-	}
-	l.save()
+	l.doubtNotes(func(id uint64) bool { return l.peers.Get(id).Gossip.GetRun() == 0 })
 }
 
-// doubtUnheard is for a newcomer. It may take the place of a server that had a note, so that it has none must not pass for agreement.
-func (l *Life) doubtUnheard() {
-	for _, s := range l.peers.Known().Servers {
-		if s.Id != l.env.ID && s.Role == pb.Voter && l.marks[s.Id].GetRun() == 0 {
-			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
-			l.save()
-		}
-	}
-}
-
-// doubtAbsent is for a change that removes voters. Those that stay may lack a note that they had, so a voter that is away must recover.
-func (l *Life) doubtAbsent(joint *pb.Configuration) {
-	if !slices.ContainsFunc(joint.Servers, func(s *pb.Server) bool { return s.Leaving }) {
+// followVoters takes a new configuration. A run is noted by servers that meet every majority of its own time. A later majority can
+// miss them all, if it has a newcomer or if voters have gone.
+func (l *Life) followVoters() {
+	was, now := l.votersOf, l.peers.Known()
+	if now == was {
 		return
 	}
-	for _, s := range joint.Servers {
-		if !s.Leaving && !l.peers.Live(s.Id) && l.marks[s.Id].GetRun() != unknownRun {
-			l.raiseMark(s.Id, &wire.HighWater{Run: unknownRun})
-			l.save()
-		}
+	l.votersOf = now
+	votes := func(c *pb.Configuration, id uint64) bool { return c.Server(id).GetRole() == pb.Voter }
+	goes := func(s *pb.Server) bool {
+		return s.Role == pb.Voter && !(was.Joint && s.Leaving) && (!votes(now, s.Id) || now.Joint && now.Server(s.Id).Leaving)
+	}
+	promoted := !now.First() && votes(now, l.env.ID) && !votes(was, l.env.ID)
+	if promoted || l.Member() && slices.ContainsFunc(was.GetServers(), goes) {
+		l.doubtNotes(func(uint64) bool { return true })
 	}
 }
 
@@ -93,7 +144,8 @@ func (l *Life) witnessBorneOut() bool {
 		return false
 	}
 	agree := slices.DeleteFunc(slices.Clone(l.peers.All()), func(p *peers.Peer) bool {
-		return !l.confirmed(p.ID) || p.Gossip == nil || p.Gossip.Recovering && !l.isMember(p.ID)
+		behind := p.Knows < l.peers.Known().Number // It has yet to doubt its notes.
+		return !l.confirmed(p.ID) || behind || p.Gossip == nil || p.Gossip.Recovering && !l.isMember(p.ID)
 	})
 	majority := func(heard func(id uint64) bool) bool {
 		counts := func(id uint64) bool {

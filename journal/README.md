@@ -122,7 +122,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [runs-of-terms](bug-runs-of-terms.md) | a sick server is elected again and again beside a slow voter | partly fixed |
 | [old-pauses-keep-a-leader](bug-old-pauses-keep-a-leader.md) | a follower's past pauses keep a failed leader in office | partly fixed |
 | [pg-cut-off-holder](bug-pg-cut-off-holder.md) | a node that could reach neither peer kept the lease for a minute, with no primary | partly fixed |
-| [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ends in a failover | partly fixed |
 | [unconfirmed-without-an-id](bug-unconfirmed-without-an-id.md) | on very slow disks a write with no request id may never be confirmed | partly fixed |
 | [squeezes-lose-leases](bug-squeezes-lose-leases.md) | servers with the CPU for six heartbeats a ttl still lose leases | partly fixed |
 | [calm-returns-late](bug-calm-returns-late.md) | after a deep squeeze, calm can return a second late | open |
@@ -296,6 +295,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, the lease of one that was being promoted ran out, which could make two primaries | fixed |
 | [leftovers-outlive-the-fuse](bug-leftovers-outlive-the-fuse.md) | with `hold` and its watchdog gone, what a promote hook had left made a second primary in spite of `--pids` | fixed |
 | [pause-uses-up-promote-time](bug-pause-uses-up-promote-time.md) | after a pause of the promoter or its hook, the lease was released while the promotion could take effect | fixed |
+| [pg-standby-counts-twice](bug-pg-standby-counts-twice.md) | a standby that reconnected confirmed a commit by itself | fixed |
+| [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ended in a failover | fixed |
 | [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |
 | [stop-hook-ends-demotions](bug-stop-hook-ends-demotions.md) | once its stop hook failed, a `hold` without the lease never demoted again | fixed |
 | [guard-needs-its-first-directory](bug-guard-needs-its-first-directory.md) | a `Guard` refused new tokens once the process's old working directory was removed | fixed |

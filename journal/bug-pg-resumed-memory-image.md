@@ -23,7 +23,8 @@ that marks what the first has flushed, and then acknowledges it. It never acknow
 | a new primary shows rows that were never confirmed | its gate opens when the server would confirm its first record, and no longer when one standby has that |
 | `tenure-postgres run` is frozen or restarted while the primary goes on | the stand-in is in the monitor hook, without which the primary answers nothing anyway |
 | an outsider acknowledges | the stand-in's name is made from the alias, and it logs in as the standbys do. Its writes need the live token |
-| a shutdown waits until each client of the WAL has acknowledged all of it | the stand-in hangs up when its SQL session is ended |
+| a shutdown waits until each client of the WAL has acknowledged all of it | the stand-in hangs up when the server asks for a last reply |
+| a standby that reconnects counts twice | [its old sender is ended first](bug-pg-standby-counts-twice.md) |
 | whatever counts streaming standbys takes it for one, and a machine is serviced too soon | its sender is given the state `stopping` in the server's memory, which PostgreSQL counts all the same. When it is not needed it withdraws, and is `async` |
 
 **The tests.** `TestAcceptancePostgresDoesNotCountAnImageFromJustBeforeACommit` lost a row in three runs of three without the stand-in, as `TestAcceptancePostgresDoesNotCountAnImageFromBeforeTheLastMark` did without the mark.
@@ -39,13 +40,12 @@ See also `TestAcceptancePostgresCommitsWaitForTenureOnlyWhileAStandbyIsMissing`,
 | the same with eight | 6,182 | 1,081 |
 
 With a standby down, commits stop while Tenure elects or refuses writes, and each such database writes to Tenure about 200 times a second under load. A hundred of them would take all of Tenure's 20,000. Reads do not wait, so the check hook is as it was.
-A standby that stalls holds commits up for about 45 ms. A failover with a node lost waits for one write to Tenure more. A primary that is demoted with a standby down and commits waiting is killed, since the stand-in has gone by then.
+A standby that stalls holds commits up for about 45 ms. A failover with a node lost waits for one write to Tenure more.
 To remove `doubt` does not promote two nodes that are known to lack rows; that takes a new shard.
 
 **What is left.** These were reasoned, and not run. A resumed node still does not know that it is one, so `TestANodeThatIsResumedFromAnOldImageOfItsMemoryIsInDoubt` in `examples/postgres` is expected to fail.
 
 - The *primary* is resumed before its lease has ended. It leads on under the same token without its last rows, and its standbys take its WAL for theirs. Tenure assumes that a holder's clock does not stand still.
 - Two nodes are resumed at once. While both standbys keep up, the mark is a second old.
-- A standby reconnects while its old connection is still open at the primary, and so counts twice for what it had acknowledged on that. It matters only for commits that were still waiting for Tenure then, if the standby is afterwards resumed from before them.
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.

@@ -1,14 +1,20 @@
-# pg-stand-in-deadlock: with a standby down, `VACUUM FULL` of the catalogs ends in a failover
+# pg-stand-in-deadlock: with a standby down, `VACUUM FULL` of the catalogs ended in a failover
 
-**Partly fixed.** Found by a tester who had not written the code. [The stand-in](bug-pg-resumed-memory-image.md) brought it, and is kept because the bug before it lost rows. This one loses none.
+**Fixed.** Found by a tester who had not written the code. [The stand-in](bug-pg-resumed-memory-image.md) brought it. It lost no row.
 
-**How it shows.** One standby is down, and a superuser runs `VACUUM FULL` on a whole database. Commits and logins stop for 8 s, the check hook fails, and the sound primary is replaced.
+**How it showed.** One standby is down, and a superuser runs `VACUUM FULL` on a whole database. Commits and logins stop for 8 s, the check hook fails, and the sound primary is replaced.
+A switchover with a standby down also tended to end in a kill.
 
-**Cause.** A commit keeps its locks while it waits for the stand-in, and the stand-in asks by SQL what the standby has flushed. It also logs in again after any error, an election of Tenure's among them.
+**Cause.** A commit keeps its locks while it waits for the stand-in, and the stand-in asked by SQL what the standby had flushed. It logged in again after any error, an election of Tenure's among them.
+And a shutdown ended its SQL session together with those whose commits were waiting for it.
 
-**Fix.** It no longer reads `pg_authid`, so that table can be rewritten. A whole database still cannot; which lock is in the way then was not traced.
+**Fix.** The stand-in has no SQL session. It reads the positions in the server's memory (`senders.go`), and keeps its stream when only Tenure has failed.
+It hangs up when the server asks for a last reply, which is after the sessions have ended.
 
-**What is left.** If the lock does not hold up the check hook too, commits stop until the third node returns; that was shown only by altering a system view. A standby's machine that is lost with Tenure's leader on it stops commits for 2 s,
-and a switchover with a standby down tends to end in a kill. The cures would be to read the positions from the server's shared memory, and to keep the connections when only Tenure has failed. Neither has been tried.
+**A wrong turn.** At first the query was only kept from reading `pg_authid`. But a session reads other catalogs again whenever they have been rewritten.
 
-**Test.** `TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown` in `verify/e2e` requires the first, and is expected to fail at the second.
+**Tests.** `TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown`, `TestAcceptancePostgresStandsInAgainWithoutLoggingIn` and `TestAcceptancePostgresShutsDownCleanlyWithAStandbyDown` in `verify/e2e`. Each fails without the fix.
+The first was expected to fail, and gave the statement 15 s. It now waits for two minutes, since a deadlock never ends and a crowded disk may be slow.
+
+**Cost.** More of PostgreSQL 15's memory layout is relied on. With a standby down, commits still wait for Tenure: for 2 s if its leader is lost without a word. If somebody ends the stand-in's own connection
+just while a commit has `pg_authid` locked, it cannot log in again, and the check hook replaces the primary.

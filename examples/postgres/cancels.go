@@ -108,29 +108,43 @@ func answerCalls(listener *os.File, postmaster int, lease deadline) error {
 				return err
 			}
 		}
-		c.answer(listener, lease)
+		c.answer(listener, postmaster, lease)
 	}
 }
 
-func (c call) answer(listener *os.File, lease deadline) {
+func (c call) answer(listener *os.File, postmaster int, lease deadline) {
+	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.pid)) // It may have been killed.
 	if c.number == unix.SYS_SENDTO {
-		if lease.hasPassed() {
-			_ = syscall.Kill(int(c.pid), syscall.SIGKILL) // So that its client does not wait. It may have ended.
+		if isNewSender(title) {
+			go c.holdUntilOnlySender(listener, postmaster, lease)
 		} else {
-			c.allow(listener)
+			c.allowWithin(lease, listener)
 		}
-	} else if commit, waiting := awaited(int(c.pid)); waiting {
+	} else if commit, waiting := awaited(title); waiting {
 		go c.holdUntilAcknowledged(listener, commit)
 	} else {
 		c.allow(listener)
 	}
 }
 
+// allowWithin lets nothing be sent once the lease may have ended.
+func (c call) allowWithin(lease deadline, listener *os.File) {
+	if lease.hasPassed() {
+		_ = syscall.Kill(int(c.pid), syscall.SIGKILL) // So that its client does not wait. It may have ended.
+	} else {
+		c.allow(listener)
+	}
+}
+
+// isWithdrawn reports whether the caller has had a signal.
+func (c call) isWithdrawn(listener *os.File) bool {
+	return errors.Is(ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)), unix.ENOENT)
+}
+
 var waitingTitle = regexp.MustCompile(`(?s)^postgres: .* waiting for ([0-9A-F]+)/([0-9A-F]+)[ \x00]*$`)
 
 // awaited is the end of the commit record for which a backend is waiting, if it is.
-func awaited(pid int) (commit lsn, waiting bool) {
-	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have been killed.
+func awaited(title []byte) (commit lsn, waiting bool) {
 	m := waitingTitle.FindSubmatch(title)
 	if m == nil {
 		return 0, false
@@ -143,8 +157,8 @@ func awaited(pid int) (commit lsn, waiting bool) {
 // holdUntilAcknowledged reads the server's memory, since one that is shutting down takes no session.
 func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
 	_ = until(context.Background(), func() (bool, error) { // It fails if the caller has had a signal.
-		if err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)); errors.Is(err, unix.ENOENT) {
-			return false, err
+		if c.isWithdrawn(listener) {
+			return false, syscall.EINTR
 		}
 		if !isAcknowledged(commit) {
 			return false, nil

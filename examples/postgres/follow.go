@@ -117,7 +117,7 @@ func (n *node) startFollowing(ctx context.Context, p primary, as alias) error {
 	if err := n.start(ctx); err != nil {
 		return err
 	}
-	if err := n.assume(following(p, as)); err != nil {
+	if err := n.assume(following(p, n.spell(as))); err != nil {
 		return err
 	}
 	slog.Info("following", "primary", p.name, "token", p.token)

@@ -274,7 +274,7 @@ func (n *node) monitor(ctx context.Context, tenure coordinator, token uint64) er
 	}
 	why := make(chan error, 3)
 	go func() { why <- awaitDeath(pid) }()
-	go every(ctx, tendEvery, func() error { return n.standIn(ctx, tenure, token) })
+	go every(ctx, tendEvery, func() error { return n.standIn(ctx, tenure, token, pid) })
 	go func() {
 		err := fuse.reset(deadlines, lease)
 		for err == nil {

@@ -9,8 +9,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -54,9 +52,6 @@ const (
 
 	flushedAt  = 48 // WalRcvData.flushedUpto.
 	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
-
-	sendersAt, senderSize   = 80, 96 // WalSndCtlData.walsnds, each of which begins with a process id and a state.
-	isStreaming, isStopping = 3, 4
 )
 
 // attach returns nil if the segment has gone.
@@ -175,20 +170,6 @@ func acknowledged(contents []byte) (_ lsn, known bool) {
 	}
 	receiver, _ := find("Wal Receiver Ctl")
 	return lsn(uint64At(contents, receiver+flushedAt)), true
-}
-
-// listAsStopping changes the state in which pg_stat_replication shows the stand-in's sender. Whatever counts the streaming standbys,
-// as before a machine is serviced, would take it for one. PostgreSQL counts its acknowledgements all the same, and nothing else
-// depends on this. The swap is of the process id too, so it cannot hit another sender.
-func listAsStopping(contents []byte, sender uint32) {
-	find := locate(contents)
-	if find == nil {
-		return
-	}
-	senders, size := find("Wal Sender Ctl")
-	for at := senders + sendersAt; at+senderSize <= min(senders+size, uint64(len(contents))); at += senderSize {
-		atomic.CompareAndSwapUint64((*uint64)(unsafe.Pointer(&contents[at])), pair(sender, isStreaming), pair(sender, isStopping))
-	}
 }
 
 // isAcknowledged reports whether a primary would let a commit that ends there go.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"strings"
 )
 
 // An alias is the application_name of the standbys whose acknowledgements a server counts.
@@ -21,13 +22,30 @@ func newAlias() alias { return alias(fmt.Sprint("reign_", rand.Uint64())) }
 // standIn is the name of the server's stand-in: see standin.go.
 func (a alias) standIn() string { return string(a) + "_mark" }
 
+// spell is the alias as this standby gives it. Each of the three has a different letter in upper case, which PostgreSQL ignores.
+// So all are counted under the one name, and senders.go can tell whose connection is whose.
+func (n *node) spell(a alias) alias {
+	rank := 0
+	for _, peer := range n.Peers {
+		if peer < n.Address {
+			rank++
+		}
+	}
+	return a[:rank] + alias(strings.ToUpper(string(a[rank]))) + a[rank+1:]
+}
+
+// isSpelled is true of a name that spell has made.
+func (a alias) isSpelled() bool { return spelledForm.MatchString(string(a)) }
+
+var spelledForm = regexp.MustCompile(`^(Rei|rEi|reI)gn_\d+$`)
+
 // option has each commit wait for both standbys of that name, or for one and the stand-in.
 func (a alias) option() string {
 	return fmt.Sprintf("--synchronous_standby_names=ANY 2 (%s, %s)", a, a.standIn())
 }
 
 // aliasForm also takes the ANY 1 of a primary that has yet to be upgraded.
-var aliasForm = regexp.MustCompile(`(?:ANY [12] \(|application_name=)(reign_[1-9]\d*)`)
+var aliasForm = regexp.MustCompile(`(?:ANY [12] \(|application_name=)((?i:reign)_[1-9]\d*)`)
 
 // aliasIn is the one in a setting, a role or a command line, if there is one.
 func aliasIn(text string) alias {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -30,43 +31,39 @@ const (
 	restTime = 100 * time.Millisecond
 )
 
-// standIn also raises the mark once a second when no commit needs it, which tells two old images. It returns only with an error.
-// Each call starts afresh, with Tenure's latest servers. Nothing stays connected meanwhile, since a shutdown would wait for that.
-func (n *node) standIn(ctx context.Context, tenure coordinator, token uint64) error {
+// standIn also raises the mark once a second when no commit needs it, which tells two old images. It returns when its stream has ended.
+// That outlasts Tenure's failures, since a commit that waits may keep anybody from logging in.
+func (n *node) standIn(ctx context.Context, tenure coordinator, token uint64, postmaster int) error {
+	s, err := n.openStream(ctx, postmaster)
+	if err != nil {
+		return fmt.Errorf("stand in for a standby: %w", err)
+	}
+	defer s.close()
+	every(s.open, tendEvery, func() error { return n.markFor(s, tenure, token) })
+	return context.Cause(s.open)
+}
+
+// markFor returns only with an error. Each call starts afresh, with Tenure's latest servers.
+func (n *node) markFor(s *stream, tenure coordinator, token uint64) error {
 	conn, err := tenure.dial()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	n.nodes, n.meta = pb.NewNodeServiceClient(conn), pb.NewMetaServiceClient(conn)
-	mark, err := n.newMarker(ctx, token)
+	mark, err := n.newMarker(s.open, token)
 	if err != nil {
 		return err
 	}
-	local := session{address: n.Address}
-	defer local.close()
-	reign, err := primary{name: n.Name, address: n.Address, token: token}.reigning(ctx, &local)
-	if err != nil {
-		return err
-	}
-	s, err := openStream(ctx, &local, reign.standbys)
-	if err != nil {
-		return fmt.Errorf("stand in for a standby: %w", err)
-	}
-	defer s.close()
-
-	return s.serve(ctx, mark, func() (progress, error) { return askProgress(ctx, &local, reign.standbys) })
+	return s.serve(mark)
 }
 
-func (s *stream) serve(ctx context.Context, mark *marker, ask func() (progress, error)) error {
+func (s *stream) serve(mark *marker) error {
 	var second lag
 	var last progress
 	var marked, moved time.Time
 	for {
-		p, err := ask()
-		if err != nil {
-			return err
-		}
+		p := s.progress()
 		if p != last {
 			last, moved = p, time.Now()
 		}
@@ -75,11 +72,12 @@ func (s *stream) serve(ctx context.Context, mark *marker, ask func() (progress, 
 		needed := lagging && p.first > max(confirmed, s.told)
 		if needed || p.first > mark.end && time.Since(marked) >= probeEvery {
 			needed = needed || p.replayed < mark.end // A commit under remote_apply may be waiting for the second standby.
-			if err := mark.raise(ctx, p.first); err != nil {
+			if err := mark.raise(s.open, p.first); err != nil {
 				return err
 			}
 			marked = time.Now()
 		}
+		var err error
 		if needed {
 			err = s.tell(p.first)
 		} else if s.told != 0 && confirmed >= s.told && time.Since(marked) >= restTime {
@@ -104,22 +102,31 @@ func (s *stream) serve(ctx context.Context, mark *marker, ask func() (progress, 
 
 // A progress is how far the WAL has got. It is zero for a standby that is missing.
 type progress struct {
-	written       lsn // The primary has flushed this.
+	written       lsn // The primary has flushed this, and sent it to the stand-in.
 	first, second lsn // So have the standby that is further ahead, and the other.
 	replayed      lsn // By both.
 }
 
-// askProgress does without pg_stat_replication, which reads pg_authid. A commit that waits for the stand-in may have that locked.
-func askProgress(ctx context.Context, local *session, standbys alias) (p progress, err error) {
-	const query = `select pg_current_wal_flush_lsn() - '0/0', coalesce(flushed[1], 0), coalesce(flushed[2], 0), coalesce(replayed[2], 0) from (
-		select array_agg(flush_lsn - '0/0' order by flush_lsn desc) as flushed, array_agg(replay_lsn - '0/0' order by replay_lsn desc) as replayed
-		from pg_stat_get_wal_senders() as sender join pg_stat_get_activity(null) using (pid)
-		where application_name = $1 and sender.state = 'streaming' and flush_lsn is not null) as standbys`
-	ctx, cancel := context.WithTimeout(ctx, answerTime)
-	defer cancel()
-	// It stays prepared, and on the one connection, which is to the server that leads under the token.
-	err = local.conn.QueryRow(ctx, query, string(standbys)).Scan(&p.written, &p.first, &p.second, &p.replayed)
-	return p, err
+func (s *stream) progress() (p progress) {
+	var flushed, replayed []lsn
+	for _, other := range senders(s.memory) {
+		if other.pid == s.sender {
+			p.written = other.sent
+		} else if other.counted && other.state == isStreaming && other.flushed != 0 { // No stand-in has acknowledged in that state.
+			flushed, replayed = append(flushed, other.flushed), append(replayed, other.replayed)
+		}
+	}
+	p.first, p.second, p.replayed = furthest(flushed, 0), furthest(flushed, 1), furthest(replayed, 1)
+	return p
+}
+
+// furthest leaves out so many, and is zero if there is no other.
+func furthest(ends []lsn, but int) lsn {
+	if len(ends) <= but {
+		return 0
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-1-but]
 }
 
 // A lag says whether the second standby is missing, or lacks what the first had lagTime ago. A wrong verdict costs only time.
@@ -142,46 +149,46 @@ type stream struct {
 	open    context.Context // It ends with the connection.
 	arrived chan struct{}   // There is more WAL.
 	memory  []byte          // The server's.
+	sender  uint32
 	told    lsn
 }
 
-func openStream(ctx context.Context, local *session, standbys alias) (_ *stream, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// openStream is for the postmaster that leads under the token. It makes no SQL session, which a shutdown would end too soon.
+func (n *node) openStream(ctx context.Context, postmaster int) (*stream, error) {
+	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var from string
-	if err := local.ask(ctx, "select pg_current_wal_flush_lsn()::text", &from); err != nil {
-		return nil, err
-	}
-	config, err := pgconn.ParseConfig(conninfo(local.address) + "&replication=true&wal_sender_timeout=0")
+	config, err := pgconn.ParseConfig(conninfo(n.Address) + "&replication=true&wal_sender_timeout=0")
 	if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["application_name"] = standbys.standIn()
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	config.RuntimeParams["application_name"] = aliasIn(n.commandLine()).standIn()
+	conn, err := pgconn.ConnectConfig(opening, config)
 	if err != nil {
 		return nil, err
 	}
+	results, err := conn.Exec(opening, "IDENTIFY_SYSTEM").ReadAll()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(opening))
+	}
+	from := string(results[0].Rows[0][2])
 	raw, err := conn.Hijack()
 	if err != nil {
-		return nil, errors.Join(err, conn.Close(ctx))
+		return nil, errors.Join(err, conn.Close(opening))
 	}
-	open, closed := context.WithCancelCause(context.Background())
+	open, closed := context.WithCancelCause(ctx)
 	named, _ := namedMemory()
-	s := &stream{conn: raw.Conn, open: open, arrived: make(chan struct{}, 1), memory: named.attachWith(0)}
+	s := &stream{conn: raw.Conn, open: open, arrived: make(chan struct{}, 1), memory: memory{named.ID, postmaster}.attachWith(0), sender: raw.PID}
 	go func() { closed(s.discard(raw.Frontend)) }()
-	if err = s.send(&pgproto3.Query{String: "START_REPLICATION PHYSICAL " + from}); err == nil {
-		// Until then an acknowledgement would release no commit.
-		streaming := fmt.Sprint("select from pg_stat_replication where state = 'streaming' and pid = ", raw.PID)
-		err = until(ctx, func() (bool, error) { return local.ask(ctx, streaming) == nil, context.Cause(open) })
-	}
-	if err == nil && s.memory == nil {
+	if s.memory == nil {
 		err = errNotRunning
+	} else if err = s.send(&pgproto3.Query{String: "START_REPLICATION PHYSICAL " + from}); err == nil {
+		// Until it streams, an acknowledgement would release no commit.
+		err = until(opening, func() (bool, error) { return listAsStopping(s.memory, s.sender), context.Cause(open) })
 	}
 	if err != nil {
 		s.close()
 		return nil, err
 	}
-	listAsStopping(s.memory, raw.PID)
 	return s, nil
 }
 
@@ -201,6 +208,11 @@ func (s *stream) discard(server *pgproto3.Frontend) error {
 			return pgconn.ErrorResponseToPgError(message)
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
 			return errors.New("the stand-in's stream has ended")
+		case *pgproto3.CopyData:
+			// A keepalive asks for a reply only at the end of a shutdown, which would wait until we had acknowledged all of the WAL.
+			if data := message.Data; len(data) > 0 && data[0] == 'k' && data[len(data)-1] != 0 {
+				return errors.New("the server is shutting down")
+			}
 		}
 		select {
 		case s.arrived <- struct{}{}:

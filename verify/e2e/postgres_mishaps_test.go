@@ -23,8 +23,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sys/unix"
-
-	"tenure/verify/known"
 )
 
 // idle is a whole database with no application, whose rows come from commit.
@@ -314,16 +312,84 @@ func TestAcceptancePostgresMarksNoTornRecord(t *testing.T) {
 
 // A commit keeps its locks while it waits for the stand-in, which must not need them.
 func TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown(t *testing.T) {
-	bug := known.Sometimes(t, "pg-stand-in-deadlock")
 	d, primary := idle(t, "TENURE_TTL=15s")
 	d.crash(d.others(primary)[0])
 	d.commit(primary)
 	d.run(primary, "vacuum full pg_authid")
 	session := must(primary.connect(t.Context()))
 	defer session.Close(t.Context())
-	if _, err := session.Exec(within(t, 15*time.Second), "vacuum full"); err != nil {
-		bug.Errorf("%v", err)
+	_, err := session.Exec(within(t, 4*patience), "vacuum full") // It syncs some hundreds of files. A deadlock would never end.
+	check(t, err)
+}
+
+// waitingForTenure leaves a commit on the primary and its only standby, and Tenure frozen for far less than the lease.
+func waitingForTenure(t *testing.T) (d *database, primary, standby *postgres, thaw func()) {
+	d, primary = idle(t, "TENURE_TTL=60s")
+	d.crash(d.others(primary)[0])
+	standby = d.others(primary)[1]
+	d.commit(primary)
+	d.run(primary, "checkpoint") // So that a shutdown has little to sync.
+	before := len(primary.stderr.String())
+	for _, m := range d.servers[:3] {
+		m.freeze()
 	}
+	session := must(primary.connectApplication(t.Context()))
+	t.Cleanup(func() { session.Close(t.Context()) })
+	send(session, insertOnce)
+	eventually(t, "the standby to have the row", standby.showsOnce)
+	eventually(t, "the stand-in to fail", func() bool { return strings.Contains(primary.stderr.String()[before:], "will try again") })
+	return d, primary, standby, func() {
+		for _, m := range d.servers[:3] {
+			m.thaw()
+		}
+	}
+}
+
+func (n *postgres) showsOnce() bool { return len(n.column("select id from writes where id = -1")) == 1 }
+
+// The primary does not hear that the standby's connection has ended. What was acknowledged on it, and again on the next, is on two nodes.
+func TestAcceptancePostgresCountsAStandbyThatReconnectsOnce(t *testing.T) {
+	_, primary, standby, thaw := waitingForTenure(t)
+	var old []int64
+	written := primary.column("select (pg_current_wal_flush_lsn() - '0/0')::bigint")[0]
+	acknowledging := fmt.Sprint("select client_port from pg_stat_replication where state = 'streaming' and flush_lsn - '0/0' >= ", written)
+	eventually(t, "the acknowledgement", func() bool {
+		old = primary.column(acknowledging + " order by backend_start desc limit 1")
+		return len(old) == 1
+	})
+	table := fmt.Sprint("ip tenure", primary.group)
+	succeeding(t, "nft", fmt.Sprintf("table %s { chain out { type filter hook output priority 0; tcp sport %d ip daddr %s drop; }; }",
+		table, old[0], strings.Split(primary.address, ":")[0]))
+	defer func() { check(t, exec.Command("nft", "delete table "+table).Run()) }()
+	check(t, syscall.Kill(int(standby.column("select pid from pg_stat_wal_receiver")[0]), syscall.SIGTERM))
+	eventually(t, "the same on a new connection", func() bool { return len(primary.column(fmt.Sprint(acknowledging, " and client_port <> ", old[0]))) > 0 })
+	time.Sleep(300 * time.Millisecond) // Long enough for it to be shown, if it were going to be.
+	if primary.showsOnce() {
+		t.Error("one standby has confirmed a commit that is not under the mark")
+	}
+	thaw()
+	eventually(t, "the commit", primary.showsOnce)
+}
+
+// A commit that waits may have locked what a login needs. Here it is pg_hba.conf that lets no stand-in in again.
+func TestAcceptancePostgresStandsInAgainWithoutLoggingIn(t *testing.T) {
+	d, primary, _, thaw := waitingForTenure(t)
+	check(t, os.WriteFile(d.path(primary, "data/pg_hba.conf"), []byte(sessions), 0o600))
+	d.run(primary, "select pg_reload_conf()")
+	thaw()
+	eventually(t, "the commit", primary.showsOnce)
+}
+
+// The stand-in must outlast the sessions, whose commits the shutdown waits for, and then must not be waited for itself.
+func TestAcceptancePostgresShutsDownCleanlyWithAStandbyDown(t *testing.T) {
+	d, primary, _, thaw := waitingForTenure(t)
+	check(t, syscall.Kill(int(primary.column(postmasterID)[0]), syscall.SIGINT))
+	logs := func(line string) func() bool {
+		return func() bool { return strings.Contains(string(must(os.ReadFile(d.path(primary, "postgres.log")))), line) }
+	}
+	eventually(t, "the sessions to be ended", logs("aborting any active transactions"))
+	thaw()
+	eventually(t, "a clean shutdown", logs("database system is shut down"))
 }
 
 // Each start makes a segment, and no server may remove one.

@@ -687,7 +687,7 @@ func TestAcceptancePostgresRestartsAnOldPrimarySealed(t *testing.T) {
 	counted := primary.column(`select hashtext(substring(current_setting('synchronous_standby_names') from '^ANY 2 \((\w+), \1_mark\)$'))`)
 	equal(t, len(counted), 1)
 	for _, n := range d.others(primary) {
-		equal(t, n.column(fmt.Sprintf(`select (hashtext(substring(current_setting('primary_conninfo') from 'application_name=(\w+)')) = %d)::int`, counted[0])), []int64{0})
+		equal(t, n.column(fmt.Sprintf(`select (hashtext(substring(lower(current_setting('primary_conninfo')) from 'application_name=(\w+)')) = %d)::int`, counted[0])), []int64{0})
 	}
 	equal(t, primary.column("select (current_setting('tenure.token', true) is null)::int"), []int64{1})
 }

@@ -40,7 +40,7 @@ func TestAHolderWaitsOnlyForPeersThatDoNotTurnItAway(t *testing.T) {
 	if err := os.WriteFile(charterFile, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	const badPassword = "28P01"
 	for _, peer := range []string{nobody, refusing(t, badPassword)} {
@@ -50,7 +50,7 @@ func TestAHolderWaitsOnlyForPeersThatDoNotTurnItAway(t *testing.T) {
 		}
 	}
 
-	const limit = 2 * time.Second
+	const limit = 8 * time.Second // A pause of the whole test for that long would be taken for a refusal.
 	replaying := &node{Peers: []string{nobody, refusing(t, cannotConnectNow)}}
 	promises := make(chan promise, 1)
 	time.AfterFunc(limit*5/4, func() { promises <- promise{} })

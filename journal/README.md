@@ -297,6 +297,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pause-uses-up-promote-time](bug-pause-uses-up-promote-time.md) | after a pause of the promoter or its hook, the lease was released while the promotion could take effect | fixed |
 | [pg-standby-counts-twice](bug-pg-standby-counts-twice.md) | a standby that reconnected confirmed a commit by itself | fixed |
 | [pg-stand-in-deadlock](bug-pg-stand-in-deadlock.md) | with a standby down, `VACUUM FULL` of the catalogs ended in a failover | fixed |
+| [pg-one-link](bug-pg-one-link.md) | one broken link stopped every commit, and nothing failed over | fixed |
 | [pg-hung-archive](bug-pg-hung-archive.md) | with a hung archive, an old primary never rejoined | fixed |
 | [stop-hook-ends-demotions](bug-stop-hook-ends-demotions.md) | once its stop hook failed, a `hold` without the lease never demoted again | fixed |
 | [guard-needs-its-first-directory](bug-guard-needs-its-first-directory.md) | a `Guard` refused new tokens once the process's old working directory was removed | fixed |

@@ -4,7 +4,7 @@
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
 // README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go and mark.go, and the steps
-// that keep them in seal.go, mute.go, lead.go, standin.go, senders.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
+// that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind

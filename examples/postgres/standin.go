@@ -50,7 +50,11 @@ func (n *node) markFor(s *stream, tenure coordinator, token uint64) error {
 		return err
 	}
 	defer conn.Close()
-	n.nodes, n.meta = pb.NewNodeServiceClient(conn), pb.NewMetaServiceClient(conn)
+	way, err := wayToLeader(s.open, conn)
+	if err != nil {
+		return err
+	}
+	n.nodes, n.meta = pb.NewNodeServiceClient(way), pb.NewMetaServiceClient(way)
 	mark, err := n.newMarker(s.open, token)
 	if err != nil {
 		return err

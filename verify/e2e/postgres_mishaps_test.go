@@ -322,6 +322,20 @@ func TestAcceptancePostgresRewritesItsCatalogsWithAStandbyDown(t *testing.T) {
 	check(t, err)
 }
 
+// hold keeps the lease through another server, so nothing would end a reign that could not commit.
+func TestAcceptancePostgresCommitsThoughItIsCutOffFromTenuresLeader(t *testing.T) {
+	d := newCluster(t).steady().founded().database("TENURE_TTL=60s")
+	primary := d.settled()
+	d.crash(d.others(primary)[0])
+	leader, _ := d.roles()
+	table := fmt.Sprint("ip tenure", primary.group)
+	succeeding(t, "nft", fmt.Sprintf("table %s { chain out { type filter hook output priority 0; meta skgid %d ip daddr %s drop; }; }", table, primary.group, leader.host))
+	defer func() { check(t, exec.Command("nft", "delete table "+table).Run()) }()
+	for range 3 {
+		d.commit(primary)
+	}
+}
+
 // waitingForTenure leaves a commit on the primary and its only standby, and Tenure frozen for far less than the lease.
 func waitingForTenure(t *testing.T) (d *database, primary, standby *postgres, thaw func()) {
 	d, primary = idle(t, "TENURE_TTL=60s")

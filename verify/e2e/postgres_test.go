@@ -916,6 +916,10 @@ func TestAcceptancePostgresByOneCommand(t *testing.T) {
 	check(t, exec.Command("go", "build", "-C", root, "-o", os.DevNull, "./cmd/tenure").Run())
 	p := start(t, cmd)
 	defer func() { p.signal(syscall.SIGTERM); p.exitCode() }()
+	// Before its nodes stand it links two programs, and makes and copies a database, which may take long on a crowded disk.
+	for deadline := time.Now().Add(4 * patience); !strings.Contains(p.stderr.String(), "msg=standing") && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+	}
 	p.prints("An unplanned one")
 	// Do as it says.
 	hints := regexp.MustCompile(`(?m)^  (export|psql) .*`).FindAllString(p.stdout.String(), -1)

@@ -1,0 +1,89 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+)
+
+// A client.Conn speaks only to Tenure's leader, and hold keeps the lease through any server that reaches that. The stand-in must do as
+// well as hold, or one broken link would stop every commit under a lease that never ends.
+
+// wayToLeader is the Conn, which must be new, if that has found the leader. Otherwise it is the first server to pass on a read.
+func wayToLeader(ctx context.Context, conn *client.Conn) (grpc.ClientConnInterface, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	found, err := pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
+	if err != nil || found.Leader == found.Server.GetName() {
+		return conn, err
+	}
+	servers := found.Configuration.GetServers()
+	ways := make(chan relay, len(servers))
+	for _, server := range servers {
+		channel, err := conn.Server(server.Address)
+		if err != nil {
+			return nil, err
+		}
+		go func() {
+			way := relay{channel, found.Configuration.ClusterId}
+			if _, err := pb.NewNodeServiceClient(way).List(ctx, &pb.ListNodesRequest{Limit: 1}); err == nil {
+				ways <- way
+			}
+		}()
+	}
+	select {
+	case way := <-ways:
+		return way, nil
+	case <-ctx.Done():
+		return nil, fmt.Errorf("no server of Tenure's reaches a leader: %w", ctx.Err())
+	}
+}
+
+// A relay makes each call once, in a session of its own with one server.
+type relay struct {
+	grpc.ClientConnInterface
+	cluster string
+}
+
+func (r relay) Invoke(ctx context.Context, _ string, request, reply any, _ ...grpc.CallOption) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	session, err := pb.NewSessionServiceClient(r.ClientConnInterface).Open(ctx)
+	if err != nil {
+		return err
+	}
+	delivery, err := session.Recv()
+	if err != nil {
+		return err
+	}
+	if theirs := delivery.View.GetConfiguration().GetClusterId(); theirs != r.cluster {
+		return fmt.Errorf("a server of cluster %q is not one of %s", theirs, r.cluster)
+	}
+	err = session.Send(&pb.Calls{Calls: []*pb.Call{pb.CallOf(request.(proto.Message))}})
+	for err == nil && len(delivery.Answers) == 0 {
+		delivery, err = session.Recv()
+	}
+	if err != nil {
+		return err
+	}
+	switch answer := delivery.Answers[0].Response.(type) {
+	case *pb.Answer_Refusal:
+		return answer.Refusal
+	case *pb.Answer_ListNodes:
+		proto.Merge(reply.(proto.Message), answer.ListNodes)
+	case *pb.Answer_GetMeta:
+		proto.Merge(reply.(proto.Message), answer.GetMeta)
+	case *pb.Answer_Write:
+		proto.Merge(reply.(proto.Message), answer.Write)
+	default:
+		return fmt.Errorf("%T is no answer that the stand-in knows", answer)
+	}
+	return nil
+}

@@ -14,7 +14,7 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 - The note goes into the noter's own witness before it is mentioned. So it outlives a kill, and yet waits for no disk.
 - A noter that has had to recover may have lost the note, and so bears out no server that it has not heard since. One that is being checked itself counts only if it has heard a majority.
 - The notes are those of one configuration. A second tester lost a write by replacing a noter while the server was down. A third lost one by notes that newcomers had taken as learners.
-  So a server doubts all its notes when it becomes a voter, and when voters go. Whoever is running clears that at once, and whoever is away must recover.
+  So every server doubts its notes when the voters change. Whoever is running clears that at once, and [the old voters speak for whoever is away](bug-down-during-a-reshape.md).
   The second tester lost another by the majority of a configuration that had ended. It must be one of the newest that the server has heard of.
 
 **Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug
@@ -27,7 +27,7 @@ The new rule also hides some older planted bugs from the searches that used to f
 
 - A restarted process takes part a round trip later, and shows as `verifying` until it reaches a majority itself. The leader alone used to do. `tenure cluster accept-risk` ends that wait.
 - A rebooted server must reach as many voters as confirm its leader: both others of three. The leader's word alone used to do.
-- A server waits as if it had rebooted if it was down during a reshape, if a copy of its disk has been started meanwhile, however briefly, or if a voter that it meets has rebooted while it was down, or has missed a hundred of its starts, failed ones included. So it does after going back to an earlier version and forward again.
+- A server waits as if it had rebooted if the old voters could not [hand over their notes of it](bug-down-during-a-reshape.md) in a reshape, if a copy of its disk has been started meanwhile, however briefly, or if a voter that it meets has rebooted while it was down, or has missed a hundred of its starts, failed ones included. So it does after going back to an earlier version and forward again.
 - Gossip, the identity and the witness have new fields. Versions without them still talk to these, and are not protected.
 
 **Wrong guesses.** To set a contradicted disk aside: the other run may have promised nothing, and one stale note could then destroy a sound server. To wait until the notes were on disk: one hung disk would then keep a rebooted server out.

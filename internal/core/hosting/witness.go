@@ -31,14 +31,18 @@ type Testimony struct {
 }
 
 // Heard has the run in which each other server was last heard. The identity has those too, but nothing waits for it to be saved.
-type Heard [2 * pb.MaxVoters]struct{ Server, Run uint64 }
+type Heard struct {
+	Notes [2 * pb.MaxVoters]struct{ Server, Run uint64 }
+	Under uint64 // The configuration that they have been held against.
+}
 
 // HeardIn takes those of the members.
 func HeardIn(identity *wire.Identity) (heard Heard) {
+	heard.Under = identity.NotedUnder
 	n := 0
 	for _, mark := range identity.HighWater {
-		if mark.Run != 0 && identity.Configuration.Server(mark.Server) != nil && n < len(heard) {
-			heard[n].Server, heard[n].Run = mark.Server, mark.Run
+		if mark.Run != 0 && identity.Configuration.Server(mark.Server) != nil && n < len(heard.Notes) {
+			heard.Notes[n].Server, heard.Notes[n].Run = mark.Server, mark.Run
 			n++
 		}
 	}
@@ -48,7 +52,8 @@ func HeardIn(identity *wire.Identity) (heard Heard) {
 // Restore returns an identity with these runs in place of the older ones that it may have.
 func (h Heard) Restore(saved *wire.Identity) *wire.Identity {
 	identity := proto.CloneOf(saved)
-	for _, note := range h {
+	identity.NotedUnder = max(identity.NotedUnder, h.Under)
+	for _, note := range h.Notes {
 		i := slices.IndexFunc(identity.HighWater, func(mark *wire.HighWater) bool { return mark.Server == note.Server })
 		if i >= 0 {
 			identity.HighWater[i].Run = note.Run

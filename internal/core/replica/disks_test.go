@@ -224,14 +224,24 @@ func TestALeaderAbandonsNoTermThatItStillLeads(t *testing.T) {
 }
 
 // s2 and its snapshot are both frozen while s4 and s5 replace the others. The snapshot then thaws beside s4, and the original beside s5.
-func TestTwoFrozenRunsOfOneServerThatNoNewcomerHasHeardLoseNothing(t *testing.T) {
-	bug := known.Bug(t, "original-returns")
-	s := played(t, "run 2s", "move s2", "run 200ms", "pause s2", "ask s1 reshape s2 s4 s5", "until settled within=20s", "run 1s", "off s1 s3",
-		"isolate s5", "resume s2", "run 1s", "ask s4 put k acknowledged", "off s4", "return s2", "heal")
+func thawBothAfterASwap(t *testing.T, atTheStep ...string) error {
+	s := played(t, slices.Concat([]string{"run 2s", "move s2", "run 200ms", "pause s2", "ask s1 reshape s2 s4 s5", "until phase entering within=10s"}, atTheStep,
+		[]string{"until settled", "run 1s", "off s1 s3", "isolate s5", "resume s2", "run 1s", "ask s4 put k acknowledged", "off s4", "return s2", "heal"})...)
 	if s.Err() != nil {
 		t.Fatal(s.Err())
 	}
-	if s.Run(world.Promptly); s.Err() != nil {
-		bug.Errorf("%v", s.Err())
+	s.Run(world.Promptly)
+	return s.Err()
+}
+
+func TestTwoFrozenRunsOfOneServerLoseNothingInASwap(t *testing.T) {
+	if err := thawBothAfterASwap(t); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerMissesTheHandover(t *testing.T) {
+	if bug, err := known.Bug(t, "original-returns"), thawBothAfterASwap(t, "drop from=s3 to=s5 kind=gossip"); err != nil {
+		bug.Errorf("%v", err)
 	}
 }

@@ -234,6 +234,8 @@ func (s *script) befall(server *world.Server, c command) {
 		disk := server.Disk()
 		disk.Identity = s.backups[server.Name].Identity
 		server.RestoreBlocks(disk)
+	case "forget-saves": // The same after a kill, which the witness outlives.
+		server.LoseSaves(s.backups[server.Name])
 	case "forget-commit": // As if its entries had been stored without the commit index.
 		disk := server.Disk()
 		disk.Hard = &raftpb.HardState{Term: disk.Hard.Term, Vote: disk.Hard.Vote}

@@ -1633,7 +1633,9 @@ type Identity struct {
 	Configuration *v1.Configuration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Retired       bool              `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The most that it has known each other member's disk to hold.
-	HighWater     []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	HighWater []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
+	// The number of the last configuration that the runs in those have been held against.
+	NotedUnder    uint64 `protobuf:"varint,5,opt,name=noted_under,json=notedUnder,proto3" json:"noted_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,6 +1696,13 @@ func (x *Identity) GetHighWater() []*HighWater {
 		return x.HighWater
 	}
 	return nil
+}
+
+func (x *Identity) GetNotedUnder() uint64 {
+	if x != nil {
+		return x.NotedUnder
+	}
+	return 0
 }
 
 // HighWater is what a server has been known to hold on disk. A disk with less has forgotten.
@@ -1965,13 +1974,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
-	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xab\x01\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xcc\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x125\n" +
 	"\n" +
-	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\"u\n" +
+	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\x12\x1f\n" +
+	"\vnoted_under\x18\x05 \x01(\x04R\n" +
+	"notedUnder\"u\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -1654,6 +1654,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotedUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotedUnder))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.HighWater) > 0 {
 		for iNdEx := len(m.HighWater) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HighWater[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2471,6 +2476,9 @@ func (m *Identity) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NotedUnder != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NotedUnder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6161,6 +6169,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedUnder", wireType)
+			}
+			m.NotedUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

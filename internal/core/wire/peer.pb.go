@@ -261,7 +261,8 @@ type Gossip struct {
 	// The run in which the sender uses its id, unless it has yet to check its witness's word.
 	Run uint64 `protobuf:"fixed64,71,opt,name=run,proto3" json:"run,omitempty"`
 	// The receiver's note of the sender, which that run may replace.
-	Replaces uint64 `protobuf:"fixed64,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint64    `protobuf:"fixed64,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Handover *Handover `protobuf:"bytes,83,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The servers that the sender has lately heard from.
 	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// Those of them whose probes do not come, and whether it sends the receiver its own.
@@ -451,6 +452,13 @@ func (x *Gossip) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *Gossip) GetHandover() *Handover {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
 }
 
 func (x *Gossip) GetHears() []uint64 {
@@ -684,6 +692,59 @@ func (x *Gossip) GetUnheard() *Unheard {
 	return nil
 }
 
+// The runs that a server had noted when a configuration gave way to a joint one, for the servers that it is out of touch with.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Runs          map[uint64]uint64      `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_wire_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Handover) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Handover) GetRuns() map[uint64]uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // For how long a node has been silent while the cluster served, under this leader and those just before it.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -695,7 +756,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +768,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[2]
+	mi := &file_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +781,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -750,7 +811,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +823,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +836,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -810,7 +871,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +883,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +896,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -868,7 +929,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +941,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +954,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -945,7 +1006,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1018,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1031,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1024,7 +1085,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1097,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1110,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1106,7 +1167,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1179,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1192,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1169,7 +1230,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\xec\x0e\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\"\x9f\x0f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1186,7 +1247,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x10\n" +
 	"\x03run\x18G \x01(\x06R\x03run\x12\x1a\n" +
-	"\breplaces\x18R \x01(\x06R\breplaces\x12\x14\n" +
+	"\breplaces\x18R \x01(\x06R\breplaces\x121\n" +
+	"\bhandover\x18S \x01(\v2\x15.tenure.wire.HandoverR\bhandover\x12\x14\n" +
 	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +
 	"\x06misses\x185 \x03(\x06R\x06misses\x12\x16\n" +
 	"\x06probes\x186 \x01(\bR\x06probes\x12\x1f\n" +
@@ -1243,7 +1305,13 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x06LEADER\x10\x04B\a\n" +
 	"\x05_roomJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"A\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"\x8c\x01\n" +
+	"\bHandover\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x123\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1f.tenure.wire.Handover.RunsEntryR\x04runs\x1a7\n" +
+	"\tRunsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"A\n" +
 	"\aSilence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"M\n" +
@@ -1291,59 +1359,63 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
 	(*Gossip)(nil),            // 2: tenure.wire.Gossip
-	(*Silence)(nil),           // 3: tenure.wire.Silence
-	(*Unheard)(nil),           // 4: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 5: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 6: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 7: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 8: tenure.wire.Greeting
-	(*Welcome)(nil),           // 9: tenure.wire.Welcome
-	nil,                       // 10: tenure.wire.Gossip.TurnsEntry
-	(*v1.Configuration)(nil),  // 11: tenure.v1.Configuration
-	(*EntryID)(nil),           // 12: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 13: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 14: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 15: tenure.v1.Download
-	(*v1.Server)(nil),         // 16: tenure.v1.Server
-	(*v1.Call)(nil),           // 17: tenure.v1.Call
-	(*v1.Answer)(nil),         // 18: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 19: tenure.v1.Notice
-	(*v1.Description)(nil),    // 20: tenure.v1.Description
+	(*Handover)(nil),          // 3: tenure.wire.Handover
+	(*Silence)(nil),           // 4: tenure.wire.Silence
+	(*Unheard)(nil),           // 5: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 6: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 7: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 8: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 9: tenure.wire.Greeting
+	(*Welcome)(nil),           // 10: tenure.wire.Welcome
+	nil,                       // 11: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 12: tenure.wire.Handover.RunsEntry
+	(*v1.Configuration)(nil),  // 13: tenure.v1.Configuration
+	(*EntryID)(nil),           // 14: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 15: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 16: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 17: tenure.v1.Download
+	(*v1.Server)(nil),         // 18: tenure.v1.Server
+	(*v1.Call)(nil),           // 19: tenure.v1.Call
+	(*v1.Answer)(nil),         // 20: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 21: tenure.v1.Notice
+	(*v1.Description)(nil),    // 22: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	6,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	7,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	11, // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	12, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	13, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	14, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	12, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	15, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	14, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	12, // 10: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	16, // 11: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
-	5,  // 12: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
-	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	10, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	12, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	3,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	4,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	12, // 18: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	17, // 19: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	18, // 20: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	19, // 21: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	20, // 22: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	7,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	8,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	13, // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	14, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	15, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	16, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	14, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	17, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	16, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	3,  // 10: tenure.wire.Gossip.handover:type_name -> tenure.wire.Handover
+	14, // 11: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	18, // 12: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
+	6,  // 13: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	0,  // 14: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	11, // 15: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	14, // 16: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	4,  // 17: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	5,  // 18: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	12, // 19: tenure.wire.Handover.runs:type_name -> tenure.wire.Handover.RunsEntry
+	14, // 20: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	19, // 21: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	20, // 22: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	21, // 23: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	22, // 24: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1359,7 +1431,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

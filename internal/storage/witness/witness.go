@@ -1,6 +1,6 @@
 // Package witness keeps a server's testimony (see package hosting) in a file outside its volume, as a rule in a file system in memory.
 //
-//	FOLDER/tenure-UID/ID:  run | next run | writes | 14 × (server | run) | SHA-256 of those, of the id, and of the setting
+//	FOLDER/tenure-UID/ID:  run | next run | writes | 14 × (server | run) | configuration | SHA-256 of those, of the id, and of the setting
 //
 // The setting is the kernel's boot and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
 // it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
@@ -101,10 +101,10 @@ func name(id uint64) string { return fmt.Sprintf("%016x", id) }
 // numbers lists a testimony's fields in the order of the file.
 func numbers(t *hosting.Testimony) []*uint64 {
 	fields := []*uint64{&t.Run, &t.NextRun, &t.Writes}
-	for i := range t.Heard {
-		fields = append(fields, &t.Heard[i].Server, &t.Heard[i].Run)
+	for i := range t.Heard.Notes {
+		fields = append(fields, &t.Heard.Notes[i].Server, &t.Heard.Notes[i].Run)
 	}
-	return fields
+	return append(fields, &t.Heard.Under)
 }
 
 func (f *Folder) encode(id uint64, t hosting.Testimony) (body []byte) {

@@ -137,8 +137,11 @@ func (s *Server) Return(first Image) {
 // BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs.
 func (s *Server) BorneOut() bool {
 	return s.Witnessed() && !slices.ContainsFunc(s.w.Servers, func(other *Server) bool {
-		return slices.ContainsFunc(other.heard[:], func(note struct{ Server, Run uint64 }) bool {
+		return slices.ContainsFunc(other.heard.Notes[:], func(note struct{ Server, Run uint64 }) bool {
 			return note.Server == s.ID() && !slices.Contains(s.disk.runs, note.Run)
 		})
 	})
 }
+
+// LoseSaves is for a server that has been killed before its identity was saved again after a backup.
+func (s *Server) LoseSaves(backup *Disk) { s.disk.Identity = backup.Identity }

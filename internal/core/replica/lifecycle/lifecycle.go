@@ -8,7 +8,7 @@
 // A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
 // is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go). What it
 // must catch up with it learns from a leader, or from all the other voters (census.go). Only a disk that a witness outside it
-// has watched throughout (package hosting) is spared that, if nobody knows of another under the same id (runs.go).
+// has watched throughout (package hosting) is spared that, if nobody knows of another under the same id (runs.go, handover.go).
 package lifecycle
 
 import (
@@ -57,7 +57,10 @@ type Life struct {
 	marks map[uint64]*wire.HighWater
 	// By server: its replica whose run we have noted, and its note of us that we may replace.
 	noted, replaces map[uint64]uint64
-	votersOf        *pb.Configuration // The last that the notes have been held against.
+	// The number of the last configuration that the notes have been held against, and the last that we have seen.
+	notedUnder uint64
+	followed   *pb.Configuration
+	handover   handover
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
 	confirmers map[uint64]*confirmation
 	recovery   recovery
@@ -105,7 +108,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict && !opts.Trust.riskAccepted, bootedAt: env.Now,
 		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: opts.Trust.recovery, census: newCensus(),
 		savedConfig: identity.Configuration, electableAt: env.Now, runs: opts.Runs,
-		noted: map[uint64]uint64{}, replaces: map[uint64]uint64{}, votersOf: identity.Configuration,
+		noted: map[uint64]uint64{}, replaces: map[uint64]uint64{}, notedUnder: max(identity.NotedUnder, identity.Configuration.GetNumber()), followed: identity.Configuration,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -200,6 +203,7 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	g := e.Gossip
 	l.raiseMark(p.ID, g.Own)
 	l.saveNews()
+	l.takeHandover(g.Handover)
 	l.noteRun(p)
 	known := l.peers.Known()
 	removed := g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil // Stale news must not undo a later invitation.
@@ -318,7 +322,7 @@ func (l *Life) Tick() {
 }
 
 func (l *Life) save() {
-	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, NotedUnder: l.notedUnder}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
 		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Run: mark.Run})
@@ -336,6 +340,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Yours = l.marks[p.ID]
 	g.Recovering = !l.recovery.caughtUp
 	g.Run, g.Replaces = l.run(), l.replaces[p.ID]
+	l.tellHandover(g)
 	if l.asking() {
 		g.Question = l.census.question
 	}

@@ -105,6 +105,7 @@ func (l *Life) giveWay(p *peers.Peer) {
 
 // doubtNotes is for when a server's run may have been noted without us. One that is still running clears that at once.
 func (l *Life) doubtNotes(of func(id uint64) bool) {
+	l.handover = handover{}
 	for _, s := range l.peers.Known().Servers {
 		if s.Id != l.env.ID && of(s.Id) {
 			l.raiseMark(s.Id, &wire.HighWater{Run: cmp.Or(l.marks[s.Id].GetRun()&^1, unknownRun)})
@@ -117,24 +118,6 @@ func (l *Life) doubtNotes(of func(id uint64) bool) {
 // forgetRuns is for a disk that takes part without a witness. It may be old and have lost a note, so it bears out nobody unheard.
 func (l *Life) forgetRuns() {
 	l.doubtNotes(func(id uint64) bool { return l.peers.Get(id).Gossip.GetRun() == 0 })
-}
-
-// followVoters takes a new configuration. A run is noted by servers that meet every majority of its own time. A later majority can
-// miss them all, if it has a newcomer or if voters have gone.
-func (l *Life) followVoters() {
-	was, now := l.votersOf, l.peers.Known()
-	if now == was {
-		return
-	}
-	l.votersOf = now
-	votes := func(c *pb.Configuration, id uint64) bool { return c.Server(id).GetRole() == pb.Voter }
-	goes := func(s *pb.Server) bool {
-		return s.Role == pb.Voter && !(was.Joint && s.Leaving) && (!votes(now, s.Id) || now.Joint && now.Server(s.Id).Leaving)
-	}
-	promoted := !now.First() && votes(now, l.env.ID) && !votes(was, l.env.ID)
-	if promoted || l.Member() && slices.ContainsFunc(was.GetServers(), goes) {
-		l.doubtNotes(func(uint64) bool { return true })
-	}
 }
 
 // witnessBorneOut counts members, and other witnessed disks that have heard a majority of the same servers. Of any that were left

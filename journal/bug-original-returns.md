@@ -14,7 +14,7 @@ b and c elected. The write was lost, and two nodes held the shard under one toke
 - A member that hears of a run which its disk has not had gives way. Its host starts another replica, which recovers as after a reboot, under a run that neither disk has had.
 - A note that is [in doubt](bug-witness-vouches-for-the-id.md) keeps the run that it was of.
 
-**Tests.** The story `original_of_a_snapshot_returns`. The simulator's fault *moved and back* now leaves the original running half of the time, and finds the planted bug `original-returns`. The other rules are planted as `replaced-run-is-heard`,
+**Tests.** The story `original_of_a_snapshot_returns`, and `TestAFrozenServerDoesNotTakePartOnceItsSnapshotHasStoodInForIt` with real servers. The simulator's fault *moved and back* now leaves the original running half of the time, and finds the planted bug `original-returns`. The other rules are planted as `replaced-run-is-heard`,
 `note-gives-way-unasked` and `original-keeps-its-run`.
 
 An acknowledgement from before a restart no longer counts once the restart is noted. So one case of `sick_leader_abandons_its_tail` now ends with its write in doubt, and `TestALeaderAbandonsNoTermThatItStillLeads` has the rule that it was for.

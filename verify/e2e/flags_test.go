@@ -6,11 +6,13 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -186,6 +188,98 @@ func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) 
 	}
 	holder.start()
 	c.status()
+}
+
+// A floatingAddress is a server's address, which leads to whichever machine has been given it. A frozen process keeps its ports,
+// so its stand-in cannot listen on the same.
+type floatingAddress struct {
+	mu      sync.Mutex
+	machine string
+	open    []net.Conn
+}
+
+// float takes over the address of a server that is not running.
+func (m *member) float(machine string) *floatingAddress {
+	f := &floatingAddress{machine: machine}
+	for _, port := range []string{":17400", ":17401"} {
+		listener := must(net.Listen("tcp", m.host+port))
+		m.t.Cleanup(func() { listener.Close() })
+		go func() {
+			for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+				go f.forward(in, port)
+			}
+		}()
+	}
+	return f
+}
+
+func (f *floatingAddress) forward(in net.Conn, port string) {
+	defer in.Close()
+	f.mu.Lock()
+	f.open = append(f.open, in)
+	machine := f.machine
+	f.mu.Unlock()
+	out, err := net.Dial("tcp", machine+port)
+	if err != nil {
+		return
+	}
+	go func() {
+		io.Copy(out, in)
+		out.Close()
+	}()
+	io.Copy(in, out)
+}
+
+// moveTo breaks the connections to the last machine.
+func (f *floatingAddress) moveTo(machine string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.machine = machine
+	for _, conn := range f.open {
+		conn.Close()
+	}
+	f.open = nil
+}
+
+// startOn runs the server on a machine behind its floating address.
+func (m *member) startOn(machine string, env ...string) {
+	m.process = launch(m.t, slices.Concat(m.cluster.env, env), "serve", "--name", m.name, "--zone", "zone-"+m.name,
+		"--data-dir", m.dir, "--listen", machine+":17400", "--advertise", m.address())
+	m.describe()
+}
+
+// The log is idle until the laggard has gone, so only its note of the snapshot's run tells against the original.
+func TestAFrozenServerDoesNotTakePartOnceItsSnapshotHasStoodInForIt(t *testing.T) {
+	c := newCluster(t).steady().founded()
+	c.settles(c.servers...)
+	holder, others := c.roles()
+	twin, laggard := others[0], others[1]
+	first, second := c.subnet+"101", c.subnet+"102"
+	twin.kill()
+	address := twin.float(first)
+	twin.startOn(first)
+	c.settles(c.servers...)
+
+	original := twin.process
+	original.freeze()
+	address.moveTo(second)
+	twin.dir = twin.snapshot()
+	twin.startOn(second, "TENURE_WITNESS_DIR="+c.memory())
+	c.settles(c.servers...)
+	laggard.kill()
+	node, lease := c.holder("n", time.Minute)
+	put(t, lease, "k", "precious")
+	node.Drop()
+	holder.kill()
+	twin.kill()
+
+	address.moveTo(first)
+	original.thaw()
+	laggard.start()
+	eventually(t, "the original to cease to take part", func() bool { return twin.describe().Stage != pb.Description_MEMBER })
+	c.tenure("meta", "get", "n", "k", "--timeout=3s").fails()
+	holder.start()
+	c.tenure("meta", "get", "n", "k").succeeds("precious")
 }
 
 func TestAWitnessThatWouldBeRolledBackWithTheDataIsRefused(t *testing.T) {

@@ -53,6 +53,7 @@ type Conn struct {
 	term     uint64            // The highest heard of.
 	leader   string            // Where calls go. Empty if that has to be found out.
 	used     bool              // A call has found the cluster.
+	told     bool              // The id was given or on file, and is not just that of the first server to answer.
 	settled  bool              // The last search found a member, and no leader.
 }
 
@@ -69,6 +70,7 @@ func Dial(cluster Cluster) (*Conn, error) {
 	if known != nil {
 		c.id = known.ClusterId
 	}
+	c.told = c.id != ""
 	var life context.Context
 	life, c.stop = context.WithCancel(context.Background())
 	go c.follow(life)

@@ -306,6 +306,9 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	config := d.Configuration
+	if c.mistook(d) {
+		c.id, c.config, c.term = "", nil, 0
+	}
 	switch {
 	case config == nil && len(d.Asides) > 0:
 		return sighting{err: fmt.Errorf("%s has set its data aside, and is in no cluster", address)}
@@ -323,4 +326,19 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	}
 	c.term = max(c.term, d.Term)
 	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
+}
+
+// mistook reports whether the first server to answer was left over from a cluster that has been restored: the leader of another
+// cluster has most of its addresses. Once a call has been made it is too late, since the caller may hold the first cluster's numbers.
+func (c *Conn) mistook(d *pb.Description) bool {
+	if c.told || c.used || d.Configuration.GetClusterId() == c.id || d.Stage != pb.Description_MEMBER || d.Leader != d.Server.GetName() {
+		return false
+	}
+	taken := 0
+	for _, ours := range c.config.GetServers() {
+		if slices.ContainsFunc(d.Configuration.GetServers(), func(theirs *pb.Server) bool { return theirs.Address == ours.Address }) {
+			taken++
+		}
+	}
+	return 2*taken > len(c.config.GetServers())
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
 
 	pb "tenure/api/tenure/v1"
@@ -119,5 +120,63 @@ func TestEveryWriteHeedsItsCondition(t *testing.T) {
 		}
 		_, err = write(client.IfRevision(revision))
 		check(t, err)
+	}
+}
+
+// A restoredCluster leads from s2. An old server has started at s1, and is the first to answer.
+type restoredCluster struct {
+	pb.UnimplementedClusterServiceServer
+	addresses []string // Of the new cluster.
+}
+
+func (r restoredCluster) Describe(ctx context.Context, _ *pb.DescribeRequest) (*pb.Description, error) {
+	asked, addresses := metadata.ValueFromIncomingContext(ctx, ":authority")[0], []string{"s1:1", "s2:1", "s3:1"}
+	d := &pb.Description{Stage: pb.Description_MEMBER, Term: 9, Configuration: &pb.Configuration{ClusterId: "old", Number: 9}}
+	if asked != "s1:1" {
+		time.Sleep(10 * time.Millisecond)
+		addresses = r.addresses
+		d = &pb.Description{Stage: pb.Description_MEMBER, Term: 1, Configuration: &pb.Configuration{ClusterId: "new", Number: 1}, Leader: "s2:1"}
+	}
+	for i, address := range addresses {
+		server := &pb.Server{Id: uint64(i + 1), Name: address, Address: address}
+		d.Configuration.Servers = append(d.Configuration.Servers, server)
+		if address == asked {
+			d.Server = server
+		}
+	}
+	return d, nil
+}
+
+func TestAnOldServerThatAnswersFirstDoesNotKeepAConnFromTheRestoredCluster(t *testing.T) {
+	same := []string{"s1:1", "s2:1", "s3:1"}
+	for _, c := range []struct {
+		what, id, saved string
+		addresses       []string
+		want            string
+	}{
+		{what: "with no id", addresses: same, want: "new"},
+		{what: "with the old id", id: "old", addresses: same, want: "old"},
+		{what: "with the old id on file", saved: `{"cluster_id": "old"}`, addresses: same, want: "old"},
+		{what: "beside a cluster that has only one of its addresses", addresses: []string{"s2:1", "s4:1", "s5:1"}, want: "old"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			listener, server := bufconn.Listen(64<<10), grpc.NewServer()
+			pb.RegisterClusterServiceServer(server, restoredCluster{addresses: c.addresses})
+			go server.Serve(listener)
+			defer server.Stop()
+			file := filepath.Join(t.TempDir(), "state.json")
+			if c.saved != "" {
+				check(t, os.WriteFile(file, []byte(c.saved), 0o600))
+			}
+			conn, err := client.Dial(client.Cluster{Servers: same, ID: c.id, StateFile: file,
+				Dialer: func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }})
+			check(t, err)
+			d, err := pb.NewClusterServiceClient(conn).Describe(patient(t), &pb.DescribeRequest{})
+			check(t, errors.Join(err, conn.Close()))
+			if saved, _ := os.ReadFile(file); d.Configuration.ClusterId != c.want || !strings.Contains(string(saved), c.want) {
+				t.Errorf("%s: it calls the %s cluster, and has saved %s", c.what, d.Configuration.ClusterId, saved)
+			}
+			time.Sleep(time.Second) // For the answers that nobody waits for.
+		})
 	}
 }

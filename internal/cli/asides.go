@@ -12,8 +12,9 @@ const asidesWithNoLeader = `Nothing has been deleted. If a majority of the clust
 Otherwise, take the first of these that applies:
 
   1. The directories were copied after their servers had stopped, and the originals will never run again. On each
-     machine: stop the server, run ` + "`tenure vouch --data-dir DIR`" + `, and start it. Once a majority is back the cluster
-     carries on, with its leases and its metadata.
+     machine: stop the server, run ` + "`tenure vouch --data-dir DIR`" + `, and start it. Once they are back the cluster
+     carries on, with its leases and its metadata. They wait for each other as after a reboot: if one will not return,
+     a majority needs ` + "`tenure cluster accept-risk`" + `.
   2. The data is damaged or may be out of date, or only a minority has any. Stop every server, run
      ` + "`tenure recover FILE --data-dir DIR`" + ` on each, and ` + "`tenure restore`" + ` into new directories the file that its output says to choose.
   3. The data is not wanted. Stop each server, and empty its directory yourself.

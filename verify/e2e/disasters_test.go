@@ -4,9 +4,12 @@ package e2e
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +22,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
+	"tenure/verify/known"
 )
 
 // It gains a check, with real processes, of the first grants after a restore. It is off because it waits for a minute. Turn it on after a
@@ -204,7 +208,7 @@ func TestAClusterThatWasStartedOnCopiesRefusesInitAndComesBackAsStatusSays(t *te
 	}
 	refusedWith(t, pb.Reason_INVALID)(c.servers[0].direct().Reserve(t.Context(), &pb.ReserveRequest{Configuration: first}))
 	status := c.tenure("cluster", "status", "--timeout", "3s")
-	status.fails(`s\d +aside +[0-9a-f]{16} .* is a copy`, "tenure vouch")
+	status.fails(`s\d +aside +[0-9a-f]{16} .* is a copy`, "tenure vouch", "accept-risk")
 	if strings.Contains(status.stderr.String(), "init") {
 		t.Errorf("status advises init: %s", &status.stderr)
 	}
@@ -357,4 +361,44 @@ func TestThePagesMoveKeepsTheOriginalIfAnEarlierCopyIsInItsWay(t *testing.T) {
 
 	moveTo(earlier).fails()
 	moveTo(fresh).succeeds("will start as the server that it was")
+}
+
+func TestAnOldServerThatAnswersFirstDoesNotKeepANodeFromTheNewCluster(t *testing.T) {
+	bug := known.Bug(t, "old-server-captures-a-node")
+	c := newCluster(t).founded()
+	c.settles(c.servers...)
+	stray, oldDir := c.servers[0], c.servers[0].dir
+	for _, m := range c.servers {
+		m.kill()
+		m.dir = t.TempDir()
+	}
+	for _, m := range c.servers {
+		m.start()
+	}
+	c.tenure(append([]string{"cluster", "init"}, addresses(c.servers)...)...).succeeds()
+	c.settles(c.servers...)
+	id := c.status().ClusterId
+	stray.kill()
+	stray.dir = oldDir
+	stray.start()
+
+	join := func(id string, wait time.Duration) error {
+		reach := c.reach(certs.Node, "n")
+		reach.ID, reach.StateFile = id, filepath.Join(t.TempDir(), "state.json")
+		reach.Dialer = func(ctx context.Context, address string) (net.Conn, error) {
+			if _, err := os.Stat(reach.StateFile); err != nil && id == "" && address != stray.address() {
+				return nil, errors.New("the old server is to answer first")
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		node, err := client.Join(within(t, wait), client.Config{Name: "n", Cluster: reach, Margin: client.NoMargin})
+		if err == nil {
+			node.Drop()
+		}
+		return err
+	}
+	check(t, join(id, patience))
+	if err := join("", 3*time.Second); err != nil {
+		bug.Errorf("a node with no id: %v", err)
+	}
 }

@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tenure/client"
 )
@@ -89,6 +91,39 @@ func TestOverlappingRaisesNeverLowerTheToken(t *testing.T) {
 			return
 		}
 	}
+}
+
+// Those that wait for a save are all checked before any has its turn, so each must be checked again.
+func TestRaisesThatWaitedForOneSaveNeverLowerTheToken(t *testing.T) {
+	const rivals = 8
+	disk := &busyDisk{risingDisk: risingDisk{t: t}}
+	guard := guardOn(t, disk)
+	for round := range 50 {
+		var raises sync.WaitGroup
+		first := round*(rivals+1) + 1
+		disk.meanwhile = func() {
+			for _, i := range rand.Perm(rivals) {
+				raises.Go(func() { _ = guard.Raise(uint64(first + 1 + i)) }) // A higher one may have come first.
+			}
+			time.Sleep(5 * time.Millisecond) // For them to reach the lock.
+		}
+		check(t, guard.Raise(uint64(first)))
+		raises.Wait()
+	}
+}
+
+// A busyDisk has something happen during its next save.
+type busyDisk struct {
+	risingDisk
+	meanwhile func()
+}
+
+func (d *busyDisk) Save(token uint64) error {
+	if happen := d.meanwhile; happen != nil {
+		d.meanwhile = nil
+		happen()
+	}
+	return d.risingDisk.Save(token)
 }
 
 // A risingDisk holds a Guard to its side of the contract of a TokenStore.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,11 +29,25 @@ type trio struct {
 	running  []context.Context
 }
 
+// claimHost returns a loopback address that no other trio has, in this process or another, until the test ends.
+func claimHost(t *testing.T) string {
+	for tries := 1; ; tries++ {
+		host := fmt.Sprintf("127.249.%d.%d", rand.N(256), 100+rand.N(155))
+		claim, err := net.Listen("tcp", host+":17399")
+		if err == nil {
+			t.Cleanup(func() { claim.Close() })
+			return host
+		} else if tries == 10 {
+			t.Fatal(err)
+		}
+	}
+}
+
 // foundTrio lets a test fit each machine out before it starts.
 func foundTrio(t *testing.T, fit func(i int, m *machine)) *trio {
 	c := &trio{}
 	var addresses []string
-	host := fmt.Sprintf("127.249.%d.%d", rand.N(256), 1+rand.N(254))
+	host := claimHost(t)
 	for i := range 3 {
 		addresses = append(addresses, fmt.Sprint(host, ":", 17400+3*i))
 		m := newMachine(fmt.Sprint("s", i+1), addresses[i])

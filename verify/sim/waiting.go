@@ -32,7 +32,7 @@ func (r *run) endWaiting() {
 }
 
 func (r *run) lacksWitnesses(set []*pb.Server) bool {
-	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.BorneOut() })
+	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.BorneOut(r.healed) })
 	return 2*len(sure) <= len(set)
 }
 
@@ -40,7 +40,7 @@ func (r *run) lacksWitnesses(set []*pb.Server) bool {
 func (r *run) acceptRisk() {
 	mustServe := r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished)
 	for _, s := range r.healed {
-		if !s.Up() || !s.Intact(s.ID()) || s.BorneOut() {
+		if !s.Up() || !s.Intact(s.ID()) || s.BorneOut(r.healed) {
 			continue
 		}
 		awaited := s.Status().Description.Awaits

@@ -3,6 +3,7 @@ package world
 import (
 	"slices"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/replica/lifecycle"
@@ -134,10 +135,12 @@ func (s *Server) Return(first Image) {
 	s.boot(disk)
 }
 
-// BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs.
-func (s *Server) BorneOut() bool {
+// BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs. Until it takes part,
+// none of those that it will meet may be about to find that it has slept through a change of voters, or through too much to tell.
+func (s *Server) BorneOut(meets []*Server) bool {
+	checked := s.Up() && s.Status().Description.Stage == pb.Description_MEMBER
 	return s.Witnessed() && !slices.ContainsFunc(s.w.Servers, func(other *Server) bool {
-		return slices.ContainsFunc(other.heard.Notes[:], func(note struct{ Server, Run uint64 }) bool {
+		return !checked && other != s && slices.Contains(meets, other) && other.hasSlept() || slices.ContainsFunc(other.heard.Notes[:], func(note struct{ Server, Run uint64 }) bool {
 			return note.Server == s.ID() && !slices.Contains(s.disk.runs, note.Run)
 		})
 	})
@@ -145,3 +148,9 @@ func (s *Server) BorneOut() bool {
 
 // LoseSaves is for a server that has been killed before its identity was saved again after a backup.
 func (s *Server) LoseSaves(backup *Disk) { s.disk.Identity = backup.Identity }
+
+func (s *Server) hasSlept() bool {
+	last := s.heard.Under
+	missed := func(c *pb.Configuration) bool { return c.GetNumber() > last && (c.Joint || c.Number > last+4) }
+	return last != 0 && slices.ContainsFunc(s.w.configurations, missed)
+}

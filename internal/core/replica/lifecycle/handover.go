@@ -1,13 +1,15 @@
 package lifecycle
 
 import (
+	"slices"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/wire"
 )
 
-// A run is noted by servers that meet every majority of its own time (runs.go). A majority of other voters can miss them all, so every
-// server doubts its notes when the voters change. Whoever is running clears that at once.
+// A run is noted by servers that meet every majority of its own time (runs.go). A majority of other voters can miss them all, so a
+// server doubts its notes when it becomes a voter, and when voters go. Whoever is running clears that at once.
 //
 // For a voter that is away, the old voters say what they had noted as they entered the joint configuration. A majority of them has
 // one of its noters, so if such a majority agrees, that run was the last. Any later one has learnt of the joint configuration from
@@ -35,10 +37,24 @@ func (l *Life) followVoters() {
 			notes[s.Id] = run
 		}
 	}
-	l.doubtNotes(func(uint64) bool { return true })
+	if l.mayMissNoters(from, now) {
+		l.doubtNotes(func(uint64) bool { return true })
+	}
 	if now.Joint && from != nil && from.Number+1 == now.Number {
 		l.handover = handover{from, notes}
 	}
+}
+
+// A change of voters takes three configurations. So fewer than five cannot hide the end of one change and the whole of another.
+const hidesNoVoters = 4
+
+// mayMissNoters is false for an old voter if no other has gone. A majority then has a newcomer, or is one of the old voters too.
+func (l *Life) mayMissNoters(from, now *pb.Configuration) bool {
+	if from.Server(l.env.ID).GetRole() != pb.Voter || now.Number > from.Number+hidesNoVoters {
+		return true
+	}
+	gone := func(s *pb.Server) bool { return s.Role == pb.Voter && now.Server(s.Id) == nil }
+	return slices.ContainsFunc(from.Servers, gone) || now.Joint && slices.ContainsFunc(now.Servers, (*pb.Server).GetLeaving)
 }
 
 func (l *Life) tellHandover(g *wire.Gossip) {

@@ -40,6 +40,7 @@ heartbeats, which is the default, did not lose any in this way.
 
 **At a fiftieth of the CPU** (190, 280, 314). The leader's queue stands at the age at which calls are refused. Each node has a renewal with two or three servers, and a refusal costs the leader what an answer does. Some nodes are refused for a whole ttl.
 In 190 and 314 one follower has all of its CPU, and the starved leader stays. Handing over to it is the cure that is left, and has not been tried.
+Which seeds fail shifts with every change of the schedule. Seed 81 has since joined these, with 2,159 lapses among 3,000 leases: its starved follower used to accuse the leader in the first moment, and now happens not to for 9 s.
 
 | tried | seeds that fail |
 |---|--:|

@@ -111,6 +111,9 @@ func (s State) identify(seen Sighting) (*pb.Server, *pb.Refusal) {
 	case KeepsAnothersData(found, config.ClusterId):
 		return nil, pb.Refuse(pb.Reason_INVALID, "%s has set aside data of another cluster, which may need it back; "+
 			"`tenure cluster status --servers %[1]s` says more", seen.Address)
+	case found.Stage == pb.Description_SPARE && s.EverVoted(id):
+		return nil, pb.Refuse(pb.Reason_INVALID, "%s has the id of a server that was removed, as when two machines are made from one image; "+
+			"restart it on an empty directory", seen.Address)
 	case found.Stage == pb.Description_SPARE:
 		return found.Server.ReachedAt(seen.Address), nil
 	case found.Configuration.GetClusterId() != config.ClusterId:

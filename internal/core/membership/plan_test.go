@@ -54,6 +54,7 @@ func TestPlan(t *testing.T) {
 		{"a spare with another cluster's data aside", states[settled], seen{member(1), member(2), withAside(spare(4), "theirs")}, 0, "INVALID: s4 has set aside"},
 		{"a spare with this cluster's data aside", states[settled], seen{member(1), member(2), withAside(spare(4), "ours")}, 0, "BEGIN"},
 		{"a removed server that has not heard", states[done], seen{member(1), member(2), member(3)}, 0, "INVALID: s3 was removed"},
+		{"a spare from the same image as a removed server", states[done], seen{member(1), member(2), spare(3)}, 0, "INVALID: s3 has the id of"},
 		{"a cancelled learner that has not heard", states[settled], seen{member(1), member(2), member(4)}, 0, "OVERLOADED"},
 		{"a stale if-config", states[done], seen{member(1), member(2), spare(5)}, 1, "CONFLICT"},
 		{"a stale if-config with a voter that has been removed since", states[done], seen{member(1), member(3), spare(5)}, 3, "CONFLICT"},

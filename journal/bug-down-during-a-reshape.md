@@ -13,7 +13,7 @@ The simulator then found a sibling, in seed 893. Two newcomers were killed befor
 A voter that has slept must now doubt its own notes, since it no longer has to recover. At first it did so after any two configurations, and eight seeds of 10,000 waited, some after changes that had only been cancelled. It now doubts only if a voter may have gone.
 For the rest, the simulator counts a server as unwitnessed if it is about to meet such a sleeper. Before this fix it counted the sleeper itself so.
 
-**Tests.** The story `notes_are_handed_over`, with the planted bugs `notes-not-handed-over`, `handover-by-one-voter` and `notes-doubted-twice`.
+**Tests.** The story `notes_are_handed_over`, with the planted bugs `notes-not-handed-over`, `handover-by-one-voter`, `notes-doubted-twice`, `sleeper-keeps-its-notes` and `sleeper-always-doubts`.
 
 **Cost.** Gossip, the identity and the witness each have one more field. The handover is kept in memory only. If the old voters disagree, or are lost or restarted in the moment of the step, the server that was away still waits
 [as after a reboot](bug-reboot-beside-a-dead-server.md). So it does beside a voter that has itself slept through that step.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAcceptancePostgresCommitsThoughItIsCutOffFromTenuresLeader` in `verify/e2e`.
 
-**Cost.** Commits stop for about 2.4 s when the link breaks, and each mark then takes a session and a hop more. The rest of `tenure-postgres` still needs the leader itself, so a node that is cut off from that counts as down in a failover.
+**Cost.** Commits stop for about 3 s when the link breaks, and each mark then takes a session and a hop more. The rest of `tenure-postgres` still needs the leader itself, so a node that is cut off from that counts as down in a failover.

@@ -16,7 +16,7 @@ import (
 // A client.Conn speaks only to Tenure's leader, and hold keeps the lease through any server that reaches that. The stand-in must do as
 // well as hold, or one broken link would stop every commit under a lease that never ends.
 
-// wayToLeader is the Conn, which must be new, if that has found the leader. Otherwise it is the first server to pass on a read.
+// wayToLeader is the Conn, which must be new, if that reaches the leader. Otherwise it is the first server to pass on a read.
 func wayToLeader(ctx context.Context, conn *client.Conn) (grpc.ClientConnInterface, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
@@ -40,6 +40,12 @@ func wayToLeader(ctx context.Context, conn *client.Conn) (grpc.ClientConnInterfa
 	}
 	select {
 	case way := <-ways:
+		// There may only have been an election, and a relay is slower.
+		soon, cancel := context.WithTimeout(ctx, answerTime/4)
+		defer cancel()
+		if _, err := pb.NewNodeServiceClient(conn).List(soon, &pb.ListNodesRequest{Limit: 1}); err == nil {
+			return conn, nil
+		}
 		return way, nil
 	case <-ctx.Done():
 		return nil, fmt.Errorf("no server of Tenure's reaches a leader: %w", ctx.Err())

@@ -13,7 +13,15 @@ The simulator then found a sibling, in seed 893. Two newcomers were killed befor
 A voter that has slept must now doubt its own notes, since it no longer has to recover. At first it did so after any two configurations, and eight seeds of 10,000 waited, some after changes that had only been cancelled. It now doubts only if a voter may have gone.
 For the rest, the simulator counts a server as unwitnessed if it is about to meet such a sleeper. Before this fix it counted the sleeper itself so.
 
+Another tester then broke the fix in three ways, and each is mended.
+
+- It doubted even the servers that had just been heard. A voter that was killed in the next millisecond, while a dead one was being replaced, then stopped the cluster. Those are spared again (`running-voters-doubted`).
+- An old voter spoke only of those that it missed itself. A newcomer that alone could not reach a snapshot later took in its original, and a write was lost (`handover-only-of-the-absent`).
+- A server of an earlier version had no run with which to clear a doubt, and so waited at its upgrade (`earlier-version-left-in-doubt`).
+
 **Tests.** The story `notes_are_handed_over`, with the planted bugs `notes-not-handed-over`, `handover-by-one-voter`, `notes-doubted-twice`, `sleeper-keeps-its-notes` and `sleeper-always-doubts`.
 
 **Cost.** Gossip, the identity and the witness each have one more field. The handover is kept in memory only. If the old voters disagree, or are lost or restarted in the moment of the step, the server that was away still waits
 [as after a reboot](bug-reboot-beside-a-dead-server.md). So it does beside a voter that has itself slept through that step.
+
+**What is left.** By reading, a newcomer keeps a stale note if a server is stopped, and its snapshot started and caught up out of that newcomer's hearing, all within the second before the step.

@@ -245,3 +245,23 @@ func TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerMissesTheHandover(t *
 		bug.Errorf("%v", err)
 	}
 }
+
+// s2 gossips no runs, as before they existed, while a newcomer joins and reboots.
+func TestAServerOfAnEarlierVersionIsNotLeftInDoubt(t *testing.T) {
+	s := played(t, "run 1s")
+	s2 := s.Server("s2")
+	s.Intercept = func(m *world.Message) world.Fate {
+		if m.Envelope.Gossip != nil && m.From == s2 {
+			m.Envelope.Gossip.Run = 0
+		}
+		return world.Pass
+	}
+	for _, line := range []string{"ask s1 reshape s1 s2 s4", "until settled within=10s", "off s4", "start s4", "run 1s", "off s1 s3", "kill s2"} {
+		s.play(parse(line))
+	}
+	s.Intercept = nil
+	s2.Start()
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		t.Errorf("after its upgrade s2 awaits %v", s2.Status().Description.Awaits)
+	}
+}

@@ -616,7 +616,6 @@ func TestServersThatAreFrozenForSecondsSettleOnALeader(t *testing.T) {
 	requireSeeds(known.Bug(t, "runs-of-terms"), 4005765)
 }
 
-// A follower is paused a dozen times, and then runs well for longer than it ever did between them.
 // A follower is paused a dozen times for 2 s. After some calm, the leader's disk hangs.
 func afterPauses(t *testing.T, between, calm time.Duration) (outage time.Duration) {
 	c := serving(t, 1, 3)

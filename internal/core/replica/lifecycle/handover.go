@@ -5,13 +5,14 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/wire"
 )
 
 // A run is noted by servers that meet every majority of its own time (runs.go). A majority of other voters can miss them all, so a
-// server doubts its notes when it becomes a voter, and when voters go. Whoever is running clears that at once.
+// server doubts its notes of those that are away, when it becomes a voter and when voters go.
 //
-// For a voter that is away, the old voters say what they had noted as they entered the joint configuration. A majority of them has
+// To clear that, the old voters say what they had noted as they entered the joint configuration. A majority of them has
 // one of its noters, so if such a majority agrees, that run was the last. Any later one has learnt of the joint configuration from
 // one of them, and has had to be noted by the new voters too. A server that misses this goes on doubting, which costs only a wait.
 type handover struct {
@@ -38,7 +39,8 @@ func (l *Life) followVoters() {
 		}
 	}
 	if l.mayMissNoters(from, now) {
-		l.doubtNotes(func(uint64) bool { return true })
+		// Not of one that we have just heard in that run. Were it killed before it could answer, it might be needed to commit the change.
+		l.doubtNotes(func(id uint64) bool { return !l.peers.Live(id) || l.noted[id] != l.peers.Get(id).Boot })
 	}
 	if now.Joint && from != nil && from.Number+1 == now.Number {
 		l.handover = handover{from, notes}
@@ -57,9 +59,9 @@ func (l *Life) mayMissNoters(from, now *pb.Configuration) bool {
 	return slices.ContainsFunc(from.Servers, gone) || now.Joint && slices.ContainsFunc(now.Servers, (*pb.Server).GetLeaving)
 }
 
-func (l *Life) tellHandover(g *wire.Gossip) {
+func (l *Life) tellHandover(p *peers.Peer, g *wire.Gossip) {
 	for id, run := range l.handover.notes {
-		if !l.peers.InTouch(id) {
+		if id != p.ID && (!l.peers.InTouch(id) || !slices.Contains(p.Gossip.GetHears(), id)) {
 			if g.Handover == nil {
 				g.Handover = &wire.Handover{From: l.handover.from.Number, Runs: map[uint64]uint64{}}
 			}

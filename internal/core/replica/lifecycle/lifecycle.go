@@ -340,7 +340,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Yours = l.marks[p.ID]
 	g.Recovering = !l.recovery.caughtUp
 	g.Run, g.Replaces = l.run(), l.replaces[p.ID]
-	l.tellHandover(g)
+	l.tellHandover(p, g)
 	if l.asking() {
 		g.Question = l.census.question
 	}

@@ -35,8 +35,13 @@ func (l *Life) noteRun(p *peers.Peer) {
 		l.save()
 		l.peers.GossipNow()
 	}
+	earlier := g.Run == 0 && g.Stage == pb.Description_MEMBER // Such a version has no run with which to clear a doubt.
+	if mark := l.marks[p.ID]; earlier && note == unknownRun {
+		l.marks[p.ID] = &wire.HighWater{Term: mark.Term, Voted: mark.Voted, Index: mark.Index}
+		l.save()
+	}
 	switch {
-	case g.Run == note|1, g.Run == 0 && g.Stage == pb.Description_MEMBER: // An earlier version has no runs.
+	case g.Run == note|1, earlier:
 		l.noted[p.ID] = p.Boot
 	case l.noted[p.ID] == p.Boot:
 		delete(l.noted, p.ID)

@@ -329,6 +329,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [vouched-servers-wait](bug-vouched-servers-wait.md) | the status promised that a bare majority of vouched servers carries on | fixed |
 | [old-server-captures-a-node](bug-old-server-captures-a-node.md) | after a restore, a client with no id stays with an old server that answers first | partly fixed |
 | [pg-failover-in-an-upgrade](bug-pg-failover-in-an-upgrade.md) | a PostgreSQL standby of an earlier version does not follow one that was upgraded and then promoted | open |
+| [pg-backup-excuses](bug-pg-backup-excuses.md) | while a backup ran, a PostgreSQL primary that could not commit never gave way | fixed |
+| [pg-stuck-replay](bug-pg-stuck-replay.md) | a PostgreSQL standby whose replay was stuck won the lease, and kept it for a minute | fixed |
+| [pg-reboot-beside-an-empty-node](bug-pg-reboot-beside-an-empty-node.md) | after a reboot, no PostgreSQL node is promoted while another is empty | open |
 | [pg-replaced-while-running](bug-pg-replaced-while-running.md) | the upgrade's steps let `tenure-postgres` be replaced while it ran, and the next failover left no primary | fixed |
 | [vouch-for-a-link](bug-vouch-for-a-link.md) | `vouch` said to delete the original, of which only a symbolic link had been copied | fixed |
 | [disk-fails-without-a-word](bug-disk-fails-without-a-word.md) | some failed syncs ended the server in a panic that did not say why | fixed |

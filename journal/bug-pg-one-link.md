@@ -10,4 +10,14 @@
 
 **Test.** `TestAcceptancePostgresCommitsThoughItIsCutOffFromTenuresLeader` in `verify/e2e`.
 
-**Cost.** Commits stop for about 3 s when the link breaks, and each mark then takes a session and a hop more. The rest of `tenure-postgres` still needs the leader itself, so a node that is cut off from that counts as down in a failover.
+**Cost.** Commits stop for about 3 s when the link breaks, and each mark then takes a session and a hop more.
+
+## A standby that is cut off from the leader
+
+The same tester cut a standby off from Tenure's leader alone, and then lost the primary's machine. Nothing committed in 75 s. With the stand-in mended that standby could lead, but it still could not seal for the other.
+The supervisor watched the lease, read the charter and the mark, and confirmed tokens through a `Conn` too.
+
+Now a read that the leader has not answered in 2 s goes through another server (`detour`). No watch can be had that way, so each node also reads the lease every 2 s, and acts on the answer only if it came by a relay.
+The same faults now stop commits for 3 s if it wins, and 5 to 9 s if the other does. `TestANodeThatIsCutOffFromTenuresLeaderLearnsAllThatAFailoverNeeds` in `examples/postgres` fails without either part.
+
+That costs each node a read every 2 s, and a new connection for each read while the leader is out of reach. Only the writing of a new database's charter still needs the leader itself.

@@ -121,26 +121,26 @@ func (n *node) seekAdmission(ctx context.Context, conn *client.Conn, ours charte
 func (n *node) recordedCharter(ctx context.Context, conn *client.Conn, ours charter) (recorded charter, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	item, err := pb.NewMetaServiceClient(conn).Get(ctx, &pb.GetMetaRequest{Shard: ours.Shard, Key: charterKey})
+	item, err := n.meta.Get(ctx, &pb.GetMetaRequest{Shard: ours.Shard, Key: charterKey})
 	absent := pb.RefusalOf(err).GetReason() == pb.Reason_NOT_FOUND
 	if err == nil {
 		err = json.Unmarshal(item.Value, &recorded)
 	}
 	switch {
 	case absent:
-		if err := errors.Join(n.checkName(ctx, conn), n.seconded(ctx)); err != nil {
+		if err := errors.Join(n.checkName(ctx), n.seconded(ctx)); err != nil {
 			return ours, fmt.Errorf("shard %s has no charter yet: %w", ours.Shard, err)
 		}
 		return ours, n.record(ctx, conn, ours)
 	case err != nil || recorded.admit(ours) != nil:
 		return recorded, err
 	}
-	return recorded, n.checkName(ctx, conn)
+	return recorded, n.checkName(ctx)
 }
 
 // checkName fails while another machine runs under our name, as one of a second database might. To register would end it.
-func (n *node) checkName(ctx context.Context, conn *client.Conn) error {
-	list, err := pb.NewNodeServiceClient(conn).List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1})
+func (n *node) checkName(ctx context.Context) error {
+	list, err := n.nodes.List(ctx, &pb.ListNodesRequest{Prefix: n.Name, Limit: 1})
 	for _, other := range list.GetNodes() {
 		if other.Name == n.Name && other.Live && other.Address != n.Address {
 			return fmt.Errorf("the name %s is in use at %s", n.Name, other.Address)

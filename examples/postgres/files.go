@@ -73,7 +73,9 @@ func following(p primary, as alias) role {
 }
 
 // copying is the role of a standby whose acknowledgements nobody counts.
-func copying(address string) role { return streaming(address, "copying") }
+func copying(address string) role { return streaming(address, copyingName) }
+
+const copyingName = "copying"
 
 func streaming(address string, as alias) role {
 	host, port, _ := net.SplitHostPort(address) // It has been connected to.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -85,7 +86,9 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		if token <= last.Token {
 			return fmt.Errorf("token %d is spent: this node has sealed for %d", token, last.Token)
 		}
-		h, ours, err := n.seal(ctx, primary{address: n.Address, token: token})
+		sealing, stop := whileNeeded(ctx, first, promises, patience)
+		h, ours, err := n.seal(sealing, primary{address: n.Address, token: token})
+		stop()
 		if err != nil {
 			return err
 		}
@@ -111,6 +114,31 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		}
 		return n.beginReign(ctx, h, reign{Token: token, Start: ours.End})
 	})
+}
+
+var errNotNeeded = errors.New("this node is slow to seal, as when its replay is stuck, and the other two have sealed and can do without it")
+
+// whileNeeded is for the holder's own seal. It ends after the limit, but only once the promises of the other two would
+// promote one of them. It leaves the second in the channel.
+func whileNeeded(ctx context.Context, first promise, promises chan promise, limit time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		select {
+		case <-time.After(limit):
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case second := <-promises:
+			promises <- second // It has room for both.
+			if first.suffices([]promise{second}) || second.suffices([]promise{first}) {
+				cancel(errNotNeeded)
+			}
+		case <-ctx.Done():
+		}
+	})
+	return ctx, func() { cancel(nil); watching.Wait() }
 }
 
 // reachesAPeer tells a node that is cut off from one whose peers are starting or replaying, for which it must wait far longer.
@@ -184,7 +212,7 @@ func turnsAway(ctx context.Context, address string) bool {
 }
 
 // gatherPromises yields each peer's promise once it has sealed for the token.
-func (n *node) gatherPromises(ctx context.Context, token uint64) <-chan promise {
+func (n *node) gatherPromises(ctx context.Context, token uint64) chan promise {
 	promises := make(chan promise, len(n.Peers))
 	for _, address := range n.Peers {
 		go func() {

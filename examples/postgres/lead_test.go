@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -56,6 +57,38 @@ func TestAHolderWaitsOnlyForPeersThatDoNotTurnItAway(t *testing.T) {
 	time.AfterFunc(limit*5/4, func() { promises <- promise{} })
 	if _, err := replaying.firstPromise(ctx, promises, limit); err != nil {
 		t.Errorf("it does not wait for a peer that is replaying: %v", err)
+	}
+}
+
+func TestAHolderThatIsSlowToSealGivesWayOnlyToPeersThatCanDoWithoutIt(t *testing.T) {
+	ahead := promise{position: position{End: 8}}
+	for name, test := range map[string]struct {
+		first  promise
+		others []promise
+		want   error
+	}{
+		"both have sealed":   {ahead, []promise{{}}, errNotNeeded},
+		"the later is ahead": {promise{}, []promise{ahead}, errNotNeeded},
+		"only one has":       {ahead, nil, nil},
+		"one is in doubt":    {ahead, []promise{{InDoubt: true}}, nil},
+		"both lack the mark": {promise{Mark: ahead.position}, []promise{{Mark: ahead.position}}, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			promises := make(chan promise, 2)
+			for _, p := range test.others {
+				promises <- p
+			}
+			sealing, stop := whileNeeded(t.Context(), test.first, promises, patience)
+			if time.Sleep(patience - time.Second); sealing.Err() != nil {
+				t.Errorf("%s: it is given too little time", name)
+			}
+			if time.Sleep(2 * time.Second); context.Cause(sealing) != test.want {
+				t.Errorf("%s: its seal has ended with %v", name, context.Cause(sealing))
+			}
+			if stop(); len(promises) != len(test.others) {
+				t.Errorf("%s: a promise has been lost", name)
+			}
+		})
 	}
 }
 

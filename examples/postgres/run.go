@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,7 +52,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 		return err
 	}
 	defer conn.Close()
-	n.shard, n.leases, n.nodes, n.meta = c.Shard, pb.NewLeaseServiceClient(conn), pb.NewNodeServiceClient(conn), pb.NewMetaServiceClient(conn)
+	c.connect(n, conn)
 	// Until it has been admitted, the node hears of no holder and has no hold. So nothing else would end a primary that was left.
 	if err := errors.Join(n.silence(ctx, killed, mayLead), ours.sign()); err != nil {
 		return err
@@ -79,6 +80,11 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	}
 	// With a last stamp, no copy from before the server's last acknowledgement can pass for the data.
 	return errors.Join(err, n.haltWithin(context.Background(), patience), exclusively(context.Background(), attest))
+}
+
+func (c *runCommand) connect(n *node, conn *client.Conn) {
+	way := detour{conn, c.Tenure}
+	n.shard, n.leases, n.nodes, n.meta = c.Shard, pb.NewLeaseServiceClient(way), pb.NewNodeServiceClient(way), pb.NewMetaServiceClient(way)
 }
 
 func (c coordinator) dial() (_ *client.Conn, err error) {
@@ -132,8 +138,27 @@ func (c *runCommand) watch(ctx context.Context, conn *client.Conn, holders chan<
 		case <-ctx.Done():
 		}
 	}
+	var telling sync.Mutex
+	var deliveries atomic.Int64
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	polling.Go(func() {
+		every(ctx, answerTime, func() error {
+			before := deliveries.Load()
+			lease := detour{conn, c.Tenure}.relayedLease(ctx, c.Shard)
+			telling.Lock()
+			defer telling.Unlock()
+			if deliveries.Load() == before { // Or it might replace later news, which the watch does not repeat.
+				tell(lease)
+			}
+			return nil
+		})
+	})
 	_ = until(ctx, func() (bool, error) { // Only ctx ends it.
 		err := conn.Watch(ctx, c.Shard, 0, func(news *pb.WatchResponse) error {
+			telling.Lock()
+			defer telling.Unlock()
+			deliveries.Add(1)
 			for _, l := range news.Holders {
 				tell(l)
 			}

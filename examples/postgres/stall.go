@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,7 +57,9 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 // othersCouldCommit is false if a standby is on its way, or one of the others is known to be dead or to have no server.
 // Such a node may need this primary to clone. That a live one does not answer us says nothing against it.
 func (n *node) othersCouldCommit(ctx context.Context) bool {
-	if ask(ctx, n.Address, "select from pg_stat_replication where state in ('backup', 'catchup') and application_name !~ '_mark$'") == nil {
+	var behind []string
+	const query = "select array_agg(application_name) from pg_stat_replication where state in ('backup', 'catchup')"
+	if ask(ctx, n.Address, query, &behind) == nil && slices.ContainsFunc(behind, isOfAMember) {
 		return false
 	}
 	for _, peer := range n.Peers {
@@ -65,6 +68,11 @@ func (n *node) othersCouldCommit(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// isOfAMember is true of the names under which one of the three takes a clone or WAL. Nobody else's backup or replica will ever confirm a commit.
+func isOfAMember(name string) bool {
+	return name == ownName || name == copyingName || name != "" && aliasIn("application_name="+name) == alias(name)
 }
 
 // isLive reports whether Tenure has lately heard from the node at an address.

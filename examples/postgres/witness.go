@@ -213,7 +213,7 @@ func (n *node) doubt() error {
 }
 
 const doubtAdvice = "A node that is in doubt may be an old copy of itself, so a promotion waits for all three nodes. " +
-	"If one is gone for good, and you are sure that neither of the others was put back from a copy or a snapshot, " +
+	"If one is gone for good or has lost its data, which it can clone only from a primary, and you are sure that neither of the others was put back from a copy or a snapshot, " +
 	"remove the file " + doubtFile + " from their directories"
 
 func (n *node) keepAttesting(ctx context.Context) {

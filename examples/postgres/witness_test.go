@@ -38,6 +38,16 @@ func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 	}
 }
 
+// The third node is empty, and promises nothing until there is a primary to clone.
+func TestANodeThatHasRebootedIsPromotedBesideAnEmptyOne(t *testing.T) {
+	bug := known.Bug(t, "pg-reboot-beside-an-empty-node")
+	rebooted := promise{InDoubt: doubtsAfter(t, `rm "$0"`), position: position{Reign: 3, End: 5}}
+	sure := promise{position: rebooted.position}
+	if !rebooted.suffices([]promise{sure}) && !sure.suffices([]promise{rebooted}) {
+		bug.Errorf("neither is promoted, though both have every commit")
+	}
+}
+
 func TestTheWitnessTellsAnOldCopy(t *testing.T) {
 	for script, doubted := range map[string]bool{
 		`true`:                    false,

@@ -22,7 +22,7 @@ An acknowledgement from before a restart no longer counts once the restart is no
 **Cost.** A rebooted server takes part a round trip later. Gossip has one more field. An original that has given way recovers once more at its next start. So does a server whose disk was rolled back, when it first meets a voter that knew it only from a run that it has lost.
 
 **What is left.** A newcomer that has never heard a voter is [told its run by the old voters](bug-down-during-a-reshape.md) (`TestTwoFrozenRunsOfOneServerLoseNothingInASwap`). If it misses that too, it takes whichever run it meets.
-So if the original and the snapshot are *both* frozen throughout such a reshape, and then thaw beside different newcomers, a write can be lost. `TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerMissesTheHandover` is expected to fail. By reading, two runs that recover at the same time, each behind its own partition, are not told apart either.
+So if the original and the snapshot are *both* left running during such a reshape, and then meet different voters, a write can be lost. `TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerMissesTheHandover` is expected to fail. By reading, two runs that recover at the same time, each behind its own partition, are not told apart either.
 
 **Tried.** To have a member give way to such a newcomer too. That cured it. But a firewall that kept one server from hearing another then took a sound voter out just past the point of no return (`reshape_behind_a_firewall`), which would stop a cluster in the
 ordinary replacement of a dead server. It was not kept.

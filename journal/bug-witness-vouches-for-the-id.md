@@ -14,7 +14,7 @@ rebooted nor unmounted. With a away, b and c elected. The write was lost, and tw
 - The note goes into the noter's own witness before it is mentioned. So it outlives a kill, and yet waits for no disk.
 - A noter that has had to recover may have lost the note, and so bears out no server that it has not heard since. One that is being checked itself counts only if it has heard a majority.
 - The notes are those of one configuration. A second tester lost a write by replacing a noter while the server was down. A third lost one by notes that newcomers had taken as learners.
-  So a server doubts its notes of those that are away, when it becomes a voter and when voters go, until [the old voters have spoken for them](bug-down-during-a-reshape.md).
+  So a server doubts its notes of those that are away, when a change has made it a voter or has removed some, until [the old voters have spoken for them](bug-down-during-a-reshape.md).
   The second tester lost another by the majority of a configuration that had ended. It must be one of the newest that the server has heard of.
 
 **Tests.** The story `witness_of_a_disk_that_was_left`, and `TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere` with real servers. The simulator has the fault *moved and back*, by which it finds the planted bug

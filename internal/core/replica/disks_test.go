@@ -265,3 +265,12 @@ func TestAServerOfAnEarlierVersionIsNotLeftInDoubt(t *testing.T) {
 		t.Errorf("after its upgrade s2 awaits %v", s2.Status().Description.Awaits)
 	}
 }
+
+// s3 has slept through a swap, and s2 restarts as it wakes.
+func TestARestartedServerServesBesideAVoterThatHasSleptThroughASwap(t *testing.T) {
+	bug := known.Bug(t, "down-during-a-reshape")
+	s := played(t, "run 1s", "kill s3", "ask s1 reshape s2 s3 s4", "until settled within=10s", "run 1s", "off s1 s4", "kill s2", "start s2 s3")
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
+	}
+}

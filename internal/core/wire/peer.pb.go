@@ -692,7 +692,7 @@ func (x *Gossip) GetUnheard() *Unheard {
 	return nil
 }
 
-// The runs that a server had noted when a configuration gave way to a joint one, for the servers that it or the receiver is out of touch with.
+// The runs that a server had noted when a configuration gave way to a joint one.
 type Handover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`

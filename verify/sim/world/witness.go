@@ -151,6 +151,10 @@ func (s *Server) LoseSaves(backup *Disk) { s.disk.Identity = backup.Identity }
 
 func (s *Server) hasSlept() bool {
 	last := s.heard.Under
-	missed := func(c *pb.Configuration) bool { return c.GetNumber() > last && (c.Joint || c.Number > last+4) }
-	return last != 0 && slices.ContainsFunc(s.w.configurations, missed)
+	newest := s.w.Config().Number
+	ended := func(c *pb.Configuration) bool {
+		matters := slices.ContainsFunc(c.GetServers(), (*pb.Server).GetLeaving) || c.Server(s.ID()).GetJoining()
+		return c.GetJoint() && matters && last <= c.Number && c.Number < newest
+	}
+	return last != 0 && s.w.Config().Server(s.ID()).GetRole() == pb.Voter && (newest > last+4 || slices.ContainsFunc(s.w.configurations, ended))
 }

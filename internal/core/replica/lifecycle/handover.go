@@ -9,8 +9,8 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// A run is noted by servers that meet every majority of its own time (runs.go). A majority of other voters can miss them all, so a
-// server doubts its notes of those that are away, when it becomes a voter and when voters go.
+// A run is noted by servers that meet every majority of its own time (runs.go). A joint configuration still needs a majority of the
+// old voters. But a majority of the next can miss all the noters, so a server then doubts its notes of those that are away.
 //
 // To clear that, the old voters say what they had noted as they entered the joint configuration. A majority of them has
 // one of its noters, so if such a majority agrees, that run was the last. Any later one has learnt of the joint configuration from
@@ -28,22 +28,27 @@ func (l *Life) followVoters() {
 	}
 	from := l.followed
 	l.notedUnder, l.followed = now.Number, now
-	invited := was == 0 && now.Server(l.env.ID).GetRole() != pb.Voter
-	if next := now.Number == was+1; invited || next && !now.Joint {
-		return
-	}
-	notes := map[uint64]uint64{}
-	for _, s := range now.Servers {
-		if run := l.marks[s.Id].GetRun(); run&1 == 1 && l.Member() { // Or our disk may be old.
-			notes[s.Id] = run
+	if l.mayMissNoters(from, now) {
+		told := l.handover
+		// One that we have just heard is spared. Were it killed before it could answer, it would have to recover for nothing.
+		l.doubtNotes(func(id uint64) bool {
+			p := l.peers.Get(id)
+			return !l.peers.Fresh(p) || l.noted[id] != p.Boot || p.Knows+2 < now.Number
+		})
+		if told.from != nil && told.from.Number+2 == now.Number {
+			l.handover = told
 		}
 	}
-	if l.mayMissNoters(from, now) {
-		// Not of one that we have just heard in that run. Were it killed before it could answer, it might be needed to commit the change.
-		l.doubtNotes(func(id uint64) bool { return !l.peers.Live(id) || l.noted[id] != l.peers.Get(id).Boot })
-	}
 	if now.Joint && from != nil && from.Number+1 == now.Number {
-		l.handover = handover{from, notes}
+		l.handover = handover{from, map[uint64]uint64{}}
+		for _, s := range from.Servers {
+			if run := l.marks[s.Id].GetRun(); s.Role == pb.Voter && run&1 == 1 && l.Member() { // Or our disk may be old.
+				l.handover.notes[s.Id] = run
+			}
+		}
+	}
+	for _, p := range l.peers.All() {
+		l.takeHandover(p.Gossip.GetHandover())
 	}
 }
 
@@ -52,16 +57,25 @@ const hidesNoVoters = 4
 
 // mayMissNoters is false for an old voter if no other has gone. A majority then has a newcomer, or is one of the old voters too.
 func (l *Life) mayMissNoters(from, now *pb.Configuration) bool {
-	if from.Server(l.env.ID).GetRole() != pb.Voter || now.Number > from.Number+hidesNoVoters {
-		return true
+	established := func(c *pb.Configuration) bool {
+		s := c.Server(l.env.ID)
+		return s.GetRole() == pb.Voter && !(c.Joint && s.Joining)
 	}
 	gone := func(s *pb.Server) bool { return s.Role == pb.Voter && now.Server(s.Id) == nil }
-	return slices.ContainsFunc(from.Servers, gone) || now.Joint && slices.ContainsFunc(now.Servers, (*pb.Server).GetLeaving)
+	switch {
+	case now.First(), !established(now):
+		return false
+	case !established(from), now.Number > from.Number+hidesNoVoters:
+		return true
+	}
+	return slices.ContainsFunc(from.Servers, gone)
 }
 
+// tellHandover tells an old voter only of those that are away.
 func (l *Life) tellHandover(p *peers.Peer, g *wire.Gossip) {
 	for id, run := range l.handover.notes {
-		if id != p.ID && (!l.peers.InTouch(id) || !slices.Contains(p.Gossip.GetHears(), id)) {
+		newcomer := l.handover.from.Server(p.ID).GetRole() != pb.Voter
+		if newcomer || id != p.ID && (!l.peers.InTouch(id) || !slices.Contains(p.Gossip.GetHears(), id)) {
 			if g.Handover == nil {
 				g.Handover = &wire.Handover{From: l.handover.from.Number, Runs: map[uint64]uint64{}}
 			}
@@ -70,19 +84,23 @@ func (l *Life) tellHandover(p *peers.Peer, g *wire.Gossip) {
 	}
 }
 
-// takeHandover clears the doubts on which a majority of the old voters now agrees.
+// takeHandover takes the runs on which a majority of the old voters now agrees, unless we have noted a later one.
 func (l *Life) takeHandover(told *wire.Handover) {
-	from := l.handover.from
-	if from == nil || told.GetFrom() != from.Number {
+	h := l.handover
+	if h.from == nil || told.GetFrom() != h.from.Number {
 		return
 	}
-	for _, s := range from.Servers {
-		run := told.Runs[s.Id]
+	for _, s := range h.from.Servers {
+		run, note := told.Runs[s.Id], l.marks[s.Id].GetRun()
 		agrees := func(id uint64) bool {
 			theirs := l.peers.Get(id).Gossip.GetHandover()
-			return id == l.env.ID && l.handover.notes[s.Id] == run || theirs.GetFrom() == from.Number && theirs.Runs[s.Id] == run
+			return id == l.env.ID && h.notes[s.Id] == run || theirs.GetFrom() == h.from.Number && theirs.Runs[s.Id] == run
 		}
-		if run != 0 && s.Id != l.env.ID && l.marks[s.Id].GetRun()&1 == 0 && membership.IsQuorum(from, agrees) {
+		open := note&1 == 0 || note == h.notes[s.Id] && note != run
+		if run != 0 && s.Id != l.env.ID && open && membership.IsQuorum(h.from, agrees) {
+			if h.notes[s.Id] != run {
+				delete(h.notes, s.Id) // If ours was the later run after all, it will claim the note again, and keep it.
+			}
 			l.raiseMark(s.Id, &wire.HighWater{Run: run})
 			delete(l.noted, s.Id)
 			l.save()

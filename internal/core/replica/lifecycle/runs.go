@@ -10,6 +10,7 @@ import (
 	"tenure/internal/core/membership"
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -36,7 +37,7 @@ func (l *Life) noteRun(p *peers.Peer) {
 		l.peers.GossipNow()
 	}
 	earlier := g.Run == 0 && g.Stage == pb.Description_MEMBER // Such a version has no run with which to clear a doubt.
-	if mark := l.marks[p.ID]; earlier && note == unknownRun {
+	if mark := l.marks[p.ID]; earlier && note != 0 && note&1 == 0 {
 		l.marks[p.ID] = &wire.HighWater{Term: mark.Term, Voted: mark.Voted, Index: mark.Index}
 		l.save()
 	}
@@ -55,7 +56,8 @@ func (l *Life) Admits(p *peers.Peer) bool {
 
 // knowsOfUs reports whether gossip was sent after its sender had heard of this start, and noted its run if it keeps such notes.
 func (l *Life) knowsOfUs(g *wire.Gossip) bool {
-	return g.HeardBoot == l.env.Boot && (l.recovery.unchecked || g.Yours.GetRun() == 0 || g.Yours.Run == l.run())
+	note := g.Yours.GetRun()
+	return g.HeardBoot == l.env.Boot && (note == 0 || note == l.run() || l.recovery.unchecked && slices.Contains(l.runs, note))
 }
 
 func (l *Life) run() uint64 {
@@ -75,6 +77,8 @@ func (l *Life) hearNote(p *peers.Peer) (ours bool) {
 	r, note := &l.recovery, p.Gossip.Yours.GetRun()
 	switch run := note | 1; {
 	case note == 0, slices.Contains(l.runs, note):
+	case r.unchecked && (note == unknownRun || slices.Contains(l.runs, run)) && l.env.Since(l.bootedAt) < timing.Stall:
+		// A mere doubt is no word for us, but the others may be enough.
 	case r.unchecked:
 		l.env.Note(slog.LevelWarn, "another server cannot rule out that this one has been run from another disk meanwhile, so it must catch up first", "says", l.peers.Name(p.ID))
 		*r = recovery{alias: l.newAlias(), replaced: []uint64{run}}
@@ -133,7 +137,7 @@ func (l *Life) witnessBorneOut() bool {
 	}
 	agree := slices.DeleteFunc(slices.Clone(l.peers.All()), func(p *peers.Peer) bool {
 		behind := p.Knows < l.peers.Known().Number // It has yet to doubt its notes.
-		return !l.confirmed(p.ID) || behind || p.Gossip == nil || p.Gossip.Recovering && !l.isMember(p.ID)
+		return behind || p.Gossip == nil || !l.knowsOfUs(p.Gossip) || !l.confirmed(p.ID) || p.Gossip.Recovering && !l.isMember(p.ID)
 	})
 	majority := func(heard func(id uint64) bool) bool {
 		counts := func(id uint64) bool {

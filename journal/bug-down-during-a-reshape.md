@@ -31,5 +31,8 @@
 **What is left.** A voter that has slept through the end of a change must doubt its own notes. If a server restarts just as that voter wakes, and they are a bare majority, they wait [as after a reboot](bug-reboot-beside-a-dead-server.md).
 `TestARestartedServerServesBesideAVoterThatHasSleptThroughASwap` is expected to fail. The simulator excuses that wait too, which makes it laxer than it was, as a reviewer said. It then requires service once the operator has acted.
 
+Nobody hands over a note of a newcomer, so one that is down as its change ends waits too (`TestANewcomerThatWasDownAsItsSwapEndedServesBesideADeadServer`). No cure has been tried.
+A tester who killed servers at each step of a reshape, and then a minority, met these waits in 17 of 379 episodes. ea29f3c, which loses writes to a moved disk, had none in 91.
+
 The handover is kept in memory only. If the old voters disagree, or no majority of them is there without it, the server that was away still waits.
 By reading, a newcomer that misses the handover keeps a stale note if a server is stopped, and its snapshot started and caught up out of that newcomer's hearing, all within the second before the change ends.

@@ -274,3 +274,12 @@ func TestARestartedServerServesBesideAVoterThatHasSleptThroughASwap(t *testing.T
 		bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
 	}
 }
+
+// s4 is down as its swap ends, and nobody hands over a note of a newcomer.
+func TestANewcomerThatWasDownAsItsSwapEndedServesBesideADeadServer(t *testing.T) {
+	bug := known.Bug(t, "down-during-a-reshape")
+	s := played(t, "run 1s", "ask s1 reshape s1 s2 s4", "until phase joint within=10s", "kill s4", "pause s2", "run 1s", "resume s2", "until settled within=10s", "run 1s", "off s1 s3", "start s4")
+	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
+		bug.Errorf("s4 awaits %v", s.Server("s4").Status().Description.Awaits)
+	}
+}

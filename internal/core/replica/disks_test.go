@@ -283,3 +283,13 @@ func TestANewcomerThatWasDownAsItsSwapEndedServesBesideADeadServer(t *testing.T)
 		bug.Errorf("s4 awaits %v", s.Server("s4").Status().Description.Awaits)
 	}
 }
+
+// The snapshot of s2 is noted by s3 alone, which then takes the earlier run from the other old voters.
+func TestASnapshotCountsNoNoteThatAHandoverMayHaveReplaced(t *testing.T) {
+	bug := known.Bug(t, "handover-replaces-a-later-run")
+	s := played(t, "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "run 2s", "drop from=s2 to=s1,s4,s5", "move s2", "run 200ms", "pause s2",
+		"drop to=s2", "ask s1 reshape s1 s2 s3", "until settled within=10s", "run 1s", "off s4 s5", "heal", "drop from=s2 to=s3", "drop from=s3 to=s2", "resume s2", "run 1s")
+	if s.Server("s2").Status().Description.Stage == pb.Description_MEMBER {
+		bug.Errorf("it takes part, though s3 would bear out the disk that was left")
+	}
+}

@@ -180,7 +180,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md) | a disk voted at once, though a snapshot of it had run on another machine | fixed |
 | [original-returns](bug-original-returns.md) | a server that was only frozen voted at once, though a snapshot of its disk had stood in for it | partly fixed |
 | [down-during-a-reshape](bug-down-during-a-reshape.md) | a voter that was stopped during a reshape came back as if it had rebooted | partly fixed |
-| [handover-replaces-a-later-run](bug-handover-replaces-a-later-run.md) | a reshape put an earlier run back over the note of a snapshot | open |
+| [handover-replaces-a-later-run](bug-handover-replaces-a-later-run.md) | a reshape put an earlier run back over the note of a snapshot | fixed |
 | [spare-with-a-used-id](bug-spare-with-a-used-id.md) | a reshape admitted a spare that had the id of a removed voter | fixed |
 | [census-of-four](bug-census-of-four.md) | three of four voters did not wait for the fourth, and lost a write to two old disks of five | fixed |
 | [pg-unread-log](bug-pg-unread-log.md) | the PostgreSQL example stopped failing over when nobody read its log | fixed |

@@ -286,10 +286,18 @@ func TestANewcomerThatWasDownAsItsSwapEndedServesBesideADeadServer(t *testing.T)
 
 // The snapshot of s2 is noted by s3 alone, which then takes the earlier run from the other old voters.
 func TestASnapshotCountsNoNoteThatAHandoverMayHaveReplaced(t *testing.T) {
-	bug := known.Bug(t, "handover-replaces-a-later-run")
 	s := played(t, "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "run 2s", "drop from=s2 to=s1,s4,s5", "move s2", "run 200ms", "pause s2",
 		"drop to=s2", "ask s1 reshape s1 s2 s3", "until settled within=10s", "run 1s", "off s4 s5", "heal", "drop from=s2 to=s3", "drop from=s3 to=s2", "resume s2", "run 1s")
 	if s.Server("s2").Status().Description.Stage == pb.Description_MEMBER {
-		bug.Errorf("it takes part, though s3 would bear out the disk that was left")
+		t.Error("it takes part, though s3 would bear out the disk that was left")
+	}
+}
+
+// The snapshot of s2 catches up in the joint configuration, and is frozen until that has ended.
+func TestAHandoverReplacesNoLaterRun(t *testing.T) {
+	s := played(t, "run 2s", "ask s1 reshape s1 s2 s4", "until phase joint within=10s", "drop kind=MsgApp entry=LEAVE", "move s2", "run 200ms", "pause s2 s4",
+		"heal", "run 1s", "resume s4", "until settled within=10s", "run 1s", "off s1 s3", "move-back s2", "start s2", "run 1s")
+	if s.Server("s2").Status().Description.Stage == pb.Description_MEMBER {
+		t.Error("the disk that was left takes part")
 	}
 }

@@ -18,6 +18,7 @@ import (
 type handover struct {
 	from  *pb.Configuration // The last before the joint one; nil if we did not see that begin, or have since had other doubts.
 	notes map[uint64]uint64 // Ours of that moment.
+	later map[uint64]bool   // The servers of which we have noted another run since.
 }
 
 // followVoters takes a configuration, if it is new.
@@ -28,6 +29,9 @@ func (l *Life) followVoters() {
 	}
 	from := l.followed
 	l.notedUnder, l.followed = now.Number, now
+	if l.stage == pb.Description_VERIFYING && len(l.census.answers) > 0 {
+		l.askAgain() // An answer also says that our run is noted, and a handover may have replaced that note.
+	}
 	if l.mayMissNoters(from, now) {
 		told := l.handover
 		// One that we have just heard is spared. Were it killed before it could answer, it would have to recover for nothing.
@@ -40,7 +44,7 @@ func (l *Life) followVoters() {
 		}
 	}
 	if now.Joint && from != nil && from.Number+1 == now.Number {
-		l.handover = handover{from, map[uint64]uint64{}}
+		l.handover = handover{from, map[uint64]uint64{}, map[uint64]bool{}}
 		for _, s := range from.Servers {
 			if run := l.marks[s.Id].GetRun(); s.Role == pb.Voter && run&1 == 1 && l.Member() { // Or our disk may be old.
 				l.handover.notes[s.Id] = run
@@ -97,7 +101,7 @@ func (l *Life) takeHandover(told *wire.Handover) {
 			return id == l.env.ID && h.notes[s.Id] == run || theirs.GetFrom() == h.from.Number && theirs.Runs[s.Id] == run
 		}
 		open := note&1 == 0 || note == h.notes[s.Id] && note != run
-		if run != 0 && s.Id != l.env.ID && open && membership.IsQuorum(h.from, agrees) {
+		if run != 0 && s.Id != l.env.ID && open && !h.later[s.Id] && membership.IsQuorum(h.from, agrees) {
 			if h.notes[s.Id] != run {
 				delete(h.notes, s.Id) // If ours was the later run after all, it will claim the note again, and keep it.
 			}

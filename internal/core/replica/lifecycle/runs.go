@@ -31,6 +31,9 @@ const unknownRun = 1<<64 - 2 // No disk has had the next.
 func (l *Life) noteRun(p *peers.Peer) {
 	g, note := p.Gossip, l.marks[p.ID].GetRun()
 	if g.Run != 0 && g.Run != note && (note == 0 || g.Replaces == note) {
+		if l.handover.from != nil && g.Run != note|1 {
+			l.handover.later[p.ID] = true
+		}
 		note = g.Run
 		l.raiseMark(p.ID, &wire.HighWater{Run: note})
 		l.save()
@@ -156,7 +159,10 @@ func (l *Life) witnessBorneOut() bool {
 
 // widelyKnown reports whether our run has been noted by enough members, counting one that has just said so. A census has seen to that.
 func (l *Life) widelyKnown(by uint64) bool {
-	noted := func(id uint64) bool { return id == by || l.confirmed(id) && l.isMember(id) }
+	noted := func(id uint64) bool {
+		p := l.peers.Get(id) // One that has since seen a change of voters may have given our note up in the handover.
+		return id == by || l.confirmed(id) && l.isMember(id) && p.Knows >= l.peers.Known().Number && l.knowsOfUs(p.Gossip)
+	}
 	return !l.strict || l.Member() || membership.MeetEveryMajority(l.peers.Known(), noted)
 }
 

@@ -682,8 +682,11 @@ type StatusResponse struct {
 	Nodes     uint32 `protobuf:"varint,10,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Leases    uint32 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	// Shards that have a candidate and no holder, and those whose holder cannot lead: its lease is revoked, or it is late.
-	Unled         uint32    `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
-	Granting      *Granting `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	// A shard that keeps changing hands counts too, until a holder lasts.
+	Unled uint32 `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
+	// Up to five of those that are vacant or keep changing hands.
+	SomeUnled     []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`
+	Granting      *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +803,13 @@ func (x *StatusResponse) GetUnled() uint32 {
 		return x.Unled
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetSomeUnled() []*StatusResponse_Unled {
+	if x != nil {
+		return x.SomeUnled
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetGranting() *Granting {
@@ -1891,6 +1901,58 @@ func (*FoundResponse) Descriptor() ([]byte, []int) {
 	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
+type StatusResponse_Unled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Why           string                 `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusResponse_Unled) Reset() {
+	*x = StatusResponse_Unled{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusResponse_Unled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusResponse_Unled) ProtoMessage() {}
+
+func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusResponse_Unled.ProtoReflect.Descriptor instead.
+func (*StatusResponse_Unled) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *StatusResponse_Unled) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *StatusResponse_Unled) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 // What a set of voters can lose, given those that are down now.
 type ReshapeResponse_Tolerance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1903,7 +1965,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1977,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2063,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xab\x03\n" +
+	"\rStatusRequest\"\x9c\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -2016,8 +2078,13 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\n" +
 	" \x01(\rR\x05nodes\x12\x16\n" +
 	"\x06leases\x18\v \x01(\rR\x06leases\x12\x14\n" +
-	"\x05unled\x18\f \x01(\rR\x05unled\x12/\n" +
-	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\"o\n" +
+	"\x05unled\x18\f \x01(\rR\x05unled\x12>\n" +
+	"\n" +
+	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12/\n" +
+	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x1a/\n" +
+	"\x05Unled\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"o\n" +
 	"\bGranting\x12\x16\n" +
 	"\x06filled\x18\x01 \x01(\x04R\x06filled\x127\n" +
 	"\tsaturated\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tsaturated\x12\x12\n" +
@@ -2120,7 +2187,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -2151,61 +2218,63 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*ReserveResponse)(nil),           // 26: tenure.v1.ReserveResponse
 	(*FoundRequest)(nil),              // 27: tenure.v1.FoundRequest
 	(*FoundResponse)(nil),             // 28: tenure.v1.FoundResponse
-	(*ReshapeResponse_Tolerance)(nil), // 29: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
+	(*StatusResponse_Unled)(nil),      // 29: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 30: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	30, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	31, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	30, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	31, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	9,  // 10: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	30, // 11: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 12: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	29, // 13: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	29, // 14: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	29, // 15: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 16: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 17: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 18: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	2,  // 19: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 20: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 21: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 22: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 23: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	22, // 24: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 25: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 26: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	10, // 27: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	12, // 28: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	14, // 29: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	16, // 30: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	18, // 31: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	20, // 32: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	23, // 33: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	25, // 34: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	27, // 35: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 36: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	11, // 37: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	13, // 38: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	15, // 39: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	17, // 40: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	19, // 41: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	21, // 42: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	24, // 43: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	26, // 44: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	28, // 45: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	36, // [36:46] is the sub-list for method output_type
-	26, // [26:36] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	9,  // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	31, // 12: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 13: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	30, // 14: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	30, // 15: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	30, // 16: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 17: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 18: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 19: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	2,  // 20: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 21: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 22: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 23: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 24: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	22, // 25: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 26: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 27: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	10, // 28: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	12, // 29: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	14, // 30: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	16, // 31: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	18, // 32: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	20, // 33: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	23, // 34: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	25, // 35: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	27, // 36: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 37: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	11, // 38: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	13, // 39: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	15, // 40: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	17, // 41: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	19, // 42: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	21, // 43: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	24, // 44: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	26, // 45: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	28, // 46: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	37, // [37:47] is the sub-list for method output_type
+	27, // [27:37] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -2219,7 +2288,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReleaseRequest_Why int32
+
+const (
+	// Unless the node was asked to yield, the release counts as a failure to lead, which may soon pass.
+	ReleaseRequest_WHY_UNSPECIFIED ReleaseRequest_Why = 0
+	// Nothing has failed. The release is not held against the node or the shard, and the node is not waited for if it declines.
+	ReleaseRequest_PLANNED ReleaseRequest_Why = 1
+	// The replica has stopped, and will not be back in a moment. That is a failure, and the node is not waited for if it declines.
+	ReleaseRequest_REPLICA_DOWN ReleaseRequest_Why = 2
+)
+
+// Enum value maps for ReleaseRequest_Why.
+var (
+	ReleaseRequest_Why_name = map[int32]string{
+		0: "WHY_UNSPECIFIED",
+		1: "PLANNED",
+		2: "REPLICA_DOWN",
+	}
+	ReleaseRequest_Why_value = map[string]int32{
+		"WHY_UNSPECIFIED": 0,
+		"PLANNED":         1,
+		"REPLICA_DOWN":    2,
+	}
+)
+
+func (x ReleaseRequest_Why) Enum() *ReleaseRequest_Why {
+	p := new(ReleaseRequest_Why)
+	*p = x
+	return p
+}
+
+func (x ReleaseRequest_Why) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReleaseRequest_Why) Descriptor() protoreflect.EnumDescriptor {
+	return file_tenure_v1_lease_proto_enumTypes[0].Descriptor()
+}
+
+func (ReleaseRequest_Why) Type() protoreflect.EnumType {
+	return &file_tenure_v1_lease_proto_enumTypes[0]
+}
+
+func (x ReleaseRequest_Why) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReleaseRequest_Why.Descriptor instead.
+func (ReleaseRequest_Why) EnumDescriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // A Lease describes a shard. A vacant shard has no holder and no token.
 type Lease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -34,7 +86,14 @@ type Lease struct {
 	// The node that a move has named as the next holder.
 	Successor string `protobuf:"bytes,6,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The lease has been revoked, and is being waited out. A watch tells only of its end.
-	Revoked       bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The rest is the leader's opinion, and is not linearizable. Only Get gives it, for a shard that counts as unled or when asked to explain.
+	Candidates []*Lease_Candidate `protobuf:"bytes,8,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// Why nobody leads the shard, in words that may change. Empty if it is led.
+	WhyUnled string `protobuf:"bytes,9,opt,name=why_unled,json=whyUnled,proto3" json:"why_unled,omitempty"`
+	// The bound that its candidates have asked for, and the last known position, from which that is measured.
+	MaxLag        *uint64 `protobuf:"varint,10,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	KnownPosition uint64  `protobuf:"varint,11,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +175,34 @@ func (x *Lease) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Lease) GetCandidates() []*Lease_Candidate {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *Lease) GetWhyUnled() string {
+	if x != nil {
+		return x.WhyUnled
+	}
+	return ""
+}
+
+func (x *Lease) GetMaxLag() uint64 {
+	if x != nil && x.MaxLag != nil {
+		return *x.MaxLag
+	}
+	return 0
+}
+
+func (x *Lease) GetKnownPosition() uint64 {
+	if x != nil {
+		return x.KnownPosition
+	}
+	return 0
 }
 
 type AcquireRequest struct {
@@ -480,11 +567,13 @@ func (x *RenewResponse) GetStale() []string {
 
 // A repeated release is refused with STALE_TOKEN. But the retry of one that was answered OUTCOME_UNKNOWN may be told that one's success.
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Token         uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Token       uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Node        string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Optional. It bears only on the choice of the next holder.
+	Why           ReleaseRequest_Why `protobuf:"varint,5,opt,name=why,proto3,enum=tenure.v1.ReleaseRequest_Why" json:"why,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +636,13 @@ func (x *ReleaseRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ReleaseRequest) GetWhy() ReleaseRequest_Why {
+	if x != nil {
+		return x.Why
+	}
+	return ReleaseRequest_WHY_UNSPECIFIED
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -584,8 +680,10 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetLeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Give the shard's candidates even if it is led.
+	Explain       bool `protobuf:"varint,2,opt,name=explain,proto3" json:"explain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +723,13 @@ func (x *GetLeaseRequest) GetShard() string {
 		return x.Shard
 	}
 	return ""
+}
+
+func (x *GetLeaseRequest) GetExplain() bool {
+	if x != nil {
+		return x.Explain
+	}
+	return false
 }
 
 type CheckRequest struct {
@@ -1138,6 +1243,77 @@ func (x *WatchResponse) GetRevision() uint64 {
 	return 0
 }
 
+type Lease_Candidate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The leader has heard from it lately.
+	Live bool `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	// What it last bid in this vacancy. For the holder of a shard with a max_lag, the last known position.
+	Position *uint64 `protobuf:"varint,3,opt,name=position,proto3,oneof" json:"position,omitempty"`
+	// How many of its leases of the shard have lately ended without being asked for or planned.
+	Failures      uint32 `protobuf:"varint,4,opt,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease_Candidate) Reset() {
+	*x = Lease_Candidate{}
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease_Candidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease_Candidate) ProtoMessage() {}
+
+func (x *Lease_Candidate) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease_Candidate.ProtoReflect.Descriptor instead.
+func (*Lease_Candidate) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_lease_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Lease_Candidate) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Lease_Candidate) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *Lease_Candidate) GetPosition() uint64 {
+	if x != nil && x.Position != nil {
+		return *x.Position
+	}
+	return 0
+}
+
+func (x *Lease_Candidate) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 type RenewRequest_Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1148,7 +1324,7 @@ type RenewRequest_Held struct {
 
 func (x *RenewRequest_Held) Reset() {
 	*x = RenewRequest_Held{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1336,7 @@ func (x *RenewRequest_Held) String() string {
 func (*RenewRequest_Held) ProtoMessage() {}
 
 func (x *RenewRequest_Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[20]
+	mi := &file_tenure_v1_lease_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1376,7 @@ type WatchResponse_Change struct {
 
 func (x *WatchResponse_Change) Reset() {
 	*x = WatchResponse_Change{}
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1388,7 @@ func (x *WatchResponse_Change) String() string {
 func (*WatchResponse_Change) ProtoMessage() {}
 
 func (x *WatchResponse_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_lease_proto_msgTypes[21]
+	mi := &file_tenure_v1_lease_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1422,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xca\x01\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xf3\x03\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1254,7 +1430,22 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x03ttl\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tsuccessor\x18\x06 \x01(\tR\tsuccessor\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"\xa8\x01\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12:\n" +
+	"\n" +
+	"candidates\x18\b \x03(\v2\x1a.tenure.v1.Lease.CandidateR\n" +
+	"candidates\x12\x1b\n" +
+	"\twhy_unled\x18\t \x01(\tR\bwhyUnled\x12\x1c\n" +
+	"\amax_lag\x18\n" +
+	" \x01(\x04H\x00R\x06maxLag\x88\x01\x01\x12%\n" +
+	"\x0eknown_position\x18\v \x01(\x04R\rknownPosition\x1a}\n" +
+	"\tCandidate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04live\x18\x02 \x01(\bR\x04live\x12\x1f\n" +
+	"\bposition\x18\x03 \x01(\x04H\x00R\bposition\x88\x01\x01\x12\x1a\n" +
+	"\bfailures\x18\x04 \x01(\rR\bfailuresB\v\n" +
+	"\t_positionB\n" +
+	"\n" +
+	"\b_max_lag\"\xa8\x01\n" +
 	"\x0eAcquireRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -1281,15 +1472,21 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"%\n" +
 	"\rRenewResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x03(\tR\x05stale\"r\n" +
+	"\x05stale\x18\x01 \x03(\tR\x05stale\"\xde\x01\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\x11\n" +
-	"\x0fReleaseResponse\"'\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12/\n" +
+	"\x03why\x18\x05 \x01(\x0e2\x1d.tenure.v1.ReleaseRequest.WhyR\x03why\"9\n" +
+	"\x03Why\x12\x13\n" +
+	"\x0fWHY_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aPLANNED\x10\x01\x12\x10\n" +
+	"\fREPLICA_DOWN\x10\x02\"\x11\n" +
+	"\x0fReleaseResponse\"A\n" +
 	"\x0fGetLeaseRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\":\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
+	"\aexplain\x18\x02 \x01(\bR\aexplain\":\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x0f\n" +
@@ -1345,66 +1542,71 @@ func file_tenure_v1_lease_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_lease_proto_rawDescData
 }
 
-var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tenure_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tenure_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tenure_v1_lease_proto_goTypes = []any{
-	(*Lease)(nil),                // 0: tenure.v1.Lease
-	(*AcquireRequest)(nil),       // 1: tenure.v1.AcquireRequest
-	(*AcquireResponse)(nil),      // 2: tenure.v1.AcquireResponse
-	(*AcceptRequest)(nil),        // 3: tenure.v1.AcceptRequest
-	(*AcceptResponse)(nil),       // 4: tenure.v1.AcceptResponse
-	(*RenewRequest)(nil),         // 5: tenure.v1.RenewRequest
-	(*RenewResponse)(nil),        // 6: tenure.v1.RenewResponse
-	(*ReleaseRequest)(nil),       // 7: tenure.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),      // 8: tenure.v1.ReleaseResponse
-	(*GetLeaseRequest)(nil),      // 9: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),         // 10: tenure.v1.CheckRequest
-	(*CheckResponse)(nil),        // 11: tenure.v1.CheckResponse
-	(*ListLeasesRequest)(nil),    // 12: tenure.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),   // 13: tenure.v1.ListLeasesResponse
-	(*MoveRequest)(nil),          // 14: tenure.v1.MoveRequest
-	(*MoveResponse)(nil),         // 15: tenure.v1.MoveResponse
-	(*RevokeRequest)(nil),        // 16: tenure.v1.RevokeRequest
-	(*RevokeResponse)(nil),       // 17: tenure.v1.RevokeResponse
-	(*WatchRequest)(nil),         // 18: tenure.v1.WatchRequest
-	(*WatchResponse)(nil),        // 19: tenure.v1.WatchResponse
-	(*RenewRequest_Held)(nil),    // 20: tenure.v1.RenewRequest.Held
-	(*WatchResponse_Change)(nil), // 21: tenure.v1.WatchResponse.Change
-	(*durationpb.Duration)(nil),  // 22: google.protobuf.Duration
+	(ReleaseRequest_Why)(0),      // 0: tenure.v1.ReleaseRequest.Why
+	(*Lease)(nil),                // 1: tenure.v1.Lease
+	(*AcquireRequest)(nil),       // 2: tenure.v1.AcquireRequest
+	(*AcquireResponse)(nil),      // 3: tenure.v1.AcquireResponse
+	(*AcceptRequest)(nil),        // 4: tenure.v1.AcceptRequest
+	(*AcceptResponse)(nil),       // 5: tenure.v1.AcceptResponse
+	(*RenewRequest)(nil),         // 6: tenure.v1.RenewRequest
+	(*RenewResponse)(nil),        // 7: tenure.v1.RenewResponse
+	(*ReleaseRequest)(nil),       // 8: tenure.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),      // 9: tenure.v1.ReleaseResponse
+	(*GetLeaseRequest)(nil),      // 10: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),         // 11: tenure.v1.CheckRequest
+	(*CheckResponse)(nil),        // 12: tenure.v1.CheckResponse
+	(*ListLeasesRequest)(nil),    // 13: tenure.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),   // 14: tenure.v1.ListLeasesResponse
+	(*MoveRequest)(nil),          // 15: tenure.v1.MoveRequest
+	(*MoveResponse)(nil),         // 16: tenure.v1.MoveResponse
+	(*RevokeRequest)(nil),        // 17: tenure.v1.RevokeRequest
+	(*RevokeResponse)(nil),       // 18: tenure.v1.RevokeResponse
+	(*WatchRequest)(nil),         // 19: tenure.v1.WatchRequest
+	(*WatchResponse)(nil),        // 20: tenure.v1.WatchResponse
+	(*Lease_Candidate)(nil),      // 21: tenure.v1.Lease.Candidate
+	(*RenewRequest_Held)(nil),    // 22: tenure.v1.RenewRequest.Held
+	(*WatchResponse_Change)(nil), // 23: tenure.v1.WatchResponse.Change
+	(*durationpb.Duration)(nil),  // 24: google.protobuf.Duration
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
-	22, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
-	22, // 1: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
-	22, // 2: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
-	20, // 3: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
-	0,  // 4: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
-	0,  // 5: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
-	21, // 6: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	0,  // 7: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	1,  // 8: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	3,  // 9: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	5,  // 10: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	7,  // 11: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	9,  // 12: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	10, // 13: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	12, // 14: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	14, // 15: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	16, // 16: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	18, // 17: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	2,  // 18: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	4,  // 19: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	6,  // 20: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	8,  // 21: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	0,  // 22: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	11, // 23: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	13, // 24: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	15, // 25: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	17, // 26: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	19, // 27: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	24, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
+	21, // 1: tenure.v1.Lease.candidates:type_name -> tenure.v1.Lease.Candidate
+	24, // 2: tenure.v1.AcquireRequest.ttl:type_name -> google.protobuf.Duration
+	24, // 3: tenure.v1.AcceptRequest.ttl:type_name -> google.protobuf.Duration
+	22, // 4: tenure.v1.RenewRequest.leases:type_name -> tenure.v1.RenewRequest.Held
+	0,  // 5: tenure.v1.ReleaseRequest.why:type_name -> tenure.v1.ReleaseRequest.Why
+	1,  // 6: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
+	1,  // 7: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
+	23, // 8: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
+	1,  // 9: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 10: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 11: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 12: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 13: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 14: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	11, // 15: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	13, // 16: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	15, // 17: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	17, // 18: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	19, // 19: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 20: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 21: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 22: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 23: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	1,  // 24: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	12, // 25: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	14, // 26: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	16, // 27: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	18, // 28: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	20, // 29: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	20, // [20:30] is the sub-list for method output_type
+	10, // [10:20] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1412,19 +1614,22 @@ func file_tenure_v1_lease_proto_init() {
 	if File_tenure_v1_lease_proto != nil {
 		return
 	}
+	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tenure_v1_lease_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_lease_proto_rawDesc), len(file_tenure_v1_lease_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   22,
+			NumEnums:      1,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tenure_v1_lease_proto_goTypes,
 		DependencyIndexes: file_tenure_v1_lease_proto_depIdxs,
+		EnumInfos:         file_tenure_v1_lease_proto_enumTypes,
 		MessageInfos:      file_tenure_v1_lease_proto_msgTypes,
 	}.Build()
 	File_tenure_v1_lease_proto = out.File

@@ -53,7 +53,8 @@ type LeaseServiceClient interface {
 	List(ctx context.Context, in *ListLeasesRequest, opts ...grpc.CallOption) (*ListLeasesResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it dies
-	// or is late instead, the move is called off, and the furthest candidate is chosen.
+	// or is late instead, the move is called off, and the furthest candidate is chosen. A move overrides every
+	// rule of that choice, max_lag included, and a vacant shard can be moved too.
 	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
@@ -202,7 +203,8 @@ type LeaseServiceServer interface {
 	List(context.Context, *ListLeasesRequest) (*ListLeasesResponse, error)
 	// Move names a shard's next holder and asks the present one to yield. It returns once that is
 	// logged. A holder that does not release keeps the shard, unless its lease is revoked. If it dies
-	// or is late instead, the move is called off, and the furthest candidate is chosen.
+	// or is late instead, the move is called off, and the furthest candidate is chosen. A move overrides every
+	// rule of that choice, max_lag included, and a vacant shard can be moved too.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.

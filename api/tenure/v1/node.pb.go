@@ -592,7 +592,14 @@ type Candidacy struct {
 	// Among candidates at the same position, the highest priority wins.
 	Priority int32 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The node has a replica of the shard, but must not lead it for now.
-	Unfit         bool `protobuf:"varint,3,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit bool `protobuf:"varint,3,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// Optional. No candidate is chosen whose position is more than this behind the shard's last known position. The shard stays
+	// vacant instead, until a candidate is near enough or an operator moves it. If candidates differ, the least applies to all.
+	// To know that position, the leader canvasses the shard's holder about once a second, and logs each answer that is higher.
+	//
+	// It gains a bound on the writes that a failover loses. It is off because a shard may then stay unled, and because only the
+	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
+	MaxLag        *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +653,13 @@ func (x *Candidacy) GetUnfit() bool {
 		return x.Unfit
 	}
 	return false
+}
+
+func (x *Candidacy) GetMaxLag() uint64 {
+	if x != nil && x.MaxLag != nil {
+		return *x.MaxLag
+	}
+	return 0
 }
 
 type StandRequest struct {
@@ -767,7 +781,7 @@ func (*StandResponse) Descriptor() ([]byte, []int) {
 // a unary call, in the answer to the next. It gives no rights and may be lost, repeated or late.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These shards are vacant: bid for each.
+	// Bid for each of these shards. It is vacant, or else this node holds it and it has a max_lag.
 	Canvass []string `protobuf:"bytes,1,rep,name=canvass,proto3" json:"canvass,omitempty"`
 	// The node was chosen for these shards: accept them or acquire each, or bid to decline.
 	Invite []string `protobuf:"bytes,2,rep,name=invite,proto3" json:"invite,omitempty"`
@@ -837,8 +851,8 @@ func (x *Notice) GetRevision() uint64 {
 	return 0
 }
 
-// A BidRequest answers a canvass. Positions are asked for only once a shard is vacant, because one
-// read earlier could miss the last holder's last writes.
+// A BidRequest answers a canvass. Candidates are compared only by positions that were read once the shard was
+// vacant, because one read earlier could miss the last holder's last writes.
 type BidRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1229,10 +1243,11 @@ func (x *HeartbeatResponse_Orphan) GetToken() uint64 {
 type BidRequest_Bid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How far the node's replica has got. The furthest wins, but a node that has just released the shard
-	// comes last, unless the leader has changed since.
+	// How far the node's replica has got. The furthest wins, unless it is drained, its lease has just been revoked by an operator,
+	// or it has failed to lead the shard several times in a row.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Decline  bool   `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
+	// The node cannot lead the shard now. One that has just released it, and gave no reason, is asked again for 2 s.
+	Decline bool `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
 	// Required: the revision of the notice that this answers, which had arrived before the position was read. If the shard has
 	// had a holder since, the bid is ignored and asked for again. One that was delayed would otherwise count for a later vacancy.
 	// Only a node whose positions are always zero may leave it out, and a decline without it is ignored.
@@ -1451,11 +1466,14 @@ const file_tenure_v1_node_proto_rawDesc = "" +
 	"\x06notice\x18\x05 \x01(\v2\x11.tenure.v1.NoticeR\x06notice\x1a4\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"S\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"}\n" +
 	"\tCandidacy\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x14\n" +
-	"\x05unfit\x18\x03 \x01(\bR\x05unfit\"\xb9\x01\n" +
+	"\x05unfit\x18\x03 \x01(\bR\x05unfit\x12\x1c\n" +
+	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
+	"\n" +
+	"\b_max_lag\"\xb9\x01\n" +
 	"\fStandRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x126\n" +
@@ -1591,6 +1609,7 @@ func file_tenure_v1_node_proto_init() {
 		(*DeregisterRequest_ReleaseToken)(nil),
 	}
 	file_tenure_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tenure_v1_node_proto_msgTypes[7].OneofWrappers = []any{}
 	file_tenure_v1_node_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -603,6 +603,11 @@ func (m *Candidacy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLag != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxLag))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Unfit {
 		i--
 		if m.Unfit {
@@ -1481,6 +1486,9 @@ func (m *Candidacy) SizeVT() (n int) {
 	}
 	if m.Unfit {
 		n += 2
+	}
+	if m.MaxLag != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxLag))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3146,6 +3154,26 @@ func (m *Candidacy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unfit = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLag", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxLag = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

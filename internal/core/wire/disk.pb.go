@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -226,6 +226,7 @@ type Command struct {
 	//	*Command_Warn
 	//	*Command_Evict
 	//	*Command_Remind
+	//	*Command_Reached
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
@@ -370,6 +371,15 @@ func (x *Command) GetRemind() *Remind {
 	return nil
 }
 
+func (x *Command) GetReached() *Reached {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reached); ok {
+			return x.Reached
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
@@ -427,6 +437,10 @@ type Command_Remind struct {
 	Remind *Remind `protobuf:"bytes,13,opt,name=remind,proto3,oneof"`
 }
 
+type Command_Reached struct {
+	Reached *Reached `protobuf:"bytes,40,opt,name=reached,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -448,6 +462,8 @@ func (*Command_Warn) isCommand_Kind() {}
 func (*Command_Evict) isCommand_Kind() {}
 
 func (*Command_Remind) isCommand_Kind() {}
+
+func (*Command_Reached) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -778,6 +794,60 @@ func (x *Revoke) GetLate() bool {
 	return false
 }
 
+// Reached says how far shards that have a max_lag have got.
+type Reached struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Who has said so.
+	Node          string           `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Shards        []*Reached_Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached) Reset() {
+	*x = Reached{}
+	mi := &file_wire_disk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached) ProtoMessage() {}
+
+func (x *Reached) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached.ProtoReflect.Descriptor instead.
+func (*Reached) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Reached) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Reached) GetShards() []*Reached_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // Evict makes room in the table. It ends the incarnation of each of the nodes that has no lease and is suspected.
 type Evict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -790,7 +860,7 @@ type Evict struct {
 
 func (x *Evict) Reset() {
 	*x = Evict{}
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +872,7 @@ func (x *Evict) String() string {
 func (*Evict) ProtoMessage() {}
 
 func (x *Evict) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[9]
+	mi := &file_wire_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +885,7 @@ func (x *Evict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evict.ProtoReflect.Descriptor instead.
 func (*Evict) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{9}
+	return file_wire_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Evict) GetNodes() []string {
@@ -842,7 +912,7 @@ type RaiseRevision struct {
 
 func (x *RaiseRevision) Reset() {
 	*x = RaiseRevision{}
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +924,7 @@ func (x *RaiseRevision) String() string {
 func (*RaiseRevision) ProtoMessage() {}
 
 func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[10]
+	mi := &file_wire_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +937,7 @@ func (x *RaiseRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRevision.ProtoReflect.Descriptor instead.
 func (*RaiseRevision) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{10}
+	return file_wire_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaiseRevision) GetRevision() uint64 {
@@ -886,7 +956,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +968,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[11]
+	mi := &file_wire_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +981,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{11}
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -931,7 +1001,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1013,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1026,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -1018,7 +1088,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1100,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1113,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1079,7 +1149,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1161,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1174,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1162,7 +1232,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1244,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1257,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1241,7 +1311,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1323,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1336,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Node) GetName() string {
@@ -1385,7 +1455,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1467,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1480,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1444,14 +1514,15 @@ type Shard struct {
 	// The drained node that released it without standing for it, and is its last resort.
 	LeftBy string `protobuf:"bytes,21,opt,name=left_by,json=leftBy,proto3" json:"left_by,omitempty"`
 	// A candidate has withdrawn while the holder was drained.
-	Deserted      bool `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
+	Deserted      bool   `protobuf:"varint,22,opt,name=deserted,proto3" json:"deserted,omitempty"`
+	Known         *Known `protobuf:"bytes,23,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1534,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1547,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Shard) GetName() string {
@@ -1563,6 +1634,84 @@ func (x *Shard) GetDeserted() bool {
 	return false
 }
 
+func (x *Shard) GetKnown() *Known {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+// Known is the last known position of a shard that has a max_lag. It keeps the shard recorded though that has no candidate.
+type Known struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	MaxLag   uint64                 `protobuf:"varint,2,opt,name=max_lag,json=maxLag,proto3" json:"max_lag,omitempty"`
+	// The node that gave it.
+	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// An operator chose the present holder, so its next position replaces this one, even if that is lower.
+	Overruled     bool `protobuf:"varint,4,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Known) Reset() {
+	*x = Known{}
+	mi := &file_wire_disk_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Known) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Known) ProtoMessage() {}
+
+func (x *Known) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Known.ProtoReflect.Descriptor instead.
+func (*Known) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Known) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Known) GetMaxLag() uint64 {
+	if x != nil {
+		return x.MaxLag
+	}
+	return 0
+}
+
+func (x *Known) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Known) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
+	}
+	return false
+}
+
 // A CandidacyPage is some of a node's candidacies. They are kept by node, and not by shard, because that is
 // how they change: a node that restarts rewrites one record, and not ninety.
 type CandidacyPage struct {
@@ -1576,7 +1725,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1737,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1750,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1642,7 +1791,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1803,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1816,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1722,7 +1871,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1883,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1896,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1785,6 +1934,76 @@ func (x *HighWater) GetRun() uint64 {
 	return 0
 }
 
+type Reached_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// That of the holder whose position this is, or zero if the shard is vacant. The rest is void unless that is still so.
+	Token    uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// Absent if no candidate asks for a bound any more. The shard's Known is then dropped.
+	MaxLag        *uint64 `protobuf:"varint,4,opt,name=max_lag,json=maxLag,proto3,oneof" json:"max_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reached_Shard) Reset() {
+	*x = Reached_Shard{}
+	mi := &file_wire_disk_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reached_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reached_Shard) ProtoMessage() {}
+
+func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reached_Shard.ProtoReflect.Descriptor instead.
+func (*Reached_Shard) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Reached_Shard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Reached_Shard) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Reached_Shard) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Reached_Shard) GetMaxLag() uint64 {
+	if x != nil && x.MaxLag != nil {
+		return *x.MaxLag
+	}
+	return 0
+}
+
 type Node_Registration struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RequestId   uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1797,7 +2016,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +2028,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +2041,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -1858,7 +2077,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xbe\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\x04\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -1870,7 +2089,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06revoke\x18\f \x01(\v2\x13.tenure.wire.RevokeH\x00R\x06revoke\x12'\n" +
 	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
 	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12-\n" +
-	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x12\x17\n" +
+	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
+	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x12\x17\n" +
 	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
@@ -1891,7 +2111,17 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06Revoke\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\x04R\x06tokens\x12\x12\n" +
-	"\x04late\x18\x03 \x01(\bR\x04late\"5\n" +
+	"\x04late\x18\x03 \x01(\bR\x04late\"\xca\x01\n" +
+	"\aReached\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x122\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1a.tenure.wire.Reached.ShardR\x06shards\x1aw\n" +
+	"\x05Shard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
+	"\amax_lag\x18\x04 \x01(\x04H\x00R\x06maxLag\x88\x01\x01B\n" +
+	"\n" +
+	"\b_max_lag\"5\n" +
 	"\x05Evict\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
 	"\x06forget\x18\x02 \x01(\bR\x06forget\"+\n" +
@@ -1956,7 +2186,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05dated\x18\x03 \x01(\bR\x05dated\"C\n" +
 	"\tForgotten\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
-	"\brequests\x18\x02 \x03(\x06R\brequests\"\xc3\x02\n" +
+	"\brequests\x18\x02 \x03(\x06R\brequests\"\xed\x02\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x16\n" +
@@ -1970,7 +2200,13 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\arevoked\x18\t \x01(\bR\arevoked\x12\x19\n" +
 	"\bmoved_at\x18\x14 \x01(\x04R\amovedAt\x12\x17\n" +
 	"\aleft_by\x18\x15 \x01(\tR\x06leftBy\x12\x1a\n" +
-	"\bdeserted\x18\x16 \x01(\bR\bdeserted\"o\n" +
+	"\bdeserted\x18\x16 \x01(\bR\bdeserted\x12(\n" +
+	"\x05known\x18\x17 \x01(\v2\x12.tenure.wire.KnownR\x05known\"n\n" +
+	"\x05Known\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
+	"\amax_lag\x18\x02 \x01(\x04R\x06maxLag\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
+	"\toverruled\x18\x04 \x01(\bR\toverruled\"o\n" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
@@ -2003,7 +2239,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -2015,56 +2251,62 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Warn)(nil),              // 7: tenure.wire.Warn
 	(*Clear)(nil),             // 8: tenure.wire.Clear
 	(*Revoke)(nil),            // 9: tenure.wire.Revoke
-	(*Evict)(nil),             // 10: tenure.wire.Evict
-	(*RaiseRevision)(nil),     // 11: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 12: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 13: tenure.wire.Step
-	(*EntryID)(nil),           // 14: tenure.wire.EntryID
-	(*Head)(nil),              // 15: tenure.wire.Head
-	(*Membership)(nil),        // 16: tenure.wire.Membership
-	(*Node)(nil),              // 17: tenure.wire.Node
-	(*Forgotten)(nil),         // 18: tenure.wire.Forgotten
-	(*Shard)(nil),             // 19: tenure.wire.Shard
-	(*CandidacyPage)(nil),     // 20: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 21: tenure.wire.Identity
-	(*HighWater)(nil),         // 22: tenure.wire.HighWater
-	(*Node_Registration)(nil), // 23: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 24: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 25: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 26: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 27: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 28: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 29: tenure.v1.Candidacy
+	(*Reached)(nil),           // 10: tenure.wire.Reached
+	(*Evict)(nil),             // 11: tenure.wire.Evict
+	(*RaiseRevision)(nil),     // 12: tenure.wire.RaiseRevision
+	(*LiftEmbargo)(nil),       // 13: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 14: tenure.wire.Step
+	(*EntryID)(nil),           // 15: tenure.wire.EntryID
+	(*Head)(nil),              // 16: tenure.wire.Head
+	(*Membership)(nil),        // 17: tenure.wire.Membership
+	(*Node)(nil),              // 18: tenure.wire.Node
+	(*Forgotten)(nil),         // 19: tenure.wire.Forgotten
+	(*Shard)(nil),             // 20: tenure.wire.Shard
+	(*Known)(nil),             // 21: tenure.wire.Known
+	(*CandidacyPage)(nil),     // 22: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 23: tenure.wire.Identity
+	(*HighWater)(nil),         // 24: tenure.wire.HighWater
+	(*Reached_Shard)(nil),     // 25: tenure.wire.Reached.Shard
+	(*Node_Registration)(nil), // 26: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 27: tenure.v1.Call
+	(v1.Change_Phase)(0),      // 28: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 29: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 30: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 31: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 32: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	24, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	27, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	12, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	13, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
-	11, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
+	13, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	14, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	12, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
-	10, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
+	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
-	0,  // 12: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	25, // 13: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	26, // 14: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	14, // 15: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	27, // 16: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	28, // 17: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	14, // 18: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	23, // 19: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	29, // 20: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	27, // 21: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	22, // 22: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
+	25, // 13: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	0,  // 14: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	28, // 15: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	29, // 16: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	15, // 17: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	30, // 18: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	31, // 19: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	15, // 20: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	26, // 21: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	21, // 22: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	32, // 23: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	30, // 24: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	24, // 25: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2084,14 +2326,16 @@ func file_wire_disk_proto_init() {
 		(*Command_Warn)(nil),
 		(*Command_Evict)(nil),
 		(*Command_Remind)(nil),
+		(*Command_Reached)(nil),
 	}
+	file_wire_disk_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

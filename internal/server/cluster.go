@@ -44,6 +44,10 @@ func (s clusterService) Transfer(ctx context.Context, r *pb.TransferRequest) (*p
 	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Transfer{Transfer: r}}, (*pb.Answer).GetTransfer)
 }
 
+func (s clusterService) AcceptLoss(ctx context.Context, r *pb.AcceptLossRequest) (*pb.AcceptLossResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_AcceptLoss{AcceptLoss: r}}, (*pb.Answer).GetAcceptLoss)
+}
+
 func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.ReshapeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.CallTimeout+timing.LoopGrace)
 	defer cancel()

@@ -27,7 +27,7 @@ var rights = map[string]string{
 	"anybody": `cluster/status cluster/history cluster/describe lease/get lease/check lease/list lease/watch meta/get meta/list node/list`,
 	"node": `node/register node/deregister node/heartbeat node/stand node/bid lease/acquire lease/accept lease/renew lease/release
 		meta/put meta/delete`,
-	"operator": `cluster/reshape cluster/cancel cluster/transfer cluster/backup cluster/acceptrisk cluster/reserve cluster/found lease/move lease/revoke node/drain`,
+	"operator": `cluster/reshape cluster/cancel cluster/transfer cluster/backup cluster/acceptrisk cluster/acceptloss cluster/reserve cluster/found lease/move lease/revoke node/drain`,
 }
 
 // everyMethod leaves out sessions, whose calls are judged one by one; see TestLoadGivesNobodyMoreRights.

@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Server struct {
@@ -685,8 +685,10 @@ type StatusResponse struct {
 	// A shard that keeps changing hands counts too, until a holder lasts.
 	Unled uint32 `protobuf:"varint,12,opt,name=unled,proto3" json:"unled,omitempty"`
 	// Up to five of those that are vacant or keep changing hands.
-	SomeUnled     []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`
-	Granting      *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	SomeUnled []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`
+	Granting  *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
+	// Absent unless nodes are barred.
+	LostHistory   *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,228 @@ func (x *StatusResponse) GetGranting() *Granting {
 	return nil
 }
 
+func (x *StatusResponse) GetLostHistory() *LostHistory {
+	if x != nil {
+		return x.LostHistory
+	}
+	return nil
+}
+
+// LostHistory reports the nodes that are barred because they were told of history which the cluster lacks.
+type LostHistory struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Barred uint32                 `protobuf:"varint,1,opt,name=barred,proto3" json:"barred,omitempty"`
+	// The first 16 of them, by name.
+	Nodes         []*BarredNode `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostHistory) Reset() {
+	*x = LostHistory{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostHistory) ProtoMessage() {}
+
+func (x *LostHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostHistory.ProtoReflect.Descriptor instead.
+func (*LostHistory) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LostHistory) GetBarred() uint32 {
+	if x != nil {
+		return x.Barred
+	}
+	return 0
+}
+
+func (x *LostHistory) GetNodes() []*BarredNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type BarredNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The revision that it says it was told of.
+	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	// The cluster's revision when it said so.
+	NoticedAt     uint64 `protobuf:"varint,3,opt,name=noticed_at,json=noticedAt,proto3" json:"noticed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarredNode) Reset() {
+	*x = BarredNode{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarredNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarredNode) ProtoMessage() {}
+
+func (x *BarredNode) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarredNode.ProtoReflect.Descriptor instead.
+func (*BarredNode) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BarredNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BarredNode) GetSeenRevision() uint64 {
+	if x != nil {
+		return x.SeenRevision
+	}
+	return 0
+}
+
+func (x *BarredNode) GetNoticedAt() uint64 {
+	if x != nil {
+		return x.NoticedAt
+	}
+	return 0
+}
+
+type AcceptLossRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of the status that showed the loss. If another has been accepted since, the request is TOO_OLD.
+	IfNoneSince   uint64 `protobuf:"varint,1,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossRequest) Reset() {
+	*x = AcceptLossRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossRequest) ProtoMessage() {}
+
+func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
+func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AcceptLossRequest) GetIfNoneSince() uint64 {
+	if x != nil {
+		return x.IfNoneSince
+	}
+	return 0
+}
+
+type AcceptLossResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many nodes were barred.
+	Nodes uint32 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Every later token is above this.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLossResponse) Reset() {
+	*x = AcceptLossResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLossResponse) ProtoMessage() {}
+
+func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
+func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AcceptLossResponse) GetNodes() uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *AcceptLossResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Granting says how quickly the leader is filling vacancies.
 type Granting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -834,7 +1058,7 @@ type Granting struct {
 
 func (x *Granting) Reset() {
 	*x = Granting{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1070,7 @@ func (x *Granting) String() string {
 func (*Granting) ProtoMessage() {}
 
 func (x *Granting) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[7]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +1083,7 @@ func (x *Granting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Granting.ProtoReflect.Descriptor instead.
 func (*Granting) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Granting) GetFilled() uint64 {
@@ -898,7 +1122,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1134,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[8]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1147,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReshapeRequest) GetVoters() []string {
@@ -961,7 +1185,7 @@ type ReshapeResponse struct {
 
 func (x *ReshapeResponse) Reset() {
 	*x = ReshapeResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1197,7 @@ func (x *ReshapeResponse) String() string {
 func (*ReshapeResponse) ProtoMessage() {}
 
 func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[9]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1210,7 @@ func (x *ReshapeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReshapeResponse) GetChange() *Change {
@@ -1034,7 +1258,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1270,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[10]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1283,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRequest) GetChange() uint64 {
@@ -1078,7 +1302,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1314,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[11]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1327,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelResponse) GetChange() *Change {
@@ -1121,7 +1345,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1357,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[12]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1370,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type HistoryResponse struct {
@@ -1160,7 +1384,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1396,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[13]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1409,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryResponse) GetChanges() []*Change {
@@ -1212,7 +1436,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1448,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[14]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1461,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1256,7 +1480,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1492,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[15]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1505,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferResponse) GetLeader() string {
@@ -1299,7 +1523,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1535,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[16]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1548,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // A BackupChunk is the next bytes of the file. Only the file's own digest shows that it is whole.
@@ -1337,7 +1561,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1573,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[17]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1586,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1382,7 +1606,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1618,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[18]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1631,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -1446,7 +1670,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1682,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[19]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1695,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Description) GetServer() *Server {
@@ -1592,7 +1816,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1828,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[20]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1841,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -1677,7 +1901,7 @@ type AcceptRiskRequest struct {
 
 func (x *AcceptRiskRequest) Reset() {
 	*x = AcceptRiskRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1913,7 @@ func (x *AcceptRiskRequest) String() string {
 func (*AcceptRiskRequest) ProtoMessage() {}
 
 func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[21]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1926,7 @@ func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 type AcceptRiskResponse struct {
@@ -1713,7 +1937,7 @@ type AcceptRiskResponse struct {
 
 func (x *AcceptRiskResponse) Reset() {
 	*x = AcceptRiskResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1949,7 @@ func (x *AcceptRiskResponse) String() string {
 func (*AcceptRiskResponse) ProtoMessage() {}
 
 func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1962,7 @@ func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 type ReserveRequest struct {
@@ -1750,7 +1974,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1986,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1999,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -1793,7 +2017,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2029,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2042,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 type FoundRequest struct {
@@ -1830,7 +2054,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2066,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2079,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -1873,7 +2097,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2109,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2122,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 type StatusResponse_Unled struct {
@@ -1911,7 +2135,7 @@ type StatusResponse_Unled struct {
 
 func (x *StatusResponse_Unled) Reset() {
 	*x = StatusResponse_Unled{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2147,7 @@ func (x *StatusResponse_Unled) String() string {
 func (*StatusResponse_Unled) ProtoMessage() {}
 
 func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2189,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2201,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2214,7 @@ func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResponse_Tolerance.ProtoReflect.Descriptor instead.
 func (*ReshapeResponse_Tolerance) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{9, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *ReshapeResponse_Tolerance) GetServers() uint32 {
@@ -2063,7 +2287,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\x9c\x04\n" +
+	"\rStatusRequest\"\xd7\x04\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -2081,10 +2305,25 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x05unled\x18\f \x01(\rR\x05unled\x12>\n" +
 	"\n" +
 	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12/\n" +
-	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x1a/\n" +
+	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x129\n" +
+	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why\"o\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\"R\n" +
+	"\vLostHistory\x12\x16\n" +
+	"\x06barred\x18\x01 \x01(\rR\x06barred\x12+\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x15.tenure.v1.BarredNodeR\x05nodes\"d\n" +
+	"\n" +
+	"BarredNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12\x1d\n" +
+	"\n" +
+	"noticed_at\x18\x03 \x01(\x04R\tnoticedAt\"7\n" +
+	"\x11AcceptLossRequest\x12\"\n" +
+	"\rif_none_since\x18\x01 \x01(\x04R\vifNoneSince\"F\n" +
+	"\x12AcceptLossResponse\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"o\n" +
 	"\bGranting\x12\x16\n" +
 	"\x06filled\x18\x01 \x01(\x04R\x06filled\x127\n" +
 	"\tsaturated\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tsaturated\x12\x12\n" +
@@ -2160,13 +2399,15 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\x9e\x05\n" +
+	"\rFoundResponse2\xe9\x05\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
 	"\x06Cancel\x12\x18.tenure.v1.CancelRequest\x1a\x19.tenure.v1.CancelResponse\x12@\n" +
 	"\aHistory\x12\x19.tenure.v1.HistoryRequest\x1a\x1a.tenure.v1.HistoryResponse\x12C\n" +
-	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12<\n" +
+	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12I\n" +
+	"\n" +
+	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12<\n" +
 	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x12>\n" +
 	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12I\n" +
 	"\n" +
@@ -2187,7 +2428,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -2198,83 +2439,91 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*Download)(nil),                  // 6: tenure.v1.Download
 	(*StatusRequest)(nil),             // 7: tenure.v1.StatusRequest
 	(*StatusResponse)(nil),            // 8: tenure.v1.StatusResponse
-	(*Granting)(nil),                  // 9: tenure.v1.Granting
-	(*ReshapeRequest)(nil),            // 10: tenure.v1.ReshapeRequest
-	(*ReshapeResponse)(nil),           // 11: tenure.v1.ReshapeResponse
-	(*CancelRequest)(nil),             // 12: tenure.v1.CancelRequest
-	(*CancelResponse)(nil),            // 13: tenure.v1.CancelResponse
-	(*HistoryRequest)(nil),            // 14: tenure.v1.HistoryRequest
-	(*HistoryResponse)(nil),           // 15: tenure.v1.HistoryResponse
-	(*TransferRequest)(nil),           // 16: tenure.v1.TransferRequest
-	(*TransferResponse)(nil),          // 17: tenure.v1.TransferResponse
-	(*BackupRequest)(nil),             // 18: tenure.v1.BackupRequest
-	(*BackupChunk)(nil),               // 19: tenure.v1.BackupChunk
-	(*DescribeRequest)(nil),           // 20: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 21: tenure.v1.Description
-	(*Aside)(nil),                     // 22: tenure.v1.Aside
-	(*AcceptRiskRequest)(nil),         // 23: tenure.v1.AcceptRiskRequest
-	(*AcceptRiskResponse)(nil),        // 24: tenure.v1.AcceptRiskResponse
-	(*ReserveRequest)(nil),            // 25: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 26: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 27: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 28: tenure.v1.FoundResponse
-	(*StatusResponse_Unled)(nil),      // 29: tenure.v1.StatusResponse.Unled
-	(*ReshapeResponse_Tolerance)(nil), // 30: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
+	(*LostHistory)(nil),               // 9: tenure.v1.LostHistory
+	(*BarredNode)(nil),                // 10: tenure.v1.BarredNode
+	(*AcceptLossRequest)(nil),         // 11: tenure.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),        // 12: tenure.v1.AcceptLossResponse
+	(*Granting)(nil),                  // 13: tenure.v1.Granting
+	(*ReshapeRequest)(nil),            // 14: tenure.v1.ReshapeRequest
+	(*ReshapeResponse)(nil),           // 15: tenure.v1.ReshapeResponse
+	(*CancelRequest)(nil),             // 16: tenure.v1.CancelRequest
+	(*CancelResponse)(nil),            // 17: tenure.v1.CancelResponse
+	(*HistoryRequest)(nil),            // 18: tenure.v1.HistoryRequest
+	(*HistoryResponse)(nil),           // 19: tenure.v1.HistoryResponse
+	(*TransferRequest)(nil),           // 20: tenure.v1.TransferRequest
+	(*TransferResponse)(nil),          // 21: tenure.v1.TransferResponse
+	(*BackupRequest)(nil),             // 22: tenure.v1.BackupRequest
+	(*BackupChunk)(nil),               // 23: tenure.v1.BackupChunk
+	(*DescribeRequest)(nil),           // 24: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 25: tenure.v1.Description
+	(*Aside)(nil),                     // 26: tenure.v1.Aside
+	(*AcceptRiskRequest)(nil),         // 27: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 28: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 29: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 30: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 31: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 32: tenure.v1.FoundResponse
+	(*StatusResponse_Unled)(nil),      // 33: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 34: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	31, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	35, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	31, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	35, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	29, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
-	9,  // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
-	31, // 12: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
-	4,  // 13: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	30, // 14: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	30, // 15: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	30, // 16: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	4,  // 17: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
-	4,  // 18: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
-	3,  // 19: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	2,  // 20: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 21: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 22: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 23: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 24: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	22, // 25: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 26: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 27: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	10, // 28: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	12, // 29: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	14, // 30: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	16, // 31: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	18, // 32: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	20, // 33: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	23, // 34: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	25, // 35: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	27, // 36: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 37: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	11, // 38: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	13, // 39: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	15, // 40: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	17, // 41: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	19, // 42: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	21, // 43: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	24, // 44: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	26, // 45: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	28, // 46: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	37, // [37:47] is the sub-list for method output_type
-	27, // [27:37] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	33, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	13, // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
+	9,  // 12: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
+	10, // 13: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
+	35, // 14: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	4,  // 15: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
+	34, // 16: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	34, // 17: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	34, // 18: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	4,  // 19: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
+	4,  // 20: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
+	3,  // 21: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
+	2,  // 22: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 23: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 24: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 25: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 26: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	26, // 27: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 28: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 29: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	14, // 30: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 31: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 32: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 33: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	11, // 34: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	22, // 35: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	24, // 36: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	27, // 37: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	29, // 38: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	31, // 39: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 40: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 41: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 42: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 43: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 44: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	12, // 45: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	23, // 46: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	25, // 47: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	28, // 48: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	30, // 49: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	32, // 50: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -2288,7 +2537,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

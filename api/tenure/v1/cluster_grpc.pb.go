@@ -24,6 +24,7 @@ const (
 	ClusterService_Cancel_FullMethodName     = "/tenure.v1.ClusterService/Cancel"
 	ClusterService_History_FullMethodName    = "/tenure.v1.ClusterService/History"
 	ClusterService_Transfer_FullMethodName   = "/tenure.v1.ClusterService/Transfer"
+	ClusterService_AcceptLoss_FullMethodName = "/tenure.v1.ClusterService/AcceptLoss"
 	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
 	ClusterService_Describe_FullMethodName   = "/tenure.v1.ClusterService/Describe"
 	ClusterService_AcceptRisk_FullMethodName = "/tenure.v1.ClusterService/AcceptRisk"
@@ -46,6 +47,9 @@ type ClusterServiceClient interface {
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
+	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
+	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
+	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
@@ -112,6 +116,16 @@ func (c *clusterServiceClient) Transfer(ctx context.Context, in *TransferRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResponse)
 	err := c.cc.Invoke(ctx, ClusterService_Transfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcceptLossResponse)
+	err := c.cc.Invoke(ctx, ClusterService_AcceptLoss_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -192,6 +206,9 @@ type ClusterServiceServer interface {
 	History(context.Context, *HistoryRequest) (*HistoryResponse, error)
 	// Transfer hands leadership to another voter, and returns when the old leader has given way.
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
+	// AcceptLoss gives up the history that the barred nodes were told of, and lets them register again. The revision
+	// leaps past that history's, so that no later token repeats one of its. While no node is barred it does nothing.
+	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
@@ -228,6 +245,9 @@ func (UnimplementedClusterServiceServer) History(context.Context, *HistoryReques
 }
 func (UnimplementedClusterServiceServer) Transfer(context.Context, *TransferRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedClusterServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -355,6 +375,24 @@ func _ClusterService_Transfer_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcceptLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).AcceptLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_AcceptLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).AcceptLoss(ctx, req.(*AcceptLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -464,6 +502,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _ClusterService_Transfer_Handler,
+		},
+		{
+			MethodName: "AcceptLoss",
+			Handler:    _ClusterService_AcceptLoss_Handler,
 		},
 		{
 			MethodName: "Describe",

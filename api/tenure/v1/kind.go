@@ -72,6 +72,8 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
 	case *Call_Cancel:
 		return Kind{Grants, 1, ByOperator, ifNamed(r.Cancel.GetChange() != 0), AboutCluster}
+	case *Call_AcceptLoss:
+		return Kind{Grants, 1, ByOperator, Idempotent, AboutCluster}
 	case *Call_Transfer:
 		return Kind{Grants, 1, ByOperator, ifNamed(r.Transfer.GetName() != ""), AboutCluster}
 	}

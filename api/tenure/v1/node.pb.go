@@ -29,14 +29,14 @@ type RegisterRequest struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Optional; random, and the same in every copy of a request. A copy that comes after 16 other registrations is TOO_OLD.
-	// Without if_none_since, that holds only until 1,024 more have followed it, or if the node has been forgotten, 262,144 of other such nodes.
+	// Without if_none_since, and once the node has been forgotten, that holds until 262,144 other such requests have been.
 	RequestId uint64 `protobuf:"fixed64,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Optional. A node counts as silent after two of these, or after one and 250 ms if that is longer. The
 	// default is 500 ms.
 	HeartbeatInterval *durationpb.Duration `protobuf:"bytes,5,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
-	// Optional, and the same in every copy: a revision that the caller has been told, or zero. If the node has registered since,
-	// other than by a copy of this request, it is TOO_OLD: ask again with a later revision, from the status or a session's answer.
-	// Without this, nothing tells a request that was delayed from that of a new process, and it supersedes the live one.
+	// The same in every copy: a revision that the caller has been told. If the node has registered since, other than by a copy of
+	// this request, it is TOO_OLD: ask again with the refusal's revision. So a request that was delayed until its sender
+	// had been replaced supersedes nobody. Without this a request can create a name, and is TOO_OLD for one that the cluster has.
 	IfNoneSince   *uint64 `protobuf:"varint,6,opt,name=if_none_since,json=ifNoneSince,proto3,oneof" json:"if_none_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -146,7 +146,12 @@ type Refusal struct {
 	RetryAfter *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// A session's heartbeat or renew that was relayed and not answered is OUTCOME_UNKNOWN, since it may have
 	// renewed. This is why it was given up, by which a node can tell a busy cluster from a broken server.
-	Cause         Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=tenure.v1.Reason" json:"cause,omitempty"`
+	Cause Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=tenure.v1.Reason" json:"cause,omitempty"`
+	// With TOO_OLD, to a registration or an AcceptLoss: the revision to give as if_none_since in asking again.
+	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
+	// With NO_QUORUM: the caller was told of history that the cluster lacks, and is refused until an operator
+	// accepts the loss. With STALE_INCARNATION: an operator has, and the node may register again. See Call.stamp.
+	HistoryLost   bool `protobuf:"varint,7,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,18 +221,34 @@ func (x *Refusal) GetCause() Reason {
 	return Reason_REASON_UNSPECIFIED
 }
 
+func (x *Refusal) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Refusal) GetHistoryLost() bool {
+	if x != nil {
+		return x.HistoryLost
+	}
+	return false
+}
+
 var File_tenure_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xcb\x01\n" +
+	"\x17tenure/v1/refusal.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8a\x02\n" +
 	"\aRefusal\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.tenure.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12:\n" +
 	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12'\n" +
-	"\x05cause\x18\x05 \x01(\x0e2\x11.tenure.v1.ReasonR\x05cause*\xcf\x02\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x11.tenure.v1.ReasonR\x05cause\x12\x1a\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x12!\n" +
+	"\fhistory_lost\x18\a \x01(\bR\vhistoryLost*\xcf\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -72,8 +72,13 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller, and returned in the answer.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The highest revision in any answer that the caller has had. A leader that is behind it has lost
-	// data, and refuses rather than issue a token twice.
+	// The greatest stamp, compared as bytes, in any answer that the caller has had from this cluster. A leader whose history
+	// does not include the stamp's has lost data. It refuses the call with history_lost, and bars the call's node: the
+	// incarnation ends, and every call in that name is refused until ClusterService.AcceptLoss.
+	// Unary calls and their answers carry stamps in the header tenure-stamp, in hexadecimal.
+	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// For a caller that has no stamp: the highest revision in any answer that it has had. It has the same effect, but only
+	// if the call arrives while the cluster is still behind that revision.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
@@ -102,6 +107,7 @@ type Call struct {
 	//	*Call_Accept
 	//	*Call_Deregister
 	//	*Call_Revoke
+	//	*Call_AcceptLoss
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -142,6 +148,13 @@ func (x *Call) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Call) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 func (x *Call) GetSeenRevision() uint64 {
@@ -383,6 +396,15 @@ func (x *Call) GetRevoke() *RevokeRequest {
 	return nil
 }
 
+func (x *Call) GetAcceptLoss() *AcceptLossRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -487,6 +509,10 @@ type Call_Revoke struct {
 	Revoke *RevokeRequest `protobuf:"bytes,30,opt,name=revoke,proto3,oneof"`
 }
 
+type Call_AcceptLoss struct {
+	AcceptLoss *AcceptLossRequest `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -537,11 +563,15 @@ func (*Call_Deregister) isCall_Request() {}
 
 func (*Call_Revoke) isCall_Request() {}
 
+func (*Call_AcceptLoss) isCall_Request() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The leader's revision when it answered; zero if the answer does not speak of state.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Names the history that the answer came from. It may be absent. See Call.stamp.
+	Stamp []byte `protobuf:"bytes,40,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Absent on a success that has nothing to tell, such as a heartbeat with no stale token.
 	//
 	// Types that are valid to be assigned to Response:
@@ -564,6 +594,7 @@ type Answer struct {
 	//	*Answer_Cancel
 	//	*Answer_Transfer
 	//	*Answer_Accept
+	//	*Answer_AcceptLoss
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -611,6 +642,13 @@ func (x *Answer) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Answer) GetStamp() []byte {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
 }
 
 func (x *Answer) GetResponse() isAnswer_Response {
@@ -782,6 +820,15 @@ func (x *Answer) GetAccept() *AcceptResponse {
 	return nil
 }
 
+func (x *Answer) GetAcceptLoss() *AcceptLossResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -858,6 +905,10 @@ type Answer_Accept struct {
 	Accept *AcceptResponse `protobuf:"bytes,20,opt,name=accept,proto3,oneof"`
 }
 
+type Answer_AcceptLoss struct {
+	AcceptLoss *AcceptLossResponse `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -893,6 +944,8 @@ func (*Answer_Cancel) isAnswer_Response() {}
 func (*Answer_Transfer) isAnswer_Response() {}
 
 func (*Answer_Accept) isAnswer_Response() {}
+
+func (*Answer_AcceptLoss) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1120,9 +1173,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\x92\v\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xe9\v\n" +
 	"\x04Call\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12#\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
 	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
@@ -1153,11 +1207,14 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\x1b \x01(\v2\x1c.tenure.v1.DeregisterRequestH\x00R\n" +
 	"deregister\x122\n" +
-	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revokeB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"\xa1\b\n" +
+	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x12?\n" +
+	"\vaccept_loss\x18) \x01(\v2\x1c.tenure.v1.AcceptLossRequestH\x00R\n" +
+	"acceptLossB\t\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"\xf9\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12.\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05stamp\x18( \x01(\fR\x05stamp\x12.\n" +
 	"\arefusal\x18\x03 \x01(\v2\x12.tenure.v1.RefusalH\x00R\arefusal\x12<\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x1c.tenure.v1.HeartbeatResponseH\x00R\theartbeat\x129\n" +
 	"\bregister\x18\x05 \x01(\v2\x1b.tenure.v1.RegisterResponseH\x00R\bregister\x126\n" +
@@ -1178,7 +1235,9 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\areshape\x18\x11 \x01(\v2\x1a.tenure.v1.ReshapeResponseH\x00R\areshape\x123\n" +
 	"\x06cancel\x18\x12 \x01(\v2\x19.tenure.v1.CancelResponseH\x00R\x06cancel\x129\n" +
 	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
-	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06acceptB\n" +
+	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x12@\n" +
+	"\vaccept_loss\x18) \x01(\v2\x1d.tenure.v1.AcceptLossResponseH\x00R\n" +
+	"acceptLossB\n" +
 	"\n" +
 	"\bresponse\"\xb4\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1244,26 +1303,28 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*AcceptRequest)(nil),      // 28: tenure.v1.AcceptRequest
 	(*DeregisterRequest)(nil),  // 29: tenure.v1.DeregisterRequest
 	(*RevokeRequest)(nil),      // 30: tenure.v1.RevokeRequest
-	(*Refusal)(nil),            // 31: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 32: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 33: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 34: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 35: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 36: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 37: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 38: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 39: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 40: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 41: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 42: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 43: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 44: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 45: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 46: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 47: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 48: tenure.v1.AcceptResponse
-	(*Notice)(nil),             // 49: tenure.v1.Notice
-	(*Configuration)(nil),      // 50: tenure.v1.Configuration
+	(*AcceptLossRequest)(nil),  // 31: tenure.v1.AcceptLossRequest
+	(*Refusal)(nil),            // 32: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),  // 33: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),   // 34: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),    // 35: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),      // 36: tenure.v1.RenewResponse
+	(*Lease)(nil),              // 37: tenure.v1.Lease
+	(*WriteResponse)(nil),      // 38: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),    // 39: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),   // 40: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil), // 41: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),  // 42: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),      // 43: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),     // 44: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),    // 45: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),    // 46: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),     // 47: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),   // 48: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),     // 49: tenure.v1.AcceptResponse
+	(*AcceptLossResponse)(nil), // 50: tenure.v1.AcceptLossResponse
+	(*Notice)(nil),             // 51: tenure.v1.Notice
+	(*Configuration)(nil),      // 52: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
@@ -1292,36 +1353,38 @@ var file_tenure_v1_session_proto_depIdxs = []int32{
 	28, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
 	29, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
 	30, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	31, // 26: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	32, // 27: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	33, // 28: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	34, // 29: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	35, // 30: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	36, // 31: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	37, // 32: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	38, // 33: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	39, // 34: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	40, // 35: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	41, // 36: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	42, // 37: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	43, // 38: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	44, // 39: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	45, // 40: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	46, // 41: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	47, // 42: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	48, // 43: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	2,  // 44: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	49, // 45: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	5,  // 46: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	4,  // 47: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	50, // 48: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 49: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 50: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	50, // [50:51] is the sub-list for method output_type
-	49, // [49:50] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	31, // 26: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
+	32, // 27: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	33, // 28: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	34, // 29: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	35, // 30: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	36, // 31: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	37, // 32: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	38, // 33: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	39, // 34: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	40, // 35: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	41, // 36: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	42, // 37: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	43, // 38: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	44, // 39: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	45, // 40: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	46, // 41: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	47, // 42: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	48, // 43: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	49, // 44: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	50, // 45: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	2,  // 46: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	51, // 47: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	5,  // 48: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	4,  // 49: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	52, // 50: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 51: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	3,  // 52: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	52, // [52:53] is the sub-list for method output_type
+	51, // [51:52] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1360,6 +1423,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Accept)(nil),
 		(*Call_Deregister)(nil),
 		(*Call_Revoke)(nil),
+		(*Call_AcceptLoss)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -1380,6 +1444,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Cancel)(nil),
 		(*Answer_Transfer)(nil),
 		(*Answer_Accept)(nil),
+		(*Answer_AcceptLoss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -82,7 +82,7 @@ func (x Step_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_Kind.Descriptor instead.
 func (Step_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Batch is the data of an ordinary log entry. Each command takes a revision of its own, and so does each
@@ -227,6 +227,8 @@ type Command struct {
 	//	*Command_Evict
 	//	*Command_Remind
 	//	*Command_Reached
+	//	*Command_Bar
+	//	*Command_AcceptLoss
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The call is a put for which the disks had no room, and has lost its value. It is logged all the same: another copy may
 	// have taken effect, or may be on its way.
@@ -380,6 +382,24 @@ func (x *Command) GetReached() *Reached {
 	return nil
 }
 
+func (x *Command) GetBar() *v1.BarredNode {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Bar); ok {
+			return x.Bar
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAcceptLoss() *AcceptLoss {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AcceptLoss); ok {
+			return x.AcceptLoss
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNoRoom() bool {
 	if x != nil {
 		return x.NoRoom
@@ -441,6 +461,15 @@ type Command_Reached struct {
 	Reached *Reached `protobuf:"bytes,40,opt,name=reached,proto3,oneof"`
 }
 
+type Command_Bar struct {
+	// Ends the node's incarnation, and bars its name.
+	Bar *v1.BarredNode `protobuf:"bytes,50,opt,name=bar,proto3,oneof"`
+}
+
+type Command_AcceptLoss struct {
+	AcceptLoss *AcceptLoss `protobuf:"bytes,51,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
+}
+
 func (*Command_Call) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
@@ -464,6 +493,10 @@ func (*Command_Evict) isCommand_Kind() {}
 func (*Command_Remind) isCommand_Kind() {}
 
 func (*Command_Reached) isCommand_Kind() {}
+
+func (*Command_Bar) isCommand_Kind() {}
+
+func (*Command_AcceptLoss) isCommand_Kind() {}
 
 // Expire ends those of a node's leases whose tokens are still live. Each token takes a revision, the first the
 // command's own.
@@ -947,6 +980,59 @@ func (x *RaiseRevision) GetRevision() uint64 {
 	return 0
 }
 
+// AcceptLoss lifts every bar, and takes the revision past those of the history that was lost.
+type AcceptLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	IfNoneSince   uint64                 `protobuf:"varint,2,opt,name=if_none_since,json=ifNoneSince,proto3" json:"if_none_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptLoss) Reset() {
+	*x = AcceptLoss{}
+	mi := &file_wire_disk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptLoss) ProtoMessage() {}
+
+func (x *AcceptLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptLoss.ProtoReflect.Descriptor instead.
+func (*AcceptLoss) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AcceptLoss) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *AcceptLoss) GetIfNoneSince() uint64 {
+	if x != nil {
+		return x.IfNoneSince
+	}
+	return 0
+}
+
 // LiftEmbargo lets a restored cluster grant again, once the longest ttl has passed.
 type LiftEmbargo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -956,7 +1042,7 @@ type LiftEmbargo struct {
 
 func (x *LiftEmbargo) Reset() {
 	*x = LiftEmbargo{}
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1054,7 @@ func (x *LiftEmbargo) String() string {
 func (*LiftEmbargo) ProtoMessage() {}
 
 func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[12]
+	mi := &file_wire_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1067,7 @@ func (x *LiftEmbargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftEmbargo.ProtoReflect.Descriptor instead.
 func (*LiftEmbargo) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{12}
+	return file_wire_disk_proto_rawDescGZIP(), []int{13}
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
@@ -1001,7 +1087,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1099,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[13]
+	mi := &file_wire_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1112,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{13}
+	return file_wire_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetKind() Step_Kind {
@@ -1088,7 +1174,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1186,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[14]
+	mi := &file_wire_disk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1199,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{14}
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1142,14 +1228,16 @@ type Head struct {
 	// Where RaiseRevision put the revision. Those below it may have been issued by another cluster.
 	FirstRevision uint64 `protobuf:"varint,5,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	// The revision of the last registration or drain of any node that has been forgotten.
-	Forgotten     uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forgotten uint64 `protobuf:"varint,30,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// Where the last AcceptLoss put the revision.
+	LossAcceptedAt uint64 `protobuf:"varint,40,opt,name=loss_accepted_at,json=lossAcceptedAt,proto3" json:"loss_accepted_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1249,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1262,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1219,6 +1307,13 @@ func (x *Head) GetForgotten() uint64 {
 	return 0
 }
 
+func (x *Head) GetLossAcceptedAt() uint64 {
+	if x != nil {
+		return x.LossAcceptedAt
+	}
+	return 0
+}
+
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. The last configuration is in force; the last change may be in flight.
@@ -1232,7 +1327,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1339,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1352,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1311,7 +1406,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1418,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1431,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Node) GetName() string {
@@ -1455,7 +1550,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1562,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1575,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1522,7 +1617,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1629,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1642,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Shard) GetName() string {
@@ -1656,7 +1751,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1763,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1776,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -1725,7 +1820,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1832,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1845,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1791,7 +1886,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1898,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1911,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1871,7 +1966,7 @@ type HighWater struct {
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1978,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1991,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -1948,7 +2043,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2055,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2111,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2123,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2136,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2077,7 +2172,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\bProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\x06R\bproposer\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\x04\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd7\x05\n" +
 	"\aCommand\x12%\n" +
 	"\x04call\x18\x01 \x01(\v2\x0f.tenure.v1.CallH\x00R\x04call\x12-\n" +
 	"\x06expire\x18\x02 \x01(\v2\x13.tenure.wire.ExpireH\x00R\x06expire\x120\n" +
@@ -2090,7 +2185,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04warn\x18\x14 \x01(\v2\x11.tenure.wire.WarnH\x00R\x04warn\x12*\n" +
 	"\x05evict\x18\x1f \x01(\v2\x12.tenure.wire.EvictH\x00R\x05evict\x12-\n" +
 	"\x06remind\x18\r \x01(\v2\x13.tenure.wire.RemindH\x00R\x06remind\x120\n" +
-	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x12\x17\n" +
+	"\areached\x18( \x01(\v2\x14.tenure.wire.ReachedH\x00R\areached\x12)\n" +
+	"\x03bar\x182 \x01(\v2\x15.tenure.v1.BarredNodeH\x00R\x03bar\x12:\n" +
+	"\vaccept_loss\x183 \x01(\v2\x17.tenure.wire.AcceptLossH\x00R\n" +
+	"acceptLoss\x12\x17\n" +
 	"\ano_room\x18\x1e \x01(\bR\x06noRoomB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x06Expire\x12\x16\n" +
@@ -2126,7 +2224,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x16\n" +
 	"\x06forget\x18\x02 \x01(\bR\x06forget\"+\n" +
 	"\rRaiseRevision\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"\x13\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"L\n" +
+	"\n" +
+	"AcceptLoss\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
+	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
 	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
@@ -2147,14 +2249,15 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05LEAVE\x10\x06\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe2\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8c\x02\n" +
 	"\x04Head\x12.\n" +
 	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
 	"\aembargo\x18\x03 \x01(\bR\aembargo\x12/\n" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
 	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12\x1c\n" +
-	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\"\xa7\x01\n" +
+	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\x12(\n" +
+	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\"\xa7\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
@@ -2239,7 +2342,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -2254,59 +2357,63 @@ var file_wire_disk_proto_goTypes = []any{
 	(*Reached)(nil),           // 10: tenure.wire.Reached
 	(*Evict)(nil),             // 11: tenure.wire.Evict
 	(*RaiseRevision)(nil),     // 12: tenure.wire.RaiseRevision
-	(*LiftEmbargo)(nil),       // 13: tenure.wire.LiftEmbargo
-	(*Step)(nil),              // 14: tenure.wire.Step
-	(*EntryID)(nil),           // 15: tenure.wire.EntryID
-	(*Head)(nil),              // 16: tenure.wire.Head
-	(*Membership)(nil),        // 17: tenure.wire.Membership
-	(*Node)(nil),              // 18: tenure.wire.Node
-	(*Forgotten)(nil),         // 19: tenure.wire.Forgotten
-	(*Shard)(nil),             // 20: tenure.wire.Shard
-	(*Known)(nil),             // 21: tenure.wire.Known
-	(*CandidacyPage)(nil),     // 22: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 23: tenure.wire.Identity
-	(*HighWater)(nil),         // 24: tenure.wire.HighWater
-	(*Reached_Shard)(nil),     // 25: tenure.wire.Reached.Shard
-	(*Node_Registration)(nil), // 26: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 27: tenure.v1.Call
-	(v1.Change_Phase)(0),      // 28: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 29: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 30: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 31: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 32: tenure.v1.Candidacy
+	(*AcceptLoss)(nil),        // 13: tenure.wire.AcceptLoss
+	(*LiftEmbargo)(nil),       // 14: tenure.wire.LiftEmbargo
+	(*Step)(nil),              // 15: tenure.wire.Step
+	(*EntryID)(nil),           // 16: tenure.wire.EntryID
+	(*Head)(nil),              // 17: tenure.wire.Head
+	(*Membership)(nil),        // 18: tenure.wire.Membership
+	(*Node)(nil),              // 19: tenure.wire.Node
+	(*Forgotten)(nil),         // 20: tenure.wire.Forgotten
+	(*Shard)(nil),             // 21: tenure.wire.Shard
+	(*Known)(nil),             // 22: tenure.wire.Known
+	(*CandidacyPage)(nil),     // 23: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 24: tenure.wire.Identity
+	(*HighWater)(nil),         // 25: tenure.wire.HighWater
+	(*Reached_Shard)(nil),     // 26: tenure.wire.Reached.Shard
+	(*Node_Registration)(nil), // 27: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 28: tenure.v1.Call
+	(*v1.BarredNode)(nil),     // 29: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),      // 30: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 31: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 32: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 33: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 34: tenure.v1.Candidacy
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	27, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	28, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
-	13, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
-	14, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
+	14, // 5: tenure.wire.Command.lift_embargo:type_name -> tenure.wire.LiftEmbargo
+	15, // 6: tenure.wire.Command.step:type_name -> tenure.wire.Step
 	12, // 7: tenure.wire.Command.raise_revision:type_name -> tenure.wire.RaiseRevision
 	9,  // 8: tenure.wire.Command.revoke:type_name -> tenure.wire.Revoke
 	7,  // 9: tenure.wire.Command.warn:type_name -> tenure.wire.Warn
 	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	25, // 13: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
-	0,  // 14: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	28, // 15: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	29, // 16: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	15, // 17: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	30, // 18: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	31, // 19: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	15, // 20: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	26, // 21: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	21, // 22: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	32, // 23: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	30, // 24: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	24, // 25: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	13, // 14: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
+	26, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	0,  // 16: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
+	30, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	31, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	16, // 19: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	32, // 20: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	33, // 21: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	16, // 22: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	27, // 23: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	22, // 24: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	34, // 25: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	32, // 26: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	25, // 27: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2327,15 +2434,17 @@ func file_wire_disk_proto_init() {
 		(*Command_Evict)(nil),
 		(*Command_Remind)(nil),
 		(*Command_Reached)(nil),
+		(*Command_Bar)(nil),
+		(*Command_AcceptLoss)(nil),
 	}
-	file_wire_disk_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

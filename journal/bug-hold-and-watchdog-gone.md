@@ -1,6 +1,6 @@
 # hold-and-watchdog-gone: with both killed or frozen, a database led beside its successor for ever
 
-**Partly fixed.** It is cured for a database whose processes `--pids` names. For one that only a hook can stop, no cure is possible.
+**Fixed, by refusal.** It is cured for a database whose processes `--pids` names. For one that only a hook can stop no cure is possible, so `hold` starts only with `--pids` or `--fenced`.
 Our own pages had admitted some or all of it, and a reviewer of `e249da6` named it as a broken promise.
 
 **How it showed.** `tenure hold` and its watchdog were killed together, or frozen together, as by a kill of their cgroup. The lease ran out, another node was promoted, and the first database never stopped leading.
@@ -36,6 +36,25 @@ Only the token protects such a database. The same holds for a machine that is pa
 | a watchdog device | there is one for the machine, it is root's, and it takes every other shard down |
 
 **The tests.** `TestTheKernelKillsADatabaseThatNothingIsLeftToStop` requires the process to be dead when its successor is promoted. Each case fails without `--pids`, and `fuse-has-no-timer` is the planted bug.
-`TestAPromotionDoesNotOutliveEveryProcessOfHolds` kills the promoter as well. `TestADatabaseThatWasDemotedIsNotKilled` shows that the fuse is taken out again. `TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog` shows what remains, and is expected to fail.
+`TestAPromotionDoesNotOutliveEveryProcessOfHolds` kills the promoter as well. `TestADatabaseThatWasDemotedIsNotKilled` shows that the fuse is taken out again.
 
 **The cost.** With the flag, the death of the watchdog alone, or of `hold` alone, kills the database, where it would have been demoted or stopped by its hook. One more hook runs twice a second.
+
+## The refusal
+
+While `--pids` was optional, the default still made two primaries. Now one of two flags is required. `--fenced` changes nothing in what `hold` does: it is the operator's word that the database checks tokens.
+
+With `--pids`, a failure of the hook before the promotion used to be ignored, since the promote hook might be what starts the database. So a database with a wrong hook was promoted with an empty fuse, and demoted only when the promote hook had ended, up to a minute later.
+Now the watchdog starts only with a process to kill, and the promotion begins only if one of those still runs.
+
+| option | verdict |
+|---|---|
+| warn without `--pids` | the default would still make two primaries |
+| let `--fenced` excuse a pids hook that names nothing | a variable in the environment would silently weaken a flag on the command line |
+| check only before the promotion | the node would win each canvass and give the lease back. So the hook also runs beside the position hook, and the node declines |
+| run the hook again just before the promotion | a second hook in each failover. Looking at the ids that the fuse has costs a few reads of `/proc` |
+
+The price is that a promote hook can no longer be the first to start the database. A false `--fenced`, and a machine that is paused with its clock, remain beyond any sidecar.
+
+`TestHoldStartsOnlyWithAWayToStopTheDatabase` replaces the expected failure, whose `hold` no longer starts. `TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill` replaces a test that let the promotion happen and asked only for a demotion.
+In `TestAPromotionDoesNotOutliveEveryProcessOfHolds` a database now runs beforehand, and the hook starts its replacement; the fault and the assertion are the same.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,7 +32,7 @@ type holdCommand struct {
 	// the first server to answer, gives the id. Turn it on after a restore or a recovery. See journal/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
 
-	// This hook and the three other optional ones are off because only whoever knows the database can write them. Position gains the
+	// This hook and the two other optional ones are off because only whoever knows the database can write them. Position gains the
 	// promotion of the furthest replica, which was not measured. Turn it on if replicas can lag. See journal/placement.md and
 	// journal/hold.md.
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
@@ -42,12 +43,15 @@ type holdCommand struct {
 	// Monitor gains a failover that waits for no three checks: commits resumed 0.19 s after a postmaster was killed. Turn it on if a command
 	// can wait for the database's death. See journal/postgres.md.
 	Monitor string `placeholder:"COMMAND" help:"Started once it leads, and ends when the database dies. That gives the shard up at once."`
-	// Pids gains safety: without it, a database leads beside its successor for good if hold and its watchdog both die or freeze. With it, the
-	// death of either kills the database, where it would have been demoted. Turn it on whenever the database has processes that hold may
-	// kill. See journal/bug-hold-and-watchdog-gone.md.
-	Pids   string `placeholder:"COMMAND" help:"Prints the database's process ids. The kernel kills those if this process and its watchdog both die or freeze. Linux only."`
-	Demote string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
-	Stop   string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
+	Demote  string `required:"" placeholder:"COMMAND" help:"Succeeds once the database does not lead. Run twice a second without the lease, so it must leave a follower alone."`
+	Stop    string `required:"" placeholder:"COMMAND" help:"The same by force: if --demote fails or is late, or this process dies or freezes."`
+
+	// One of these two is required. No hook runs once hold and its watchdog have both died or frozen, so either the kernel kills the
+	// database, or the database is harmless without a live token. See journal/bug-hold-and-watchdog-gone.md.
+	Pids string `placeholder:"COMMAND" help:"Prints the ids of the running database's processes. The kernel kills those if this process and its watchdog both die or freeze. Linux only. This or --fenced is required."`
+	// Fenced gains a hold for a database that has no process to kill; there is nothing to measure. It is off because only whoever knows the
+	// database can promise it, and a false promise makes two primaries. Turn it on if replicas or storage refuse a stale token.
+	Fenced bool `help:"The database checks $$TENURE_TOKEN itself, so a leader that nothing is left to stop does no harm. This or --pids is required."`
 
 	PromoteTime time.Duration `default:"1m" help:"The longest that --promote takes (default: ${default})."`
 	DemoteTime  time.Duration `default:"2s" help:"The longest that --demote takes (default: ${default})."`
@@ -67,6 +71,10 @@ func (c *holdCommand) Validate() error {
 			2*(c.DemoteTime+c.StopTime))
 	case c.Promote == "" || c.Demote == "" || c.Stop == "":
 		return errors.New("--promote, --demote and --stop cannot be empty")
+	case strings.TrimSpace(c.Pids) == "" && !c.Fenced:
+		return errors.New("nothing would stop the database if tenure hold and its watchdog both died. " +
+			"Give --pids COMMAND, which prints the ids of its processes for the kernel to kill, " +
+			"or --fenced if the database itself refuses a leader whose $TENURE_TOKEN is stale")
 	case c.Pids != "" && runtime.GOOS != "linux":
 		return errors.New("--pids needs Linux")
 	}

@@ -26,6 +26,7 @@ func (c *cluster) hold(script, node string, flags ...string) *process {
 		"hold", "orders", "--node", node, "--ttl=4s", "--demote-time=1s", "--stop-time=1s"}, flags...)...)
 	cmd.Dir = c.dir
 	cmd.Env = []string{asTenure + "=1", "PATH=" + os.Getenv("PATH"), "GORACE=atexit_sleep_ms=0",
+		"TENURE_FENCED=true", // Most of these databases are files, with no process to kill.
 		"TENURE_SERVERS=" + strings.Join(addresses(c.servers), ",")}
 	p := start(c.t, cmd)
 	c.t.Cleanup(func() { killAllIn(c.t, c.dir) })

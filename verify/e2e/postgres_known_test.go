@@ -12,7 +12,7 @@ import (
 func TestAcceptancePostgresCannotBeKeptUnledByAnOutsider(t *testing.T) {
 	bug := known.Bug(t, "pg-outsider")
 	d, _ := idle(t)
-	hold := d.tenure("hold", "postgres", "--node", "outsider", "--address", d.subnet+"104:15432", "--promote", "true", "--demote", "true", "--stop", "true")
+	hold := d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--address", d.subnet+"104:15432", "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")
 	d.tenure("lease", "move", "postgres", "outsider").succeeds()
 	hold.prints("msg=leading")

@@ -910,7 +910,7 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	hold := d.tenure("hold", "postgres", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
+	hold := d.tenure("hold", "postgres", "--fenced", "--node", "outsider", "--address", outsider.Addr().String(), "--promote", "true", "--demote", "true", "--stop", "true")
 	hold.prints("standing")
 	d.tenure("lease", "move", "postgres", "outsider").succeeds()
 	for _, n := range d.nodes {

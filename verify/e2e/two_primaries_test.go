@@ -20,7 +20,6 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
-	"tenure/verify/known"
 )
 
 // A pair is two nodes, a and b, of the database in testdata/db. The tests try to make both lead.
@@ -323,15 +322,16 @@ func TestAPromotionDoesNotOutliveEveryProcessOfHolds(t *testing.T) {
 	t.Parallel()
 	const (
 		startsServer = "setsid sh -c 'echo $$ >>promotions; echo $$ >a.pid; exec sleep 600' & sleep 600"
-		// By its fourth answer, the first has long been passed on.
-		pids = "--pids=cat a.pid && echo >>answers && { [ $(wc -l <answers) -lt 4 ] || touch ready; }"
+		// By its fourth answer with the new id, the first has long been passed on.
+		pids = "--pids=cat a.pid && { cmp -s a.pid promotions || exit 0; } && echo >>answers && { [ $(wc -l <answers) -lt 4 ] || touch ready; }"
 	)
 	for name, flags := range map[string][]string{
-		"it has started the database": {"--promote", startsServer, pids},
-		"it has yet to":               {"--promote", "echo $$ >>promotions; sleep 1; touch ready; sleep 600"},
+		"it has restarted the database": {"--promote", startsServer, pids},
+		"it has yet to":                 {"--promote", "echo $$ >>promotions; sleep 1; touch ready; sleep 600"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
+			p.server()
 			a := p.node("a", append(flags, "--ttl=60s", "--promote-time=10m")...)
 			p.comes("ready")
 			ours := []int{a.cmd.Process.Pid}
@@ -602,23 +602,34 @@ func TestADatabaseThatWasDemotedIsNotKilled(t *testing.T) {
 	equal(t, server.Wait().Sys().(syscall.WaitStatus).Signal(), syscall.SIGTERM)
 }
 
-func TestHoldDoesNotLeadADatabaseThatTheKernelWouldNotKill(t *testing.T) {
-	p := newPair(t)
-	p.node("a", "--pids", "echo 0").prints(`stepping down.*the pids hook: .*0.* is not the id of a process`)
+// A move has no canvass, so the node cannot decline.
+func TestHoldDoesNotPromoteADatabaseThatTheKernelWouldNotKill(t *testing.T) {
+	t.Parallel()
+	for hook, why := range map[string]string{"echo 0": "is not the id of a process", "true": "names 0", "false": "exit status 1", "echo 1": "the first of its container"} {
+		t.Run(hook, func(t *testing.T) {
+			p := newPair(t)
+			p.node("b").prints("msg=leading")
+			a := p.node("a", "--pids", hook, "--promote", "touch promoted")
+			a.prints("standing")
+			p.tenure("lease", "move", "orders", "a", "--no-wait").succeeds()
+			a.prints("not leading.*the pids hook: .*" + why)
+			if p.has("promoted") {
+				t.Error("it was promoted")
+			}
+		})
+	}
 }
 
-// This database is a file, and only a process can remove it. journal/bug-hold-and-watchdog-gone.md has the argument.
-func TestADatabaseWithNoProcessToKillDoesNotOutliveHoldAndItsWatchdog(t *testing.T) {
+// This database is a file, which only a hook can remove. It would outlive hold and its watchdog.
+func TestHoldStartsOnlyWithAWayToStopTheDatabase(t *testing.T) {
 	p := newPair(t)
-	bug := known.Bug(t, "hold-and-watchdog-gone")
-	a := p.node("a", "--stop-is-final")
-	a.prints("msg=leading")
-	p.successor()
-	killedWithWatchdog(p, a)
-	p.comes("b.leads")
-	if p.has("a.leads") {
-		bug.Errorf("both databases lead")
+	const unfenced = `unset TENURE_FENCED; exec "$@"`
+	for _, flags := range [][]string{nil, {"--pids", " "}, {"--fenced=false"}} {
+		p.nodeUnder(unfenced, "a", flags...).fails("Give --pids COMMAND, .* or --fenced if")
 	}
+	p.nodeUnder(unfenced, "a", "--fenced").prints("msg=leading")
+	_, pids := p.server()
+	p.nodeUnder(unfenced, "b", pids).prints("standing")
 }
 
 // asNobody is a hook's prefix that puts it out of a powerless node's reach, as sudo would.

@@ -22,8 +22,6 @@ const (
 	checkEvery, checkTime, checkTries = 500 * time.Millisecond, 2 * time.Second, 3
 	// retryEvery is how soon a stop hook that has failed is run again.
 	retryEvery = 200 * time.Millisecond
-	// At 8 bytes each, this many leave an order well within the 4 KiB that a pipe takes whole.
-	maxPids = 128
 )
 
 // A database is one node's replica of one shard, as its hooks reach it. The token is zero if there is no lease.
@@ -64,7 +62,19 @@ func (db database) log() *slog.Logger {
 	return db.host.Log.With("shard", db.Shard, "token", db.Token)
 }
 
+// position fails for a database that would not be promoted for want of a process to kill, so that another is chosen at once.
+// A failover waits for both hooks, so they run side by side.
 func (db database) position(ctx context.Context) (uint64, error) {
+	unkillable := make(chan error, 1)
+	go func() { unkillable <- db.checkPids(ctx) }()
+	position, err := db.askPosition(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("the position hook failed: %w", err)
+	}
+	return position, <-unkillable
+}
+
+func (db database) askPosition(ctx context.Context) (uint64, error) {
 	if db.Position == "" {
 		return 0, nil
 	}
@@ -73,39 +83,6 @@ func (db database) position(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return strconv.ParseUint(strings.TrimSpace(printed), 10, 64)
-}
-
-// pids returns at least one, and only those that a fuse can kill.
-func (db database) pids(ctx context.Context) ([]int, error) {
-	ctx, cancel := context.WithTimeout(ctx, checkTime)
-	defer cancel()
-	printed, err := db.ask(ctx, "pids", db.Pids)
-	if err != nil {
-		return nil, err
-	}
-	return parsePids(printed)
-}
-
-func parsePids(printed string) (pids []int, err error) {
-	words := strings.Fields(printed)
-	if len(words) == 0 || len(words) > maxPids {
-		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
-	}
-	for _, word := range words {
-		pid, err := strconv.ParseInt(word, 10, 32)
-		if err != nil || pid <= 1 { // The first process of a namespace ignores a SIGKILL from within.
-			return nil, fmt.Errorf("%.20q is not the id of a process that can be killed", word)
-		}
-		if err := checkKillable(int(pid)); err == nil {
-			pids = append(pids, int(pid))
-		} else if !errors.Is(err, syscall.ESRCH) { // One of several may have just ended.
-			return nil, err
-		}
-	}
-	if len(pids) == 0 {
-		return nil, errors.New("none of the processes that it names is running; give their ids as tenure hold sees them")
-	}
-	return pids, nil
 }
 
 // ask returns what a hook has printed by the time that it ends, which must fit in a pipe. It does not wait for the end of the

@@ -142,23 +142,45 @@ func (f *fuse) close(pid int) {
 	delete(f.pipes, pid)
 }
 
-// checkKillable applies the kernel's rule for a pipe's signal, which the kernel itself would apply in silence. No
-// capability counts, and root counts only outside user namespaces. For a process that has ended it returns ESRCH.
+// checkKillable applies the kernel's rules for a pipe's signal, which the kernel itself would apply in silence. For a process
+// that has ended it returns ESRCH.
 func checkKillable(pid int) error {
-	var status procfs.ProcStatus
-	p, err := procfs.NewProc(pid)
-	if err == nil {
-		status, err = p.NewStatus()
+	if self, err := procfs.Self(); err != nil || self.PID != os.Getpid() {
+		return errors.New("/proc is not that of tenure hold's PID namespace, so no process can be looked at: mount one that is")
 	}
-	if err != nil {
-		if syscall.Kill(pid, 0) == syscall.ESRCH {
-			return syscall.ESRCH
-		}
+	stat, status, err := inspect(pid)
+	const kernelThread = 0x200000 // PF_KTHREAD.
+	switch {
+	case err != nil && syscall.Kill(pid, 0) != syscall.ESRCH:
 		return fmt.Errorf("look at process %d: %w", pid, err)
-	}
-	if status.TGID != pid {
+	case isDead(stat, err):
+		return syscall.ESRCH
+	case status.TGID != pid:
 		return fmt.Errorf("%d is the id of a thread, and not of a process", pid)
+	case stat.Flags&kernelThread != 0:
+		return fmt.Errorf("process %d is a part of the kernel: give the database's id as tenure hold sees it, and not as its container does", pid)
+	case pid == 1 || len(status.NSpids) > 0 && status.NSpids[len(status.NSpids)-1] == 1:
+		// Only kill(2) from outside the namespace gets through to it, and there may be nobody left to call that.
+		return fmt.Errorf("process %d is the first of its container, which the kernel would not kill for us: "+
+			"start the database under an init, as with docker run --init, and name the database and not the init", pid)
 	}
+	return checkOwner(pid, status)
+}
+
+func inspect(pid int) (stat procfs.ProcStat, status procfs.ProcStatus, err error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return stat, status, err
+	}
+	if stat, err = p.Stat(); err != nil {
+		return stat, status, err
+	}
+	status, err = p.NewStatus()
+	return stat, status, err
+}
+
+// checkOwner counts no capability, and counts root only outside user namespaces.
+func checkOwner(pid int, status procfs.ProcStatus) error {
 	const realID, savedID = 0, 2
 	us := uint64(os.Geteuid())
 	users, _ := os.ReadFile("/proc/self/uid_map") // A kernel without user namespaces has none.

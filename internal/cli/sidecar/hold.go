@@ -22,7 +22,7 @@
 //
 // If we are killed, the watchdog renews the lease until the second rule lets it release. If we and the
 // watchdog are both frozen or killed, nothing is left to run a hook. The kernel then kills the processes that the Pids hook
-// has named (fuse_linux.go). Without that hook, only the database's own use of the token protects the data.
+// has named (fuse_linux.go), so nothing is promoted until it has named some (pids.go). A database without that hook must check tokens itself.
 package sidecar
 
 import (
@@ -53,7 +53,8 @@ type Hooks struct {
 	Check string
 	// Monitor runs for as long as the database does. Its end gives the shard up at once. Optional.
 	Monitor string
-	// Pids prints the ids of the processes without which the database cannot lead. Optional, and only for Linux.
+	// Pids prints the ids of the processes without which the database cannot lead. It is only for Linux, and optional
+	// only for a database that checks tokens itself.
 	Pids string
 	// Demote succeeds once the database does not lead. It does nothing to one that already does not.
 	Demote string
@@ -126,6 +127,11 @@ func Run(ctx context.Context, o Options) error {
 	starting.Wait()
 	for _, k := range keepers {
 		k.db.awaitPromotions(ctx)
+		watching.Go(func() { // Otherwise a mistake in the hook would show only in a failover.
+			if err := k.db.checkPids(ctx); err != nil && ctx.Err() == nil {
+				k.db.log().Warn("the database will not be promoted until it can be killed", "because", err)
+			}
+		})
 	}
 
 	o.Node.Margin = o.DemoteTime + o.StopTime

@@ -139,7 +139,7 @@ func (k *keeper) position(ctx context.Context) (uint64, error) {
 	}
 	position, err := k.db.position(ctx)
 	if err != nil {
-		k.db.log().Warn("declining: the position hook failed", "error", err)
+		k.db.log().Warn("declining", "because", err)
 	}
 	return position, err
 }
@@ -240,7 +240,7 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 	}()
 	// Only now that the watchdog could abort it may the hook begin. Otherwise, were we frozen, it could
 	// promote the database after the watchdog had stopped it.
-	if err := cmp.Or(k.obstacle(), lease.Err(), askedToGo(ctx, lease)); err != nil { // The declaration or the wait may have taken long.
+	if err := cmp.Or(dog.checkFuse(), k.obstacle(), lease.Err(), askedToGo(ctx, lease)); err != nil { // The declaration or the wait may have taken long.
 		return err
 	}
 	_, stirred := db.demotions.look()

@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -9,8 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tenure/client"
 	"tenure/internal/core/mono"
@@ -36,6 +40,42 @@ func TestThePidsHookMustNameAProcessThatAFuseWouldKill(t *testing.T) {
 		if got, err := parsePids(printed); !slices.Equal(got, want) || (err == nil) != (want != nil) {
 			t.Errorf("%q gives %v and %v, want %v", printed, got, err, want)
 		}
+	}
+}
+
+func TestADatabaseThatAFuseWouldNotKillHasNoPosition(t *testing.T) {
+	start := func(t *testing.T, namespaces uintptr) *os.Process {
+		cmd := exec.Command("sleep", "600")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: namespaces}
+		if err := cmd.Start(); err != nil {
+			t.Skip("this needs user namespaces:", err)
+		}
+		t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
+		return cmd.Process
+	}
+	for want, pid := range map[string]func(*testing.T) int{
+		"the first of its container": func(t *testing.T) int { return start(t, syscall.CLONE_NEWUSER|syscall.CLONE_NEWPID).Pid },
+		"only tenure hold itself":    func(*testing.T) int { return os.Getpid() },
+		"none of the processes": func(t *testing.T) int {
+			zombie := start(t, 0)
+			if err := errors.Join(zombie.Kill(), unix.Waitid(unix.P_PID, zombie.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil)); err != nil {
+				t.Fatal(err)
+			}
+			return zombie.Pid
+		},
+		"a part of the kernel": func(t *testing.T) int {
+			if name, _ := os.ReadFile("/proc/2/comm"); string(name) != "kthreadd\n" {
+				t.Skip("a container does not see the kernel's threads")
+			}
+			return 2
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			db := database{host: quietHost(), Hooks: Hooks{Pids: fmt.Sprint("echo ", pid(t))}}
+			if _, err := db.position(t.Context()); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("the error is %v", err)
+			}
+		})
 	}
 }
 

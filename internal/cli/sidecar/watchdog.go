@@ -232,16 +232,18 @@ type watchdog struct {
 	ready, stopping, exited event
 }
 
-// startWatchdog returns once the watchdog is watching, and keeps it told of the lease's deadline.
+// startWatchdog returns once the watchdog is watching, with the database tied to its fuse, and keeps it told of the lease's deadline.
 func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *promoter, doubtUntil client.Instant, intent uint64) (*watchdog, error) {
+	dog := &watchdog{db: db, ready: make(event), stopping: make(event), exited: make(event)}
+	if err := dog.findPids(lease.Context()); err != nil {
+		return nil, err
+	}
 	theirs, ours, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	dog := &watchdog{db: db, input: ours, ready: make(event), stopping: make(event), exited: make(event)}
-	dog.pids.Store(new([]int))
-	_ = dog.findPids(lease.Context()) // It may be the promotion that starts the database.
+	dog.input = ours
 	cmd := db.host.command(Watchdog)
 	cmd.Args = append(cmd.Args, db.mark(Watchdog))
 	cmd.Stdin = theirs
@@ -287,24 +289,32 @@ func (db database) startWatchdog(node *client.Node, lease *client.Lease, p *prom
 
 // findPids runs the pids hook, if there is one. If that fails, the watchdog is left those that it has.
 func (w *watchdog) findPids(ctx context.Context) error {
-	if w.db.Pids == "" {
-		return nil
-	}
 	pids, err := w.db.pids(ctx)
 	if err != nil {
-		return cmp.Or(context.Cause(ctx), fmt.Errorf("the pids hook: %w", err))
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	w.pids.Store(&pids)
 	return nil
 }
 
-// keepFindingPids is for the time of a promotion, which may start the database long before it ends.
+// checkFuse fails if every process that the fuse would kill has ended. A database that has been started again since is not tied to it.
+func (w *watchdog) checkFuse() error {
+	if w.db.Pids == "" {
+		return nil
+	}
+	if _, err := running(*w.pids.Load()); err != nil {
+		return fmt.Errorf("the pids hook: %w", err)
+	}
+	return nil
+}
+
+// keepFindingPids is for the time of a promotion, which may restart the database long before it ends.
 func (w *watchdog) keepFindingPids(ctx context.Context) (enough func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var finding sync.WaitGroup
 	finding.Go(func() {
 		for pause(ctx, checkEvery) == nil {
-			_ = w.findPids(ctx) // It may not be running yet.
+			_ = w.findPids(ctx) // It may be between two runs.
 		}
 	})
 	return func() {

@@ -1,0 +1,73 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// At 8 bytes each, this many leave an order well within the 4 KiB that a pipe takes whole.
+const maxPids = 128
+
+var errNoProcess = errors.New("none of the processes that it names is running; start the database, and give their ids as tenure hold sees them")
+
+// pids runs the pids hook, if there is one. It then returns at least one process, and only those that a fuse can kill.
+func (db database) pids(ctx context.Context) (pids []int, err error) {
+	if db.Pids == "" {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	printed, err := db.ask(ctx, "pids", db.Pids)
+	if err == nil {
+		pids, err = parsePids(printed)
+	}
+	if slices.Equal(pids, []int{os.Getpid()}) { // A search of command lines finds ours, which has the hooks in it.
+		err = errors.New("it names only tenure hold itself")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the pids hook: %w", err)
+	}
+	return pids, nil
+}
+
+// checkPids says why the database could not be promoted now for want of a process to kill, if there is a reason.
+func (db database) checkPids(ctx context.Context) error {
+	_, err := db.pids(ctx)
+	return err
+}
+
+func parsePids(printed string) (pids []int, err error) {
+	words := strings.Fields(printed)
+	if len(words) == 0 || len(words) > maxPids {
+		return nil, fmt.Errorf("it must name from 1 to %d processes, and names %d", maxPids, len(words))
+	}
+	for _, word := range words {
+		pid, err := strconv.ParseInt(word, 10, 32)
+		if err != nil || pid < 1 {
+			return nil, fmt.Errorf("%.20q is not the id of a process that can be killed", word)
+		}
+		pids = append(pids, int(pid))
+	}
+	return running(pids)
+}
+
+// running returns those of the processes that have not ended. It fails if that is none, or if a fuse could not kill one of them.
+func running(pids []int) (alive []int, _ error) {
+	for _, pid := range pids {
+		if err := checkKillable(pid); err == nil {
+			alive = append(alive, pid)
+		} else if !errors.Is(err, syscall.ESRCH) { // One of several may have just ended.
+			return nil, err
+		}
+	}
+	if len(alive) == 0 {
+		return nil, errNoProcess
+	}
+	return alive, nil
+}

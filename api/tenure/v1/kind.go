@@ -62,6 +62,8 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
 	case *Call_ListNodes:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_Confirm: // Routers must not fall silent whenever writes are crowded.
+		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly}
 
 	case *Call_Status, *Call_History:
 		return Kind{Grants, 1, ByAnyone, AtMostOnce, AboutCluster | ReadOnly}

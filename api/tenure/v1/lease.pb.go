@@ -1132,6 +1132,9 @@ type WatchRequest struct {
 	// refused with REVISION_GONE, or with INVALID if the revision is in the future. A server keeps recent
 	// changes in memory only, so after restarts even a watcher that was up to date may have to start again.
 	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	// Send pages in place of holders and changes. They take about a tenth of the bytes, and have only what a router needs: each
+	// shard's node, address and token. Of the changes that a shard goes through within a moment they have only the last.
+	Packed        bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1183,13 @@ func (x *WatchRequest) GetAfterRevision() uint64 {
 	return 0
 }
 
+func (x *WatchRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A page of the opening list. Pages come before any change, and carry no revision.
@@ -1187,7 +1197,14 @@ type WatchResponse struct {
 	Changes []*WatchResponse_Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Everything up to this revision has been sent; the first message that has one ends the opening
 	// list. A quiet stream still gets one twice a second, so silence means a broken stream.
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Routes, in the format that docs/design/routers.md describes. Once a message has a revision, the pages so far, applied in order,
+	// give the map at that revision. The first pages after a resumption may repeat what the watcher has.
+	Pages [][]byte `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The map at this revision is exact, but the server does not vouch that it is current.
+	Unconfirmed bool `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// The server that speaks. It is in the first message, and in the next after a change of leader or configuration.
+	Server        *Description `protobuf:"bytes,6,opt,name=server,proto3" json:"server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1258,27 @@ func (x *WatchResponse) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetPages() [][]byte {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *WatchResponse) GetServer() *Description {
+	if x != nil {
+		return x.Server
+	}
+	return nil
 }
 
 type Lease_Candidate struct {
@@ -1422,7 +1460,7 @@ var File_tenure_v1_lease_proto protoreflect.FileDescriptor
 
 const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\"\xf3\x03\n" +
+	"\x15tenure/v1/lease.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\"\xf3\x03\n" +
 	"\x05Lease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1507,14 +1545,18 @@ const file_tenure_v1_lease_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"\x10\n" +
-	"\x0eRevokeResponse\"M\n" +
+	"\x0eRevokeResponse\"e\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12%\n" +
-	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"\xe0\x01\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x16\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xc8\x02\n" +
 	"\rWatchResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tenure.v1.LeaseR\aholders\x129\n" +
 	"\achanges\x18\x02 \x03(\v2\x1f.tenure.v1.WatchResponse.ChangeR\achanges\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\x1aL\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05pages\x18\x04 \x03(\fR\x05pages\x12 \n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x12.\n" +
+	"\x06server\x18\x06 \x01(\v2\x16.tenure.v1.DescriptionR\x06server\x1aL\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12&\n" +
 	"\x05lease\x18\x02 \x01(\v2\x10.tenure.v1.LeaseR\x05lease2\xf9\x04\n" +
@@ -1570,6 +1612,7 @@ var file_tenure_v1_lease_proto_goTypes = []any{
 	(*RenewRequest_Held)(nil),    // 22: tenure.v1.RenewRequest.Held
 	(*WatchResponse_Change)(nil), // 23: tenure.v1.WatchResponse.Change
 	(*durationpb.Duration)(nil),  // 24: google.protobuf.Duration
+	(*Description)(nil),          // 25: tenure.v1.Description
 }
 var file_tenure_v1_lease_proto_depIdxs = []int32{
 	24, // 0: tenure.v1.Lease.ttl:type_name -> google.protobuf.Duration
@@ -1581,32 +1624,33 @@ var file_tenure_v1_lease_proto_depIdxs = []int32{
 	1,  // 6: tenure.v1.ListLeasesResponse.leases:type_name -> tenure.v1.Lease
 	1,  // 7: tenure.v1.WatchResponse.holders:type_name -> tenure.v1.Lease
 	23, // 8: tenure.v1.WatchResponse.changes:type_name -> tenure.v1.WatchResponse.Change
-	1,  // 9: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
-	2,  // 10: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
-	4,  // 11: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
-	6,  // 12: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
-	8,  // 13: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
-	10, // 14: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
-	11, // 15: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
-	13, // 16: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
-	15, // 17: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
-	17, // 18: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
-	19, // 19: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
-	3,  // 20: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
-	5,  // 21: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
-	7,  // 22: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
-	9,  // 23: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
-	1,  // 24: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
-	12, // 25: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
-	14, // 26: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
-	16, // 27: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
-	18, // 28: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
-	20, // 29: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
-	20, // [20:30] is the sub-list for method output_type
-	10, // [10:20] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	25, // 9: tenure.v1.WatchResponse.server:type_name -> tenure.v1.Description
+	1,  // 10: tenure.v1.WatchResponse.Change.lease:type_name -> tenure.v1.Lease
+	2,  // 11: tenure.v1.LeaseService.Acquire:input_type -> tenure.v1.AcquireRequest
+	4,  // 12: tenure.v1.LeaseService.Accept:input_type -> tenure.v1.AcceptRequest
+	6,  // 13: tenure.v1.LeaseService.Renew:input_type -> tenure.v1.RenewRequest
+	8,  // 14: tenure.v1.LeaseService.Release:input_type -> tenure.v1.ReleaseRequest
+	10, // 15: tenure.v1.LeaseService.Get:input_type -> tenure.v1.GetLeaseRequest
+	11, // 16: tenure.v1.LeaseService.Check:input_type -> tenure.v1.CheckRequest
+	13, // 17: tenure.v1.LeaseService.List:input_type -> tenure.v1.ListLeasesRequest
+	15, // 18: tenure.v1.LeaseService.Move:input_type -> tenure.v1.MoveRequest
+	17, // 19: tenure.v1.LeaseService.Revoke:input_type -> tenure.v1.RevokeRequest
+	19, // 20: tenure.v1.LeaseService.Watch:input_type -> tenure.v1.WatchRequest
+	3,  // 21: tenure.v1.LeaseService.Acquire:output_type -> tenure.v1.AcquireResponse
+	5,  // 22: tenure.v1.LeaseService.Accept:output_type -> tenure.v1.AcceptResponse
+	7,  // 23: tenure.v1.LeaseService.Renew:output_type -> tenure.v1.RenewResponse
+	9,  // 24: tenure.v1.LeaseService.Release:output_type -> tenure.v1.ReleaseResponse
+	1,  // 25: tenure.v1.LeaseService.Get:output_type -> tenure.v1.Lease
+	12, // 26: tenure.v1.LeaseService.Check:output_type -> tenure.v1.CheckResponse
+	14, // 27: tenure.v1.LeaseService.List:output_type -> tenure.v1.ListLeasesResponse
+	16, // 28: tenure.v1.LeaseService.Move:output_type -> tenure.v1.MoveResponse
+	18, // 29: tenure.v1.LeaseService.Revoke:output_type -> tenure.v1.RevokeResponse
+	20, // 30: tenure.v1.LeaseService.Watch:output_type -> tenure.v1.WatchResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_lease_proto_init() }
@@ -1614,6 +1658,7 @@ func file_tenure_v1_lease_proto_init() {
 	if File_tenure_v1_lease_proto != nil {
 		return
 	}
+	file_tenure_v1_cluster_proto_init()
 	file_tenure_v1_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[14].OneofWrappers = []any{}
 	file_tenure_v1_lease_proto_msgTypes[20].OneofWrappers = []any{}

@@ -108,6 +108,7 @@ type Call struct {
 	//	*Call_Deregister
 	//	*Call_Revoke
 	//	*Call_AcceptLoss
+	//	*Call_Confirm
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,6 +406,15 @@ func (x *Call) GetAcceptLoss() *AcceptLossRequest {
 	return nil
 }
 
+func (x *Call) GetConfirm() *ConfirmRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Confirm); ok {
+			return x.Confirm
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -513,6 +523,10 @@ type Call_AcceptLoss struct {
 	AcceptLoss *AcceptLossRequest `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Call_Confirm struct {
+	Confirm *ConfirmRequest `protobuf:"bytes,60,opt,name=confirm,proto3,oneof"`
+}
+
 func (*Call_Heartbeat) isCall_Request() {}
 
 func (*Call_Register) isCall_Request() {}
@@ -565,6 +579,46 @@ func (*Call_Revoke) isCall_Request() {}
 
 func (*Call_AcceptLoss) isCall_Request() {}
 
+func (*Call_Confirm) isCall_Request() {}
+
+// A ConfirmRequest asks only for the answer's revision, which covers all that was acknowledged before it was sent. A server that has
+// watchers sends these, to learn whether its own map is current.
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_tenure_v1_session_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_session_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{2}
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -602,7 +656,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tenure_v1_session_proto_msgTypes[2]
+	mi := &file_tenure_v1_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +668,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[2]
+	mi := &file_tenure_v1_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +681,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{2}
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -961,7 +1015,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_tenure_v1_session_proto_msgTypes[3]
+	mi := &file_tenure_v1_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1027,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[3]
+	mi := &file_tenure_v1_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1040,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{3}
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Delivery) GetAnswers() []*Answer {
@@ -1034,7 +1088,7 @@ type Credit struct {
 
 func (x *Credit) Reset() {
 	*x = Credit{}
-	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	mi := &file_tenure_v1_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1100,7 @@ func (x *Credit) String() string {
 func (*Credit) ProtoMessage() {}
 
 func (x *Credit) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[4]
+	mi := &file_tenure_v1_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1113,7 @@ func (x *Credit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credit.ProtoReflect.Descriptor instead.
 func (*Credit) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{4}
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Credit) GetWindow() uint32 {
@@ -1097,7 +1151,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_tenure_v1_session_proto_msgTypes[5]
+	mi := &file_tenure_v1_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1163,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_session_proto_msgTypes[5]
+	mi := &file_tenure_v1_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1176,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_session_proto_rawDescGZIP(), []int{5}
+	return file_tenure_v1_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *View) GetConfiguration() *Configuration {
@@ -1173,7 +1227,7 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xe9\v\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xa0\f\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
@@ -1209,8 +1263,10 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"deregister\x122\n" +
 	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x12?\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1c.tenure.v1.AcceptLossRequestH\x00R\n" +
-	"acceptLossB\t\n" +
-	"\arequestJ\x04\b\x1a\x10\x1b\"\xf9\b\n" +
+	"acceptLoss\x125\n" +
+	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirmB\t\n" +
+	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
+	"\x0eConfirmRequest\"\xf9\b\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1270,121 +1326,123 @@ func file_tenure_v1_session_proto_rawDescGZIP() []byte {
 	return file_tenure_v1_session_proto_rawDescData
 }
 
-var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tenure_v1_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tenure_v1_session_proto_goTypes = []any{
 	(*Calls)(nil),              // 0: tenure.v1.Calls
 	(*Call)(nil),               // 1: tenure.v1.Call
-	(*Answer)(nil),             // 2: tenure.v1.Answer
-	(*Delivery)(nil),           // 3: tenure.v1.Delivery
-	(*Credit)(nil),             // 4: tenure.v1.Credit
-	(*View)(nil),               // 5: tenure.v1.View
-	(*HeartbeatRequest)(nil),   // 6: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 7: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 8: tenure.v1.StandRequest
-	(*BidRequest)(nil),         // 9: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),     // 10: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 11: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 12: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 13: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 14: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 15: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 16: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 17: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 18: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 19: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 20: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 21: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 22: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 23: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 24: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 25: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 26: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 27: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),      // 28: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),  // 29: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),      // 30: tenure.v1.RevokeRequest
-	(*AcceptLossRequest)(nil),  // 31: tenure.v1.AcceptLossRequest
-	(*Refusal)(nil),            // 32: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 33: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 34: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 35: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 36: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 37: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 38: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 39: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 40: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 41: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 42: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 43: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 44: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 45: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 46: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 47: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 48: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 49: tenure.v1.AcceptResponse
-	(*AcceptLossResponse)(nil), // 50: tenure.v1.AcceptLossResponse
-	(*Notice)(nil),             // 51: tenure.v1.Notice
-	(*Configuration)(nil),      // 52: tenure.v1.Configuration
+	(*ConfirmRequest)(nil),     // 2: tenure.v1.ConfirmRequest
+	(*Answer)(nil),             // 3: tenure.v1.Answer
+	(*Delivery)(nil),           // 4: tenure.v1.Delivery
+	(*Credit)(nil),             // 5: tenure.v1.Credit
+	(*View)(nil),               // 6: tenure.v1.View
+	(*HeartbeatRequest)(nil),   // 7: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),    // 8: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),       // 9: tenure.v1.StandRequest
+	(*BidRequest)(nil),         // 10: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),     // 11: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),       // 12: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),     // 13: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),    // 14: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),       // 15: tenure.v1.CheckRequest
+	(*PutRequest)(nil),         // 16: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),      // 17: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),     // 18: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),    // 19: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),  // 20: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),   // 21: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),        // 22: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),       // 23: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),      // 24: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),     // 25: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),     // 26: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),      // 27: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),    // 28: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),      // 29: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),  // 30: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),      // 31: tenure.v1.RevokeRequest
+	(*AcceptLossRequest)(nil),  // 32: tenure.v1.AcceptLossRequest
+	(*Refusal)(nil),            // 33: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),  // 34: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),   // 35: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),    // 36: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),      // 37: tenure.v1.RenewResponse
+	(*Lease)(nil),              // 38: tenure.v1.Lease
+	(*WriteResponse)(nil),      // 39: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),    // 40: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),   // 41: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil), // 42: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),  // 43: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),      // 44: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),     // 45: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),    // 46: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),    // 47: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),     // 48: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),   // 49: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),     // 50: tenure.v1.AcceptResponse
+	(*AcceptLossResponse)(nil), // 51: tenure.v1.AcceptLossResponse
+	(*Notice)(nil),             // 52: tenure.v1.Notice
+	(*Configuration)(nil),      // 53: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
-	6,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
-	7,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
-	8,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
-	9,  // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
-	10, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
-	11, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
-	12, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
-	13, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
-	14, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
-	15, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
-	16, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
-	17, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
-	18, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
-	19, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
-	20, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
-	21, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
-	22, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	23, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	24, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	25, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	26, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	27, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	28, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	29, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	30, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	31, // 26: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
-	32, // 27: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	33, // 28: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	34, // 29: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	35, // 30: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	36, // 31: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	37, // 32: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	38, // 33: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	39, // 34: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	40, // 35: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	41, // 36: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	42, // 37: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	43, // 38: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	44, // 39: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	45, // 40: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	46, // 41: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	47, // 42: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	48, // 43: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	49, // 44: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	50, // 45: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	2,  // 46: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	51, // 47: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	5,  // 48: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	4,  // 49: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	52, // 50: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 51: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	3,  // 52: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	52, // [52:53] is the sub-list for method output_type
-	51, // [51:52] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	7,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
+	8,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
+	9,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
+	10, // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
+	11, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
+	12, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
+	13, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
+	14, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
+	15, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
+	16, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
+	17, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
+	18, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
+	19, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
+	20, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
+	21, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
+	22, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
+	23, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
+	24, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	25, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	26, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	27, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	28, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	29, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	30, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	31, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	32, // 26: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
+	2,  // 27: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
+	33, // 28: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	34, // 29: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	35, // 30: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	36, // 31: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	37, // 32: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	38, // 33: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	39, // 34: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	40, // 35: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	41, // 36: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	42, // 37: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	43, // 38: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	44, // 39: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	45, // 40: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	46, // 41: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	47, // 42: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	48, // 43: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	49, // 44: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	50, // 45: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	51, // 46: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	3,  // 47: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	52, // 48: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 49: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 50: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	53, // 51: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 52: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 53: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	53, // [53:54] is the sub-list for method output_type
+	52, // [52:53] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1424,8 +1482,9 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Deregister)(nil),
 		(*Call_Revoke)(nil),
 		(*Call_AcceptLoss)(nil),
+		(*Call_Confirm)(nil),
 	}
-	file_tenure_v1_session_proto_msgTypes[2].OneofWrappers = []any{
+	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
 		(*Answer_Heartbeat)(nil),
 		(*Answer_Register)(nil),
@@ -1452,7 +1511,7 @@ func file_tenure_v1_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_session_proto_rawDesc), len(file_tenure_v1_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -266,6 +266,8 @@ func (d *desk) decideForNode(c *requests.Call) {
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.office.Lease(req.GetLease.Shard)}})
 	case *pb.Call_Check:
 		d.check(c, req.Check)
+	case *pb.Call_Confirm:
+		d.Requests.Answer(c, &pb.Answer{})
 	case *pb.Call_ListNodes:
 		d.Requests.Answer(c, d.listNodes(req.ListNodes))
 	default:

@@ -112,9 +112,9 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 |---|---|---|
 | [resumed-memory-image](bug-resumed-memory-image.md) | a server that is resumed from an old image of its memory votes on what it has forgotten | open |
 | [old-majority-of-an-earlier-configuration](bug-old-majority-of-an-earlier-configuration.md) | old disks from before a growth can be a majority of the cluster as it was | open |
-| [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | partly fixed |
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
+| [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
 | [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |

@@ -20,6 +20,7 @@ TRANSIENT = {refusal_pb2.NOT_LEADER, refusal_pb2.NO_QUORUM, refusal_pb2.OVERLOAD
 class Refused(Exception):
     def __init__(self, refusal):
         super().__init__(f"{refusal_pb2.Reason.Name(refusal.reason)}: {refusal.message}")
+        self.refusal = refusal
 
 
 def refusal_of(error):
@@ -53,7 +54,18 @@ class Cluster:
 cluster = Cluster(sys.argv[1])
 nodes, leases, meta = node_pb2_grpc.NodeServiceStub, lease_pb2_grpc.LeaseServiceStub, meta_pb2_grpc.MetaServiceStub
 
-incarnation = cluster.call(nodes, "Register", node_pb2.RegisterRequest(node="python")).incarnation
+
+def register(name: str, since: int = 0) -> int:
+    """A name that has been used is refused at first, with the revision that lets us supersede its last process."""
+    try:
+        return cluster.call(nodes, "Register", node_pb2.RegisterRequest(node=name, if_none_since=since)).incarnation
+    except Refused as refused:
+        if refused.refusal.reason != refusal_pb2.TOO_OLD:
+            raise
+        return register(name, refused.refusal.revision)
+
+
+incarnation = register("python")
 mine = dict(shard="python/1", node="python", incarnation=incarnation)
 token = cluster.call(leases, "Acquire", lease_pb2.AcquireRequest(ttl=duration_pb2.Duration(seconds=10), **mine)).token
 put = meta_pb2.PutRequest(token=token, key="greeting", value=b"hello", **mine)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -108,7 +109,9 @@ func (n *plainNode) work(ctx context.Context) {
 }
 
 func (n *plainNode) register() {
-	if r, ok := n.repeat(&pb.RegisterRequest{Node: n.name, RequestId: rand.Uint64()}).reply.(*pb.RegisterResponse); ok {
+	// The latest date, so that only its id keeps a copy from taking effect twice.
+	request := &pb.RegisterRequest{Node: n.name, RequestId: rand.Uint64(), IfNoneSince: new(uint64(math.MaxUint64))}
+	if r, ok := n.repeat(request).reply.(*pb.RegisterResponse); ok {
 		n.incarnation = r.Incarnation
 	}
 }

@@ -160,7 +160,10 @@ func TestTheLifeOfALeaseInJSON(t *testing.T) {
 		t.Errorf("token %v came after %v", next, token)
 	}
 
-	call("node/register", object{"node": "a"}).ok()
+	undated := call("node/register", object{"node": "a"})
+	undated.refused(409, "TOO_OLD")
+	call("node/heartbeat", object{"node": "a", "incarnation": a}).ok()
+	call("node/register", object{"node": "a", "if_none_since": undated.body["revision"]}).ok()
 	call("node/heartbeat", object{"node": "a", "incarnation": a}).refused(409, "STALE_INCARNATION")
 }
 

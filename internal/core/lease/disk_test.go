@@ -3,6 +3,7 @@ package lease
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -78,7 +79,7 @@ func TestCandidaciesOfManyPagesSurviveRestarts(t *testing.T) {
 	for range 500 {
 		node := fmt.Sprint("n", rng.IntN(3))
 		if want[node] == nil || rng.IntN(30) == 0 {
-			apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}})
+			apply(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, IfNoneSince: new(uint64(math.MaxUint64))}}})
 			want[node] = map[string]int32{}
 		}
 		r := &pb.StandRequest{Node: node, Incarnation: table.NodeNamed(node).Incarnation}

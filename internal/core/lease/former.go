@@ -13,6 +13,9 @@ import "slices"
 // Before the rules of format 7, a drained holder's release was not remembered (left.go), and an acquire that was refused for its ttl spent its request id.
 const rulesOf7 = 2
 
+// Before the rules of format 8, a registration with no date superseded any incarnation.
+const rulesOf8 = 3
+
 // GoBy gives the wire.Batch.Rules of the commands that are applied next.
 func (t *Table) GoBy(rules uint32) { t.rules = rules }
 

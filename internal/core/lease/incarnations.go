@@ -18,12 +18,23 @@ const (
 
 // RefuseRegister is the rule that a registration which comes late supersedes nobody. Its sender may have given up or died, and
 // been followed by the process that is live. A sender that still lives is told so, and can ask again.
+// One with no date may be of any age, so it can only create a name.
 func (t *Table) RefuseRegister(r *pb.RegisterRequest) *pb.Refusal {
+	refusal := t.refuseLate(r)
+	if refusal != nil {
+		refusal.Revision = t.Revision()
+	}
+	return refusal
+}
+
+func (t *Table) refuseLate(r *pb.RegisterRequest) *pb.Refusal {
 	switch n := t.NodeNamed(r.Node); {
 	case n == nil:
 		return t.forgotten.refuseRegister(r, false)
 	case n.begunBy(r) != 0:
 		return nil
+	case r.IfNoneSince == nil && t.rules >= rulesOf8:
+		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered before; to supersede that process, ask again with if_none_since %d", r.Node, t.Revision())
 	case r.IfNoneSince != nil && n.Incarnation > *r.IfNoneSince:
 		return pb.Refuse(pb.Reason_TOO_OLD, "node %s has registered since revision %d; ask again with a later one", r.Node, *r.IfNoneSince)
 	case slices.Contains(n.RetiredRequestIds, r.RequestId):

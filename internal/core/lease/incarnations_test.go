@@ -5,21 +5,32 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
-	"tenure/verify/known"
 )
 
 // The first process gave up, and its request arrives after the second's. Had it been started after the second, it would have sent the same.
 func TestADelayedRegistrationWithNoDateSupersedesNobody(t *testing.T) {
-	bug := known.Bug(t, "undated-registration")
 	table := NewTable(&wire.Head{})
 	delayed := &pb.RegisterRequest{Node: "n", RequestId: 1}
 	live := applyRequest(table, &pb.RegisterRequest{Node: "n", RequestId: 2}).GetRegister().GetIncarnation()
 	if _, refusal := table.Current("n", live); refusal != nil {
 		t.Fatal(refusal)
 	}
-	applyRequest(table, delayed)
-	if _, refusal := table.Current("n", live); refusal != nil {
-		bug.Errorf("the live process is told %v", refusal)
+	told := applyRequest(table, delayed).GetRefusal()
+	if _, refusal := table.Current("n", live); refusal != nil || told.GetReason() != pb.Reason_TOO_OLD {
+		t.Fatalf("the live process is told %v, and the delayed one %v", refusal, told)
+	}
+	delayed.IfNoneSince = &told.Revision
+	if again := applyRequest(table, delayed); again.GetRegister().GetIncarnation() <= live {
+		t.Errorf("a sender that lives, and asks again with the refusal's revision, is told %v", again)
+	}
+}
+
+func TestARegistrationWithNoDateIsReplayedAsItWasApplied(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	table.GoBy(rulesOf7)
+	applyRequest(table, &pb.RegisterRequest{Node: "n"})
+	if again := applyRequest(table, &pb.RegisterRequest{Node: "n"}); again.GetRefusal() != nil {
+		t.Errorf("under the rules of format 7 it is told %v", again)
 	}
 }
 
@@ -31,7 +42,7 @@ func TestACopyOfARegistrationOutlastsACrashLoopAndSupersedesNobody(t *testing.T)
 		table := NewTable(&wire.Head{})
 		register := func(id, since uint64) *pb.Answer {
 			r := &pb.RegisterRequest{Node: "n", RequestId: id}
-			if c.dated {
+			if c.dated || id > 1 {
 				r.IfNoneSince = &since
 			}
 			return table.Apply(0, &wire.Command{Kind: &wire.Command_Call{Call: pb.CallOf(r)}})

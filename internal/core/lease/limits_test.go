@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ import (
 func TestEveryServerRefusesAtTheSameLimits(t *testing.T) {
 	incarnations := map[string]uint64{"n1": 2, "n2": 3}
 	register := func(node string) *pb.Call {
-		return &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node}}}
+		return &pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, IfNoneSince: new(uint64(math.MaxUint64))}}}
 	}
 	acquire := func(node, shard string) *pb.Call {
 		r := &pb.AcquireRequest{Node: node, Incarnation: incarnations[node], Shard: shard, Ttl: durationpb.New(time.Second)}

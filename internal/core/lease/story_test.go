@@ -137,7 +137,7 @@ func (s *story) command() *wire.Command {
 	switch s.words[0] {
 	case "register":
 		interval := durationpb.New(s.duration(cmp.Or(s.option("heartbeat"), "0s")))
-		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval, IfNoneSince: since}}
+		c.Request = &pb.Call_Register{Register: &pb.RegisterRequest{Node: node, RequestId: id, HeartbeatInterval: interval, IfNoneSince: cmp.Or(since, new(uint64(math.MaxUint64)))}}
 	case "deregister": // NODE [all | token=N]
 		r := &pb.DeregisterRequest{Node: node, Incarnation: s.incarnation(), Release: &pb.DeregisterRequest_ReleaseToken{ReleaseToken: s.number("token")}}
 		if slices.Contains(s.words, "all") {

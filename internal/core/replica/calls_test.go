@@ -86,6 +86,9 @@ func (s *script) call(node string, c command) *pb.Call {
 	switch c.words[1] {
 	case "register": // [heartbeat=DURATION]
 		r := &pb.RegisterRequest{Node: node}
+		if incarnation != 0 {
+			r.IfNoneSince = &incarnation
+		}
 		if interval := c.options["heartbeat"]; interval != "" {
 			r.HeartbeatInterval = durationpb.New(s.duration(interval))
 		}

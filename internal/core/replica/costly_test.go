@@ -46,8 +46,10 @@ func TestANodeCannotRepeatACostlyCallAtWill(t *testing.T) {
 		"deregister": func(incarnation uint64) proto.Message {
 			return &pb.DeregisterRequest{Node: "rogue", Incarnation: incarnation}
 		},
-		"register": func(uint64) proto.Message { return &pb.RegisterRequest{Node: "rogue"} },
-		"drain":    func(uint64) proto.Message { return &pb.DrainRequest{Node: "rogue"} },
+		"register": func(uint64) proto.Message {
+			return &pb.RegisterRequest{Node: "rogue", IfNoneSince: new(uint64(math.MaxUint64))}
+		},
+		"drain": func(uint64) proto.Message { return &pb.DrainRequest{Node: "rogue"} },
 		"list with no orphans": func(incarnation uint64) proto.Message {
 			return &pb.HeartbeatRequest{Node: "rogue", Incarnation: incarnation, Complete: &pb.TokenRange{}}
 		},

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 func TestDeadCandidatesMakeRoomForALiveOne(t *testing.T) {
 	s := played(t)
 	stand := func(node string) *pb.Refusal {
-		incarnation := s.askLeader(&pb.RegisterRequest{Node: node}).GetRegister().GetIncarnation()
+		incarnation := s.askLeader(&pb.RegisterRequest{Node: node, IfNoneSince: new(uint64(math.MaxUint64))}).GetRegister().GetIncarnation()
 		return s.askLeader(&pb.StandRequest{Node: node, Incarnation: incarnation, Candidacies: []*pb.Candidacy{{Shard: "crowded"}}}).GetRefusal()
 	}
 	for i := range 64 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -104,7 +105,7 @@ func (s *server) do(calls ...*pb.Call) []*pb.Answer {
 }
 
 func (s *server) register() {
-	s.incarnation = s.do(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", Address: "here"}}})[0].GetRegister().Incarnation
+	s.incarnation = s.do(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", Address: "here", IfNoneSince: new(uint64(math.MaxUint64))}}})[0].GetRegister().Incarnation
 }
 
 func (s *server) acquire(shard string) (token uint64) {

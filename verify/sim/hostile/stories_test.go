@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -455,7 +456,7 @@ func TestACallWithNoRequestIDIsConfirmedOnSlowDisks(t *testing.T) {
 	}
 	confirmed := false
 	for attempt := range 20 {
-		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n"}), func(a *pb.Answer) { confirmed = confirmed || a.GetRegister() != nil })
+		c.door().Relay(pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(uint64(math.MaxUint64))}), func(a *pb.Answer) { confirmed = confirmed || a.GetRegister() != nil })
 		if c.Run(10 * time.Second); confirmed {
 			t.Logf("attempt %d has succeeded", attempt)
 			return

@@ -155,7 +155,10 @@ func (s *Spec) late(st *state, r *pb.RegisterRequest) bool {
 	if slices.ContainsFunc(forgotten, func(e registration) bool { return e.id == r.RequestId && !e.dated }) {
 		return true
 	}
-	return r.IfNoneSince != nil && cmp.Or(st.nodes[r.Node].incarnation, st.forgotten) > *r.IfNoneSince
+	if r.IfNoneSince == nil {
+		return st.nodes[r.Node].incarnation != 0
+	}
+	return cmp.Or(st.nodes[r.Node].incarnation, st.forgotten) > *r.IfNoneSince
 }
 
 // registeredIn returns a node's registrations up to a state: those since it was last forgotten, and those before.

@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -189,7 +190,7 @@ func TestARestartOfEveryServerDoesNotBeginACountAgain(t *testing.T) {
 		case "revoked":
 			s.ask(s.Leader(), pb.CallOf(&pb.RevokeRequest{Shard: "orders", Token: tokens[0]}))
 		case "superseded":
-			s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n"}))
+			s.ask(s.Leader(), pb.CallOf(&pb.RegisterRequest{Node: "n", IfNoneSince: new(uint64(math.MaxUint64))}))
 		}
 		s.Run(8 * time.Second)
 		for _, server := range s.Servers {

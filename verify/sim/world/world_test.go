@@ -1,6 +1,7 @@
 package world
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -86,7 +87,7 @@ func (s story) write(via *Server) {
 	var try func(*pb.Answer)
 	try = func(a *pb.Answer) {
 		if answer = a; a.GetRegister() == nil {
-			via.Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", RequestId: s.Rand.Uint64()}}}, try)
+			via.Relay(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", RequestId: s.Rand.Uint64(), IfNoneSince: new(uint64(math.MaxUint64))}}}, try)
 		}
 	}
 	try(nil)
@@ -130,7 +131,7 @@ func TestAStalledLeaderIsFollowedWhileThereIsNoMajorityWithoutIt(t *testing.T) {
 	leader := s.Leader()
 	s.followers()[0].Kill()
 	leader.Stall(Log)
-	leader.Call(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1"}}}, func(*pb.Answer) {})
+	leader.Call(&pb.Call{Request: &pb.Call_Register{Register: &pb.RegisterRequest{Node: "n1", IfNoneSince: new(uint64(math.MaxUint64))}}}, func(*pb.Answer) {})
 	if s.RunUntil(5*time.Second, func() bool { return !leader.InOffice() }) {
 		t.Error("the only leader that there could be has lost office")
 	}

@@ -199,6 +199,7 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [stand-half-done](bug-stand-half-done.md) | a Stand that was refused had entered 4,096 candidacies | fixed |
 | [replica-behind-wins](bug-replica-behind-wins.md) | a move that never happened, or a late bid, gave a shard to the replica that was behind | fixed |
 | [repair-takes-anothers-server](bug-repair-takes-anothers-server.md) | a repair swapped in a spare that kept another cluster's data | fixed |
+| [repair-removes-a-healthy-voter](bug-repair-removes-a-healthy-voter.md) | a spare that was given a voter's old address took its place | fixed |
 | [hung-disk-is-green](bug-hung-disk-is-green.md) | a voter whose disk had hung was "0s behind" for as long as the fleet only renewed | fixed |
 | [status-misleads](bug-status-misleads.md) | a voter that took no part was "0s behind", and any read could raise the alarm for lost writes | fixed |
 | [pg-renamed-data](bug-pg-renamed-data.md) | a server whose data had been renamed was invisible | fixed |

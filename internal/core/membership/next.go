@@ -27,7 +27,9 @@ type Health struct {
 	KeepingUpSince mono.Instant
 	// The lag that it is allowed, if disks or servers are too slow for the usual.
 	MaxLag time.Duration
-	// The spare that answers at its address, if it has lost its data.
+	// The leader has heard from it lately.
+	Live bool
+	// The spare that answers at its address and under its name, if it has lost its data.
 	Spare *pb.Server
 	// For how long the leader has expected to hear from it, and has not.
 	Silence time.Duration
@@ -96,15 +98,12 @@ func mayEnter(now mono.Instant, from, to []*pb.Server, health func(id uint64) He
 	return !slices.ContainsFunc(without(to, from), unready) && Margin(keepingUp, from) >= 0 && Margin(connected, to) >= 0
 }
 
-// replaceLost swaps each server that lost its data for the spare in its place. Operators go by names, so it takes no namesake of another.
+// replaceLost swaps each server that lost its data for the spare in its place.
 func (s State) replaceLost(servers []*pb.Server, health func(id uint64) Health) []*pb.Server {
 	to := slices.Clone(servers)
 	for i, server := range servers {
 		spare := health(server.Id).Spare
-		namesake := func(other *pb.Server) bool {
-			return other.Name == spare.Name && other.Id != server.Id && other.Id != spare.Id
-		}
-		if spare != nil && s.Config().Server(spare.Id) == nil && !slices.ContainsFunc(to, namesake) {
+		if spare != nil && s.Config().Server(spare.Id) == nil {
 			to[i] = spare.ReachedAt(server.Address)
 		}
 	}
@@ -126,13 +125,16 @@ func letGo(now mono.Instant, c *pb.Change, health func(id uint64) Health) []*pb.
 		return to
 	}
 	keptWaiting := func(s *pb.Server) bool { return health(s.Id).MayVote(now.Add(-holdUpTime)) }
-	ready := reverting(func(standIn, _ Health) bool { return !standIn.MayVote(now) })
+	ready := reverting(func(standIn, voter Health) bool { return !standIn.MayVote(now) || voter.Live })
 	if c.Repair && slices.ContainsFunc(without(c.To, c.From), keptWaiting) && mayEnter(now, c.From, ready, health) {
 		return ready
 	}
-	// An operator asked for a server at that address, so their change waits unless the voter is back.
 	return reverting(func(standIn, voter Health) bool {
-		return standIn.Silence >= abandonTime && (c.Repair || voter.KeepingUp())
+		gone := standIn.Silence >= abandonTime
+		if c.Repair {
+			return gone || voter.Live // A voter that speaks under its own id has not lost its data.
+		}
+		return gone && voter.KeepingUp() // An operator asked for a server at that address, so their change waits unless the voter is back.
 	})
 }
 

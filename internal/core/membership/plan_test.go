@@ -100,8 +100,6 @@ func TestNext(t *testing.T) {
 	const now = mono.Instant(time.Hour)
 	steady, recent, down := Health{}, Health{KeepingUpSince: now.Add(-ProbationTime + 1)}, Health{KeepingUpSince: mono.Never}
 	wiped := Health{KeepingUpSince: mono.Never, Spare: server(9)}
-	misnamed := Health{KeepingUpSince: mono.Never, Spare: server(9)}
-	misnamed.Spare.Name = "s1"
 	states := founded(1, 2, 3).reshaped(2, 3, 4)
 	for _, c := range []struct {
 		name   string
@@ -112,7 +110,6 @@ func TestNext(t *testing.T) {
 	}{
 		{"a dead server is never removed unasked", settled, 1, map[uint64]Health{3: down}, "nothing"},
 		{"a wiped one is repaired", settled, 1, map[uint64]Health{3: wiped}, "BEGIN [1 2 9]"},
-		{"not with another voter's namesake", settled, 1, map[uint64]Health{3: misnamed}, "nothing"},
 		{"one spare cannot stand in for two", settled, 1, map[uint64]Health{2: wiped, 3: wiped}, "nothing"},
 		{"the newcomer has settled", catchingUp, 1, map[uint64]Health{4: steady, 3: recent}, "ENTER []"},
 		{"it has only just caught up", catchingUp, 1, map[uint64]Health{4: recent}, "nothing"},
@@ -135,6 +132,25 @@ func TestNext(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
 		}
+	}
+}
+
+func TestARepairGivesWayToAVoterThatIsBack(t *testing.T) {
+	s := founded(1, 2, 3)
+	standIn := server(9)
+	standIn.Address = server(3).Address
+	health := map[uint64]Health{3: {KeepingUpSince: mono.Never, Spare: standIn}}
+	next := func() *wire.Step {
+		step, _ := s.Next(mono.Instant(holdUpTime/2), 1, func(id uint64) Health { return health[id] })
+		return step
+	}
+	s = s.after(next())
+	if step := next(); step.GetKind() != wire.Step_ENTER {
+		t.Fatalf("while the voter is silent, the next step is {%v}", step)
+	}
+	health[3] = Health{KeepingUpSince: mono.Never, Live: true}
+	if step := next(); step.GetKind() != wire.Step_CANCEL {
+		t.Errorf("once it is heard, the next step is {%v}", step)
 	}
 }
 

@@ -147,11 +147,11 @@ func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
 }
 
 func (f *followers) health(id uint64) membership.Health {
-	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Live: f.Peers.Live(id), Spare: f.Peers.SpareInPlaceOf(id)}
 	if f.keepsUp(id) {
 		h.KeepingUpSince = f.keepingUp[id]
 	}
-	if !f.Peers.Live(id) {
+	if !h.Live {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
 	}
 	for _, s := range f.State.Members.Config().Servers {

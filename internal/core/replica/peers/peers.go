@@ -196,10 +196,11 @@ func (t *Table) Stranger(now mono.Instant, wanted uint64, found *pb.Description)
 	p.strangerAt = now
 }
 
-// SpareInPlaceOf returns the spare that answers at a silent server's address, or nil.
+// SpareInPlaceOf returns the spare that answers at a silent server's address and under its name, or nil. An address alone
+// proves nothing: it may have been given to another machine, while its owner restarts elsewhere with its data.
 func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 	p := t.Get(id)
-	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory {
+	if t.Live(id) || t.env.Since(p.strangerAt) >= strangerMemory || p.stranger.GetServer().GetName() != t.Name(id) {
 		return nil
 	}
 	return p.stranger.GetServer()

@@ -24,3 +24,14 @@ func TestOnlyGossipRevivesAServerThatHasHungUp(t *testing.T) {
 		t.Error("its gossip has not")
 	}
 }
+
+func TestOnlyASpareWithAVotersNameIsInItsPlace(t *testing.T) {
+	config := &pb.Configuration{ClusterId: "c", Servers: []*pb.Server{{Id: 1, Name: "s1"}, {Id: 2, Name: "s2"}}}
+	for name, want := range map[string]bool{"s2": true, "s1": false, "s4": false} {
+		table := New(&effects.Env{ID: 1}, config, nil, timing.ElectionTimeout)
+		table.Stranger(0, 2, &pb.Description{Stage: pb.Description_SPARE, Server: &pb.Server{Id: 9, Name: name}})
+		if got := table.SpareInPlaceOf(2) != nil; got != want {
+			t.Errorf("a spare named %s at the address of s2 is in its place: %v", name, got)
+		}
+	}
+}

@@ -92,6 +92,11 @@ func (r *run) inquire(s *world.Server) {
 	before := r.Config().Number
 	isCurrent := func(number uint64) bool { return before <= number && number <= r.Config().Number }
 	if r.Chance(0.3) {
+		s.Call(pb.CallOf(&pb.AcceptLossRequest{}), func(a *pb.Answer) {
+			if a.GetAcceptLoss().GetNodes() != 0 {
+				r.Violate(truthful, "%s has accepted a loss, though there was none: {%v}", s, a)
+			}
+		})
 		s.Call(pb.CallOf(&pb.HistoryRequest{}), func(a *pb.Answer) {
 			if h := a.GetHistory(); h != nil && !(isCurrent(h.Configurations[len(h.Configurations)-1].Number) && r.isHistory(h.Configurations)) {
 				r.Violate(truthful, "%s was asked in configuration %d, and gave the history {%v}", s, before, h)

@@ -71,6 +71,10 @@ func (i *Interim) Foresee(cmd *wire.Command) {
 		i.foreseeCall(k.Call)
 	case *wire.Command_Warn:
 		i.changing[k.Warn.Node] = true
+	case *wire.Command_Bar:
+		i.changing[k.Bar.Name] = true
+	case *wire.Command_AcceptLoss:
+		i.revision = max(i.revision, k.AcceptLoss.Revision)
 	case *wire.Command_Revoke:
 		i.foreseeRevocation(k.Revoke)
 	case *wire.Command_Expire:

@@ -23,6 +23,7 @@ import (
 
 const (
 	authorityKeyFile = "ca.key"
+	fencedFile       = "fenced"
 
 	authorityLifetime = 10 * 365 * 24 * time.Hour
 	defaultLifetime   = 365 * 24 * time.Hour
@@ -31,6 +32,7 @@ const (
 
 // An Authority signs certificates. Its directory holds ca.crt and ca.key, and no server needs it.
 type Authority struct {
+	dir     string
 	trusted []byte // All of ca.crt: its own certificate, then any that it is taking over from.
 	own     tls.Certificate
 }
@@ -68,28 +70,59 @@ func OpenAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("authority in %s: %w", dir, err)
 	}
-	return &Authority{trusted: trusted, own: own}, nil
+	return &Authority{dir: dir, trusted: trusted, own: own}, nil
+}
+
+// Fence records that the authority's users say which shards their certificates are for.
+func (a *Authority) Fence() error {
+	if a.Fenced() {
+		return nil
+	}
+	return writeFiles(a.dir, file{fencedFile, []byte("While this file is here, a new node or reader needs --prefix or --all-shards.\n"), public})
+}
+
+// Fenced reports whether Fence has ever been called.
+func (a *Authority) Fenced() bool {
+	_, err := os.Stat(filepath.Join(a.dir, fencedFile))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // A Request describes a certificate to be issued.
 type Request struct {
 	Role Role
 	Name string
+	// Prefixes keep a node or a reader to some shards. With none it is for all.
+	Prefixes []string
 	// Hosts are a server's names and addresses besides loopback. Tenure ignores them; curl does not.
 	Hosts []string
 	// Lifetime is a year if it is zero.
 	Lifetime time.Duration
 }
 
-// Issue writes a new key and its certificate to dir, in place of any that are there.
-func (a *Authority) Issue(dir string, r Request) error {
+// Validate refuses a request that Issue would refuse.
+func (r Request) Validate() error {
 	if !r.Role.known() {
-		return fmt.Errorf("%q is not a role; choose server, operator, node or reader", r.Role)
+		return fmt.Errorf("%q is not a role; choose %s", r.Role, roleNames)
 	}
 	if refusal := pb.ValidName(string(r.Role), r.Name); refusal != nil {
 		return refusal
 	}
-	cert, key, err := sign(r.template(time.Now()), &a.own)
+	_, err := validPrefixes(r.Role, r.Prefixes)
+	return err
+}
+
+// Issue writes a new key and its certificate to dir, in place of any that are there.
+func (a *Authority) Issue(dir string, r Request) error {
+	if err := r.Validate(); err != nil {
+		return err
+	}
+	now := time.Now()
+	template := r.template(now)
+	// A ban tells a certificate from the one that it replaces by the second at which each begins.
+	if last, err := Inspect(dir); err == nil && last.Certificate.NotBeforeUnix < now.Unix() {
+		template.NotBefore = time.Unix(max(template.NotBefore.Unix(), last.Certificate.NotBeforeUnix+1), 0)
+	}
+	cert, key, err := sign(template, &a.own)
 	if err != nil {
 		return err
 	}
@@ -103,6 +136,9 @@ func (r Request) template(now time.Time) *x509.Certificate {
 		NotAfter:    now.Add(cmp.Or(r.Lifetime, defaultLifetime)),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	for _, prefix := range r.Prefixes {
+		t.URIs = append(t.URIs, uriOf(prefix))
 	}
 	if r.Role != Server {
 		return t
@@ -120,25 +156,32 @@ func (r Request) template(now time.Time) *x509.Certificate {
 
 var loopback = []string{"localhost", "127.0.0.1", "::1"}
 
-// HostsIn returns the Hosts that the certificate in dir was issued for, even if it has expired.
-func HostsIn(dir string) ([]string, error) {
+// Issued describes a certificate on disk.
+type Issued struct {
+	Caller
+	Hosts []string // As in a Request.
+}
+
+// Inspect reads the certificate in dir, and does not check its signature or its dates.
+func Inspect(dir string) (Issued, error) {
 	text, err := os.ReadFile(filepath.Join(dir, CertFile))
 	if err != nil {
-		return nil, err
+		return Issued{}, err
 	}
 	block, _ := pem.Decode(text)
 	if block == nil {
-		return nil, fmt.Errorf("there is no certificate in %s", dir)
+		return Issued{}, fmt.Errorf("there is no certificate in %s", filepath.Join(dir, CertFile))
 	}
 	cert, err := x509.ParseCertificate(block.Bytes)
 	if err != nil {
-		return nil, err
+		return Issued{}, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
 	hosts := cert.DNSNames
 	for _, ip := range cert.IPAddresses {
 		hosts = append(hosts, ip.String())
 	}
-	return slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopback, host) }), nil
+	owner, err := ownerOf(cert)
+	return Issued{owner, slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopback, host) })}, err
 }
 
 // sign makes a key and a certificate for it, both as PEM. With no signer, the key signs for itself.

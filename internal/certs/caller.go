@@ -4,7 +4,8 @@
 // A certificate carries a role, as its one organizational unit, and a name, as its common name.
 // Trust follows the role and never an address: servers are replaced every week, and their successors
 // must be believed at addresses that nobody had thought of. Any authority will do that can issue such
-// subjects. There is no revocation, short of replacing the authority.
+// subjects. A node's or a reader's may also name the prefixes of the shards that it is for: see prefixes.go
+// and reach.go. An operator can cut a certificate off: see package core/bans.
 package certs
 
 import (
@@ -26,9 +27,15 @@ const (
 	Operator Role = "operator" // Reshapes the cluster, moves leases and drains nodes.
 	Node     Role = "node"     // Holds leases under its own name.
 	Reader   Role = "reader"   // Only reads, as every role may.
+	Backup   Role = "backup"   // Reads, and takes backups.
 )
 
-func (r Role) known() bool { return slices.Contains([]Role{Server, Operator, Node, Reader}, r) }
+const roleNames = "server, operator, node, reader or backup"
+
+func (r Role) known() bool { return slices.Contains([]Role{Server, Operator, Node, Reader, Backup}, r) }
+
+// TakesPrefixes reports whether a certificate of the role can be kept to some shards.
+func (r Role) TakesPrefixes() bool { return r == Node || r == Reader }
 
 // A Caller is the owner of a verified certificate. The zero Caller may do nothing.
 type Caller struct {
@@ -36,7 +43,12 @@ type Caller struct {
 	Name string
 	// A handshake is checked once, so whatever outlives one has to be ended at this time.
 	Expires time.Time
+	// What bans and the leader go by. It is never changed.
+	Certificate *pb.Certificate
 }
+
+// Prefixes are those of the shards that the caller may reach.
+func (c Caller) Prefixes() pb.Prefixes { return c.Certificate.GetPrefixes() }
 
 func (c Caller) String() string { return string(c.Role) + " " + c.Name }
 
@@ -61,12 +73,19 @@ func ownerOf(cert *x509.Certificate) (Caller, error) {
 	units := cert.Subject.OrganizationalUnit
 	name := cert.Subject.CommonName
 	if len(units) != 1 || !Role(units[0]).known() || name == "" {
-		return Caller{}, fmt.Errorf("the certificate of %q needs a name (CN) and one role (OU): server, operator, node or reader", cert.Subject)
+		return Caller{}, fmt.Errorf("the certificate of %q needs a name (CN) and one role (OU): %s", cert.Subject, roleNames)
 	}
-	return Caller{Role: Role(units[0]), Name: name, Expires: cert.NotAfter}, nil
+	prefixes, err := prefixesIn(Role(units[0]), cert.URIs)
+	if err != nil {
+		return Caller{}, fmt.Errorf("the certificate of %q: %w", cert.Subject, err)
+	}
+	return Caller{
+		Role: Role(units[0]), Name: name, Expires: cert.NotAfter,
+		Certificate: &pb.Certificate{Role: units[0], Name: name, NotBeforeUnix: cert.NotBefore.Unix(), Prefixes: prefixes},
+	}, nil
 }
 
-// May refuses a call that is not the caller's to make.
+// May is the part of Authorize that goes by the caller's role and name.
 func (c Caller) May(call *pb.Call) *pb.Refusal {
 	right := call.Kind().By
 	if refusal := c.HasRight(right); refusal != nil || right != pb.ByNode {
@@ -91,7 +110,7 @@ func (c Caller) HasRight(right pb.Right) *pb.Refusal {
 	return nil
 }
 
-// MayRead guards what changes nothing: Describe, Watch, metrics and the status page.
+// MayRead guards what changes nothing and names no shard, such as Describe.
 func (c Caller) MayRead() *pb.Refusal {
 	if !c.Role.known() {
 		return pb.Refuse(pb.Reason_UNAUTHENTICATED, "a certificate is needed")
@@ -99,7 +118,23 @@ func (c Caller) MayRead() *pb.Refusal {
 	return nil
 }
 
-// MayOperate guards the cluster itself: Reserve, Found, backups and profiles, as well as reshapes.
+// MayReadAll guards what tells of every team's shards: metrics and the status page.
+func (c Caller) MayReadAll() *pb.Refusal {
+	if !c.Prefixes().All() {
+		return pb.Refuse(pb.Reason_FORBIDDEN, "this needs a certificate for all shards, and that of %v is for %v", c, c.Prefixes())
+	}
+	return c.MayRead()
+}
+
+// MayBackUp guards backups.
+func (c Caller) MayBackUp() *pb.Refusal {
+	if c.Role != Backup && c.MayOperate() != nil {
+		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not take a backup; use a certificate from `tenure certs issue backup NAME`", c)
+	}
+	return nil
+}
+
+// MayOperate guards the cluster itself: Reserve, Found, bans and profiles, as well as reshapes.
 func (c Caller) MayOperate() *pb.Refusal {
 	if c.Role != Operator && c.Role != Server {
 		return pb.Refuse(pb.Reason_FORBIDDEN, "%v may not do this; use an operator's certificate", c)

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"bytes"
+	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -27,7 +28,7 @@ const (
 const rereadAfter = time.Second
 
 // A Store makes TLS configurations from a directory, and follows its files as they are replaced. A
-// replacement that is broken or half written is passed over until it is whole.
+// replacement that is half written, that peers would refuse, or that is somebody else's is passed over.
 type Store struct {
 	// Log, if it is set before the first handshake, is told of replacements.
 	Log *slog.Logger
@@ -121,6 +122,9 @@ func (s *Store) reread() {
 		log = slog.New(slog.DiscardHandler)
 	}
 	c, err := readCredentials(s.dir)
+	if err == nil {
+		err = c.owner.mayReplace(s.current.Load().owner)
+	}
 	if err != nil {
 		if err.Error() != s.complaint {
 			s.complaint = err.Error()
@@ -133,6 +137,44 @@ func (s *Store) reread() {
 	if !bytes.Equal(old.pem, c.pem) {
 		log.Info("reloaded the certificates", "dir", s.dir, "expires", c.owner.Expires)
 	}
+}
+
+// mayReplace refuses a certificate with which a running program could not go on with its work.
+func (c Caller) mayReplace(old Caller) error {
+	if c.Role != old.Role || c.Role == Node && c.Name != old.Name {
+		return fmt.Errorf("%s is the certificate of %v, and this is %v", CertFile, c, old)
+	}
+	return nil
+}
+
+// checkOwn makes the checks that peers will make of our certificate, at both ends of a connection, and returns its owner.
+func (c *credentials) checkOwn(chain []*x509.Certificate) (Caller, error) {
+	owner, err := c.verify(chain, x509.ExtKeyUsageClientAuth)
+	if err != nil {
+		return Caller{}, err
+	}
+	if owner.Role == Server {
+		if _, err := c.verify(chain, x509.ExtKeyUsageServerAuth); err != nil {
+			return Caller{}, fmt.Errorf("a server's certificate must allow server authentication too: %w", err)
+		}
+	}
+	if err := canSignHandshake(&c.own); err != nil {
+		return Caller{}, fmt.Errorf("TLS 1.3 cannot use its key: %w", err)
+	}
+	return owner, nil
+}
+
+// minRSABits is the least that package rsa will sign with.
+const minRSABits = 1024
+
+func canSignHandshake(own *tls.Certificate) error {
+	if key, ok := own.Leaf.PublicKey.(*rsa.PublicKey); ok && key.N.BitLen() < minRSABits {
+		return fmt.Errorf("it has %d bits", key.N.BitLen())
+	}
+	peer := tls.CertificateRequestInfo{Version: tls.VersionTLS13, SignatureSchemes: []tls.SignatureScheme{
+		tls.Ed25519, tls.PSSWithSHA256, tls.ECDSAWithP256AndSHA256, tls.ECDSAWithP384AndSHA384, tls.ECDSAWithP521AndSHA512,
+	}}
+	return peer.SupportsCertificate(own)
 }
 
 func readCredentials(dir string) (*credentials, error) {
@@ -154,7 +196,7 @@ func readCredentials(dir string) (*credentials, error) {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}
 	// Files that we would refuse from another are from two different rotations, or out of date.
-	c.owner, err = c.verify(chain, x509.ExtKeyUsageClientAuth)
+	c.owner, err = c.checkOwn(chain)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CertFile, err)
 	}

@@ -5,48 +5,98 @@ import (
 	"fmt"
 	"io/fs"
 	"net/url"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/xhit/go-str2duration/v2"
+
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 )
 
 type certsCommands struct {
-	Dir      string        `default:"certs" placeholder:"DIR" help:"Where the authority and the certificates are kept (default: ${default})."`
-	Hosts    []string      `placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
-	Lifetime time.Duration `default:"8760h" help:"How long a certificate is good for."`
+	Dir      string   `default:"certs" placeholder:"DIR" help:"Where the authority and the certificates are kept (default: ${default})."`
+	Hosts    []string `placeholder:"HOST" help:"A server's names and addresses besides loopback, for curl and grpcurl to verify (default: those of the certificate that is renewed)."`
+	Lifetime lifetime `default:"365d" help:"How long a certificate is good for, such as 12h or 90d."`
 
 	Init  certsInit  `cmd:"" default:"withargs" help:"Make an authority, and certificates for the servers, an operator and a reader."`
 	Issue certsIssue `cmd:"" help:"Make or renew certificates for a role."`
+	Ban   certsBan   `cmd:"" help:"Cut off the certificates of one role and name, and end their connections."`
+	Unban certsUnban `cmd:"" help:"Lift a ban."`
+	Bans  certsBans  `cmd:"" help:"List the bans."`
+}
+
+type lifetime time.Duration
+
+func (l *lifetime) UnmarshalText(text []byte) error {
+	d, err := str2duration.ParseDuration(string(text))
+	switch {
+	case err != nil:
+		return fmt.Errorf("%q is not a duration such as 12h, 90d or 52w", text)
+	case d < time.Second: // A certificate's dates are in whole seconds.
+		return fmt.Errorf("a certificate that is good for %s would have expired already; the lifetime must be positive, and at least 1s", text)
+	}
+	*l = lifetime(d)
+	return nil
+}
+
+// A scope is the flags that say which shards a node's or a reader's certificate is for.
+type scope struct {
+	Prefix []string `sep:"none" placeholder:"PREFIX" help:"Keep a node or a reader to the shards that start with this. Repeat it for several (default: those of the certificate that is renewed)."`
+	// AllShards gains one certificate for every team's shards. It is off because its owner may then take or read any of them. Turn it on for
+	// monitoring, or in a cluster that one team has to itself. See journal/teams.md.
+	AllShards bool `help:"Let a node or a reader reach every shard."`
+}
+
+func (s scope) stated() bool { return len(s.Prefix) > 0 || s.AllShards }
+
+// prefixes keeps an empty one, such as an unset variable gives, so that it is refused.
+func (s scope) prefixes() (all pb.Prefixes) {
+	for _, list := range s.Prefix {
+		for prefix := range strings.SplitSeq(list, ",") {
+			all = append(all, strings.TrimSpace(prefix))
+		}
+	}
+	return all
 }
 
 type certsInit struct {
 	Nodes []string `placeholder:"NAME" help:"Also make certificates for these nodes."`
+	scope
 }
 
 func (c *certsInit) Run(p *program) error {
 	flags := &p.Certificates
+	var wanted []order
+	for _, role := range []certs.Role{certs.Server, certs.Operator, certs.Reader} {
+		wanted = append(wanted, order{Role: role, Name: string(role), Dir: filepath.Join(flags.Dir, string(role))})
+	}
+	wanted = append(wanted, flags.place(certs.Node, c.Nodes)...)
+	if err := flags.confine(wanted[2:], c.scope, false); err != nil { // The reader and the nodes.
+		return err
+	}
 	authority, err := certs.NewAuthority(flags.authorityDir())
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already has an authority; `tenure certs issue` makes more certificates from it", flags.Dir)
 	} else if err != nil {
 		return err
 	}
-	var wanted []issued
-	for _, role := range []certs.Role{certs.Server, certs.Operator, certs.Reader} {
-		wanted = append(wanted, issued{role, string(role), filepath.Join(flags.Dir, string(role))})
-	}
-	if err := flags.issue(p, authority, append(wanted, flags.place(certs.Node, c.Nodes)...)); err != nil {
+	if err := flags.issue(p, authority, wanted, c.scope); err != nil {
 		return err
 	}
+	p.warnOfUnstated(wanted[3:])
 	p.say("\nPass a directory as --certs. Keep %s private: it is needed only to issue more, as with", flags.authorityDir())
-	p.say("  tenure certs issue node NAME --dir %s", flags.Dir)
+	p.say("  tenure certs issue node NAME --prefix PREFIX --dir %s", flags.Dir)
 	return nil
 }
 
 type certsIssue struct {
-	Role  certs.Role `arg:"" enum:"server,operator,node,reader" help:"One of ${enum}."`
+	Role  certs.Role `arg:"" enum:"server,operator,node,reader,backup" help:"One of ${enum}."`
 	Names []string   `arg:"" name:"name" help:"A node may act only under the name in its certificate."`
+	scope
 }
 
 func (c *certsIssue) Run(p *program) error {
@@ -55,45 +105,135 @@ func (c *certsIssue) Run(p *program) error {
 	if err != nil {
 		return fmt.Errorf("%w; give --dir, or make one with `tenure certs init`", err)
 	}
-	return flags.issue(p, authority, flags.place(c.Role, c.Names))
+	wanted, fenced := flags.place(c.Role, c.Names), authority.Fenced()
+	if err := flags.confine(wanted, c.scope, fenced); err != nil {
+		return err
+	}
+	if err := flags.issue(p, authority, wanted, c.scope); err != nil {
+		return err
+	}
+	p.warnOfUnstated(wanted)
+	if len(c.Prefix) > 0 && !fenced {
+		p.warnOfOlder(flags.issuedSoFar())
+	}
+	return nil
 }
 
-type issued struct {
-	Role certs.Role `json:"role"`
-	Name string     `json:"name"`
-	Dir  string     `json:"dir"`
+// An order is a certificate to be issued.
+type order struct {
+	Role     certs.Role  `json:"role"`
+	Name     string      `json:"name"`
+	Dir      string      `json:"dir"`
+	Prefixes pb.Prefixes `json:"prefixes,omitempty"`
+
+	unstated bool // It is for all shards, though nobody has said so.
 }
 
 func (c *certsCommands) authorityDir() string { return filepath.Join(c.Dir, "authority") }
 
 // place gives each name a directory. A name may have a slash in it, and must not lead out of Dir.
-func (c *certsCommands) place(role certs.Role, names []string) (wanted []issued) {
+func (c *certsCommands) place(role certs.Role, names []string) (wanted []order) {
 	for _, name := range names {
-		wanted = append(wanted, issued{role, name, filepath.Join(c.Dir, string(role)+"-"+url.PathEscape(name))})
+		wanted = append(wanted, order{Role: role, Name: name, Dir: filepath.Join(c.Dir, string(role)+"-"+url.PathEscape(name))})
 	}
 	return wanted
 }
 
-// hostsFor keeps a renewed server's hosts unless it is told others: those of its own certificate, or else of the one
-// that the servers were given to share. Tenure ignores hosts, so only its callers over HTTP would notice their loss.
-func (c *certsCommands) hostsFor(w issued) []string {
-	if len(c.Hosts) > 0 || w.Role != certs.Server {
-		return c.Hosts
+// confine settles the prefixes of each order, and checks them all before any is issued.
+func (c *certsCommands) confine(wanted []order, s scope, fenced bool) error {
+	if len(s.Prefix) > 0 && s.AllShards {
+		return errors.New("give --prefix or --all-shards, not both")
 	}
-	if hosts, err := certs.HostsIn(w.Dir); err == nil {
-		return hosts
-	}
-	hosts, _ := certs.HostsIn(filepath.Join(c.Dir, string(certs.Server)))
-	return hosts
-}
-
-func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []issued) error {
-	t := newTable("ROLE", "NAME", "DIRECTORY")
-	for _, w := range wanted {
-		if err := authority.Issue(w.Dir, certs.Request{Role: w.Role, Name: w.Name, Hosts: c.hostsFor(w), Lifetime: c.Lifetime}); err != nil {
+	for i := range wanted {
+		if err := wanted[i].confine(s, fenced); err != nil {
 			return err
 		}
-		t.add(w.Role, w.Name, w.Dir)
+		if err := c.request(wanted[i]).Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confine never lets a renewal widen a certificate unasked.
+func (o *order) confine(s scope, fenced bool) error {
+	if s.stated() || !o.Role.TakesPrefixes() {
+		o.Prefixes = s.prefixes()
+		return nil
+	}
+	const ask = "give --prefix PREFIX, or --all-shards"
+	switch last, err := certs.Inspect(o.Dir); {
+	case err == nil:
+		o.Prefixes = last.Prefixes()
+	case !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w, so its prefixes cannot be kept; %s", err, ask)
+	case fenced:
+		return fmt.Errorf("say which shards %s %s may reach: %s", o.Role, o.Name, ask)
+	default:
+		o.unstated = true
+	}
+	return nil
+}
+
+func (c *certsCommands) request(o order) certs.Request {
+	return certs.Request{Role: o.Role, Name: o.Name, Prefixes: o.Prefixes, Hosts: c.hostsFor(o), Lifetime: time.Duration(c.Lifetime)}
+}
+
+// hostsFor keeps a renewed server's hosts unless it is told others: those of its own certificate, or else of the one
+// that the servers were given to share. Tenure ignores hosts, so only its callers over HTTP would notice their loss.
+func (c *certsCommands) hostsFor(o order) []string {
+	if len(c.Hosts) > 0 || o.Role != certs.Server {
+		return c.Hosts
+	}
+	if last, err := certs.Inspect(o.Dir); err == nil {
+		return last.Hosts
+	}
+	shared, _ := certs.Inspect(filepath.Join(c.Dir, string(certs.Server)))
+	return shared.Hosts
+}
+
+func (c *certsCommands) issue(p *program, authority *certs.Authority, wanted []order, s scope) error {
+	if s.stated() {
+		if err := authority.Fence(); err != nil {
+			return err
+		}
+	}
+	t := newTable("ROLE", "NAME", "DIRECTORY", "FOR")
+	for _, o := range wanted {
+		if last, err := certs.Inspect(o.Dir); err == nil && !o.Prefixes.Include(last.Prefixes()) {
+			p.say("The last certificate of %v is for %v, and works until it expires. Once the new one is in use, end it with\n  tenure certs ban %[1]v --older-than %[3]s",
+				last, last.Prefixes(), o.Dir)
+		}
+		if err := authority.Issue(o.Dir, c.request(o)); err != nil {
+			return err
+		}
+		t.add(o.Role, o.Name, o.Dir, o.Prefixes)
 	}
 	return p.print(map[string]any{"certificates": wanted}, t)
+}
+
+// issuedSoFar returns the certificates that are kept in Dir.
+func (c *certsCommands) issuedSoFar() (all []certs.Issued) {
+	entries, _ := os.ReadDir(c.Dir)
+	for _, entry := range entries {
+		if issued, err := certs.Inspect(filepath.Join(c.Dir, entry.Name())); err == nil {
+			all = append(all, issued)
+		}
+	}
+	return all
+}
+
+func (p *program) warnOfUnstated(issued []order) {
+	if slices.ContainsFunc(issued, func(o order) bool { return o.unstated }) {
+		p.say("warning: with no --prefix, a certificate reaches every shard. That will do only while one team has the cluster to itself. " +
+			"Give --prefix PREFIX or --all-shards; from then on this authority requires one of them.")
+	}
+}
+
+// warnOfOlder is for the moment at which a cluster comes to be shared.
+func (p *program) warnOfOlder(all []certs.Issued) {
+	wide := slices.DeleteFunc(all, func(c certs.Issued) bool { return c.Role != certs.Node || !c.Prefixes().All() })
+	if len(wide) > 0 {
+		p.say("warning: %s can still take any shard, such as %v. Issue each a certificate with --prefix.", count(len(wide), "node"), wide[0])
+	}
 }

@@ -55,7 +55,7 @@ type program struct {
 	Restore      restoreCommand  `cmd:"" help:"Seed an empty data directory with a backup, to found a new cluster on."`
 	Recover      recoverCommand  `cmd:"" help:"Write a backup from a stopped survivor, when a majority is lost for good."`
 	Vouch        vouchCommand    `cmd:"" help:"Let a stopped server keep its id after its data directory was moved."`
-	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS."`
+	Certificates certsCommands   `cmd:"" name:"certs" help:"Make certificates for mutual TLS, and ban them."`
 	Version      version         `cmd:"" help:"Print the version of this program and of its formats."`
 
 	stdin          io.Reader

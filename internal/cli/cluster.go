@@ -115,9 +115,11 @@ func serverTable(s *pb.StatusResponse) *table {
 }
 
 func statusSummary(s *pb.StatusResponse) string {
-	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n%s, %s, %s\n",
-		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"),
-		count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
+	summary := fmt.Sprintf("cluster %s, configuration %d, led by %s in term %d; %s may fail\n",
+		s.ClusterId, s.Config, s.Leader, s.Term, count(s.Tolerates, "more server"))
+	if !s.TotalsWithheld {
+		summary += fmt.Sprintf("%s, %s, %s\n", count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
+	}
 	if saturated := s.Granting.GetSaturated().AsDuration(); saturated >= time.Second {
 		summary += fmt.Sprintf("filling slowly: the leader has been granting as fast as it can for %v, at %s a second\n",
 			saturated.Round(time.Second), count(s.Granting.Rate, "shard"))

@@ -19,7 +19,7 @@ const (
 )
 
 func (s clusterService) Backup(_ *pb.BackupRequest, stream grpc.ServerStreamingServer[pb.BackupChunk]) error {
-	who, err := s.require(stream.Context(), certs.Caller.MayOperate)
+	who, err := s.require(stream.Context(), certs.Caller.MayBackUp)
 	if err != nil {
 		return err
 	}

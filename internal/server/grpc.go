@@ -17,6 +17,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/bans"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/sessions"
 )
@@ -118,6 +119,8 @@ func (s *server) identify(proof credentials.AuthInfo) (*certs.Caller, *pb.Refusa
 		return nil, pb.Refuse(pb.Reason_UNAUTHENTICATED, "%v", err)
 	case time.Now().After(caller.Expires):
 		return nil, errExpired
+	case s.bans.covers(caller.Certificate):
+		return nil, bans.Refusal(caller.Certificate)
 	}
 	return &caller, nil
 }
@@ -134,11 +137,22 @@ func (s *server) requireRight(ctx context.Context, right pb.Right) error {
 	return err
 }
 
-func may(caller *certs.Caller, call *pb.Call) *pb.Refusal {
+// authorize is the one way in for a call, on whichever port it comes.
+func authorize(caller *certs.Caller, call *pb.Call) *pb.Refusal {
+	call.Certificate = nil // The leader believes it.
 	if caller == nil {
 		return nil
 	}
-	return caller.May(call)
+	return caller.Authorize(call)
+}
+
+// confine keeps a watch to its caller's prefixes.
+func (s *server) confine(ctx context.Context, r *pb.WatchRequest) error {
+	_, err := s.require(ctx, func(c certs.Caller) (refusal *pb.Refusal) {
+		r.Prefix, refusal = c.Narrow(r.Prefix)
+		return refusal
+	})
+	return err
 }
 
 // require admits a caller to something that is not a Call, and returns its name.
@@ -148,7 +162,7 @@ func (s *server) require(ctx context.Context, right func(certs.Caller) *pb.Refus
 		refusal = right(*caller)
 	}
 	if refusal != nil {
-		return "", s.refused(refusal)
+		return "", s.refusedAt(connOf(ctx), refusal)
 	}
 	return name(ctx, caller), nil
 }

@@ -306,6 +306,7 @@ func (h *host) post(e event) bool {
 func (h *host) receive(e *wire.Envelope) {
 	if e.Gossip != nil {
 		h.inbox.sweep(h.now())
+		h.hearOfBans(e)
 	}
 	if len(e.Calls)+len(e.Replies) == 0 {
 		h.post(func(r *replica.Replica, now mono.Instant) { r.Receive(now, e) })
@@ -352,6 +353,9 @@ func (h *host) carryOut(out replica.Effects) {
 		if send.Lane == wire.Bulk && len(send.Envelope.Replies) > 0 {
 			spareLink(send.Envelope, h.links.Unsent(send.Envelope.To, send.Address, send.Lane))
 		}
+		if send.Envelope.Gossip != nil {
+			h.bans.tell(send.Envelope)
+		}
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
 	h.appends.Put(out.Appends...)
@@ -379,6 +383,7 @@ func (h *host) carryOut(out replica.Effects) {
 
 func (h *host) publish() {
 	status := h.replica.Status()
+	h.enforce(status.View.Configuration.GetClusterId(), status.Bans)
 	h.status.Store(&status)
 	h.sessions.show(status.View)
 	h.publishedAt = h.now()

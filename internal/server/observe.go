@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/statuspage"
 )
@@ -16,8 +17,8 @@ func (s *server) handleObservers(mux *http.ServeMux) {
 	if s.Certs != nil {
 		page.TLS = s.Certs.ClientConfig()
 	}
-	mux.Handle("/", s.guard(certs.Caller.MayRead, statuspage.Handler(page)))
-	mux.Handle("GET /metrics", s.guard(certs.Caller.MayRead, s.metrics.Handler()))
+	mux.Handle("/", s.guard(certs.Caller.MayReadAll, statuspage.Handler(page)))
+	mux.Handle("GET /metrics", s.guard(certs.Caller.MayReadAll, s.metrics.Handler()))
 	// Those that take time extend the write timeout by themselves.
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+name, s.guard(certs.Caller.MayOperate, profile))
@@ -34,10 +35,12 @@ func (s *server) guard(right func(certs.Caller) *pb.Refusal, next http.Handler) 
 	}
 }
 
-// otherLeader returns the leader's HTTP address, unless it is unknown or this server's own.
+// otherLeader returns the leader's HTTP address, unless it is unknown or this server's own. A server that is out of touch
+// may have missed a ban, so it fetches nothing for its callers.
 func (s *server) otherLeader() string {
-	view := s.status.Load().View
-	if view.Leader == view.Server {
+	status := s.status.Load()
+	view := status.View
+	if view.Leader == view.Server || !view.Serving || status.Description.Leader == "" {
 		return ""
 	}
 	return view.Configuration.Server(view.Leader).GetHttpAddress()
@@ -55,4 +58,12 @@ func (s *server) reading() metrics.Reading {
 func (s *server) refused(refusal *pb.Refusal) *pb.Refusal {
 	s.metrics.Refused(refusal)
 	return refusal
+}
+
+// refusedAt also logs the refusal, if it is for the connection's certificate.
+func (s *server) refusedAt(conn *callers.Conn, refusal *pb.Refusal) *pb.Refusal {
+	if refusal.Reason == pb.Reason_FORBIDDEN || refusal.Reason == pb.Reason_UNAUTHENTICATED {
+		conn.LogRefusal(refusal)
+	}
+	return s.refused(refusal)
 }

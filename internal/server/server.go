@@ -100,6 +100,7 @@ type server struct {
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
+	bans     knownBans
 	inbox    inbox
 	sessions sessionTable
 	poller   *sessions.Poller

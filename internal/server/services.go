@@ -15,10 +15,10 @@ import (
 func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, error) {
 	caller, refusal := s.admit(ctx)
 	if refusal == nil {
-		refusal = may(caller, request.Call)
+		refusal = authorize(caller, request.Call)
 	}
 	if refusal != nil {
-		return nil, s.refused(refusal)
+		return nil, s.refusedAt(connOf(ctx), refusal)
 	}
 	request.Unary = true
 	request.By = name(ctx, caller)

@@ -133,7 +133,7 @@ func (c *stream) receiveCall(encoded []byte, now mono.Instant) error {
 		return err
 	}
 	c.takeName(call)
-	refusal := may(c.caller, call)
+	refusal := authorize(c.caller, call)
 	if c.expired.Load() {
 		refusal = errExpired
 	}
@@ -189,7 +189,7 @@ func (c *stream) takeName(call *pb.Call) {
 
 func (c *stream) refuse(id uint64, refusal *pb.Refusal) {
 	c.session.tab.Conn().Spend(backpressure.WeightCost)
-	answer := c.refused(refusal).Answer()
+	answer := c.refusedAt(c.session.tab.Conn(), refusal).Answer()
 	answer.Id = id
 	c.session.push(replica.Reply{Answer: answer})
 }
@@ -197,9 +197,28 @@ func (c *stream) refuse(id uint64, refusal *pb.Refusal) {
 func (s *server) openPolled(connection sessions.Connection, proof credentials.AuthInfo) (sessions.Session, error) {
 	caller, refusal := s.identify(proof)
 	if refusal != nil {
-		return nil, refusal
+		return &turnedAway{connection: connection, refusal: s.refusedAt(connection.Account(), refusal)}, nil
 	}
 	return s.openStream(connection.Account(), caller, connection.Wake, connection.HangUp), nil
+}
+
+// turnedAway is a session that tells its caller why it is refused, and hangs up.
+type turnedAway struct {
+	connection sessions.Connection
+	refusal    *pb.Refusal
+	told       bool
+}
+
+func (t *turnedAway) Receive([]byte) error { return nil }
+func (t *turnedAway) Close()               {}
+
+func (t *turnedAway) Next() (proto.Message, error) {
+	if t.told {
+		return nil, t.refusal
+	}
+	t.told = true
+	t.connection.Wake()
+	return &pb.Delivery{Answers: []*pb.Answer{t.refusal.Answer()}}, nil
 }
 
 type sessionService struct {

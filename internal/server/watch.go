@@ -36,6 +36,9 @@ func errDeposed() error {
 }
 
 func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
+	if err := s.confine(stream.Context(), r); err != nil {
+		return err
+	}
 	if refusal := (&pb.Call{Request: &pb.Call_ListLeases{ListLeases: &pb.ListLeasesRequest{Prefix: r.Prefix}}}).Validate(); refusal != nil {
 		return refusal
 	}

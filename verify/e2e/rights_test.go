@@ -27,7 +27,8 @@ var rights = map[string]string{
 	"anybody": `cluster/status cluster/history cluster/describe lease/get lease/check lease/list lease/watch meta/get meta/list node/list`,
 	"node": `node/register node/deregister node/heartbeat node/stand node/bid lease/acquire lease/accept lease/renew lease/release
 		meta/put meta/delete`,
-	"operator": `cluster/reshape cluster/cancel cluster/transfer cluster/backup cluster/acceptrisk cluster/acceptloss cluster/reserve cluster/found lease/move lease/revoke node/drain`,
+	"operator": `cluster/reshape cluster/cancel cluster/transfer cluster/ban cluster/bans cluster/seen cluster/acceptrisk cluster/acceptloss cluster/reserve cluster/found lease/move lease/revoke node/drain`,
+	"backup":   `cluster/backup`,
 }
 
 // everyMethod leaves out sessions, whose calls are judged one by one; see TestLoadGivesNobodyMoreRights.
@@ -67,8 +68,9 @@ func TestEveryMethodIsOpenToItsRolesAndNoOthers(t *testing.T) {
 		{Role: certs.Reader, Name: "n"}:   "anybody",
 		{Role: certs.Node, Name: "other"}: "anybody",
 		{Role: certs.Node, Name: "n"}:     "anybody node",
-		{Role: certs.Operator, Name: "n"}: "anybody operator",
-		{Role: certs.Server, Name: "n"}:   "anybody operator",
+		{Role: certs.Backup, Name: "n"}:   "anybody backup",
+		{Role: certs.Operator, Name: "n"}: "anybody backup operator",
+		{Role: certs.Server, Name: "n"}:   "anybody backup operator",
 	} {
 		config := c.presenting(c.issue(certs.Request{Role: caller.Role, Name: caller.Name}))
 		var allowed []string

@@ -121,6 +121,8 @@ func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
 		return ValidName("shard", r.Revoke.GetShard())
 	case *Call_Drain:
 		return ValidName("node", r.Drain.GetNode())
+	case *Call_Ban:
+		return r.Ban.validate()
 	case *Call_Reshape:
 		if n := len(r.Reshape.GetVoters()); n < MinVoters || n > MaxVoters {
 			return Refuse(Reason_INVALID, "a cluster has %d to %d voters, and this would make %d", MinVoters, MaxVoters, n)
@@ -177,6 +179,20 @@ func (r *AcceptRequest) validate(minTTL time.Duration) *Refusal {
 		return Refuse(Reason_INVALID, "an accept needs a request id")
 	}
 	return cmp.Or(ValidName("node", r.Node), validShards(r.Shards, itself, MaxShards), within("ttl", r.Ttl, minTTL, MaxTTL))
+}
+
+func (r *BanRequest) validate() *Refusal {
+	switch r.GetRole() {
+	case "node", "reader", "backup", "operator":
+	case "server":
+		return Refuse(Reason_INVALID, "a server cannot be banned; if its key is lost, replace the authority")
+	default:
+		return Refuse(Reason_INVALID, "%.255q is not a role; choose node, reader, backup or operator", r.GetRole())
+	}
+	if r.BeforeUnix < 0 {
+		return Refuse(Reason_INVALID, "before_unix is negative, which would ban no certificate")
+	}
+	return ValidName(r.Role, r.Name)
 }
 
 func itself(shard string) string { return shard }

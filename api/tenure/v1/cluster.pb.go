@@ -146,7 +146,7 @@ func (x Description_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Description_Stage.Descriptor instead.
 func (Description_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23, 0}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Server struct {
@@ -688,9 +688,11 @@ type StatusResponse struct {
 	SomeUnled []*StatusResponse_Unled `protobuf:"bytes,25,rep,name=some_unled,json=someUnled,proto3" json:"some_unled,omitempty"`
 	Granting  *Granting               `protobuf:"bytes,13,opt,name=granting,proto3" json:"granting,omitempty"`
 	// Absent unless nodes are barred.
-	LostHistory   *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostHistory *LostHistory `protobuf:"bytes,20,opt,name=lost_history,json=lostHistory,proto3" json:"lost_history,omitempty"`
+	// The caller's certificate is for some prefixes only, so all that tells of nodes and shards is left out.
+	TotalsWithheld bool `protobuf:"varint,40,opt,name=totals_withheld,json=totalsWithheld,proto3" json:"totals_withheld,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -826,6 +828,13 @@ func (x *StatusResponse) GetLostHistory() *LostHistory {
 		return x.LostHistory
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetTotalsWithheld() bool {
+	if x != nil {
+		return x.TotalsWithheld
+	}
+	return false
 }
 
 // LostHistory reports the nodes that are barred because they were told of history which the cluster lacks.
@@ -1596,6 +1605,430 @@ func (x *BackupChunk) GetData() []byte {
 	return nil
 }
 
+// A Certificate is what servers go by in a caller's certificate.
+type Certificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	NotBeforeUnix int64                  `protobuf:"varint,3,opt,name=not_before_unix,json=notBeforeUnix,proto3" json:"not_before_unix,omitempty"`
+	// It is for the shards whose names start with one of these. With none it is for all shards.
+	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certificate) Reset() {
+	*x = Certificate{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certificate) ProtoMessage() {}
+
+func (x *Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
+func (*Certificate) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Certificate) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Certificate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Certificate) GetNotBeforeUnix() int64 {
+	if x != nil {
+		return x.NotBeforeUnix
+	}
+	return 0
+}
+
+func (x *Certificate) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+type Ban struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// If it is not zero, only certificates that are valid from before this time are banned.
+	BeforeUnix int64 `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
+	// The name of the operator who asked.
+	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ban) Reset() {
+	*x = Ban{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ban) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ban) ProtoMessage() {}
+
+func (x *Ban) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ban.ProtoReflect.Descriptor instead.
+func (*Ban) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Ban) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Ban) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Ban) GetBeforeUnix() int64 {
+	if x != nil {
+		return x.BeforeUnix
+	}
+	return 0
+}
+
+func (x *Ban) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+// A BanRequest replaces any ban of that role and name.
+type BanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in a Ban.
+	BeforeUnix int64 `protobuf:"varint,3,opt,name=before_unix,json=beforeUnix,proto3" json:"before_unix,omitempty"`
+	// Lift the ban. If there is none, the answer is NOT_FOUND.
+	Undo          bool `protobuf:"varint,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanRequest) Reset() {
+	*x = BanRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanRequest) ProtoMessage() {}
+
+func (x *BanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanRequest.ProtoReflect.Descriptor instead.
+func (*BanRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *BanRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *BanRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BanRequest) GetBeforeUnix() int64 {
+	if x != nil {
+		return x.BeforeUnix
+	}
+	return 0
+}
+
+func (x *BanRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type BanResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BanResponse) Reset() {
+	*x = BanResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BanResponse) ProtoMessage() {}
+
+func (x *BanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BanResponse.ProtoReflect.Descriptor instead.
+func (*BanResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+type BansRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BansRequest) Reset() {
+	*x = BansRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BansRequest) ProtoMessage() {}
+
+func (x *BansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BansRequest.ProtoReflect.Descriptor instead.
+func (*BansRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+type BansResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of role and name. There are at most 1,024.
+	Bans          []*Ban `protobuf:"bytes,1,rep,name=bans,proto3" json:"bans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BansResponse) Reset() {
+	*x = BansResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BansResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BansResponse) ProtoMessage() {}
+
+func (x *BansResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BansResponse.ProtoReflect.Descriptor instead.
+func (*BansResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BansResponse) GetBans() []*Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
+type SeenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenRequest) Reset() {
+	*x = SeenRequest{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenRequest) ProtoMessage() {}
+
+func (x *SeenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
+func (*SeenRequest) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SeenRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *SeenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type SeenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seen          bool                   `protobuf:"varint,1,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenResponse) Reset() {
+	*x = SeenResponse{}
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenResponse) ProtoMessage() {}
+
+func (x *SeenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenResponse.ProtoReflect.Descriptor instead.
+func (*SeenResponse) Descriptor() ([]byte, []int) {
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SeenResponse) GetSeen() bool {
+	if x != nil {
+		return x.Seen
+	}
+	return false
+}
+
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Include the configurations that this server has applied.
@@ -1606,7 +2039,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +2051,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[22]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +2064,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DescribeRequest) GetHistory() bool {
@@ -1670,7 +2103,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +2115,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[23]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +2128,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Description) GetServer() *Server {
@@ -1816,7 +2249,7 @@ type Aside struct {
 
 func (x *Aside) Reset() {
 	*x = Aside{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2261,7 @@ func (x *Aside) String() string {
 func (*Aside) ProtoMessage() {}
 
 func (x *Aside) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[24]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2274,7 @@ func (x *Aside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aside.ProtoReflect.Descriptor instead.
 func (*Aside) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Aside) GetDirectory() string {
@@ -1901,7 +2334,7 @@ type AcceptRiskRequest struct {
 
 func (x *AcceptRiskRequest) Reset() {
 	*x = AcceptRiskRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2346,7 @@ func (x *AcceptRiskRequest) String() string {
 func (*AcceptRiskRequest) ProtoMessage() {}
 
 func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[25]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2359,7 @@ func (x *AcceptRiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRiskRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type AcceptRiskResponse struct {
@@ -1937,7 +2370,7 @@ type AcceptRiskResponse struct {
 
 func (x *AcceptRiskResponse) Reset() {
 	*x = AcceptRiskResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2382,7 @@ func (x *AcceptRiskResponse) String() string {
 func (*AcceptRiskResponse) ProtoMessage() {}
 
 func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[26]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2395,7 @@ func (x *AcceptRiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptRiskResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 type ReserveRequest struct {
@@ -1974,7 +2407,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2419,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[27]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2432,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReserveRequest) GetConfiguration() *Configuration {
@@ -2017,7 +2450,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2462,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[28]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2475,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 type FoundRequest struct {
@@ -2054,7 +2487,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2499,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[29]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2512,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FoundRequest) GetClusterId() string {
@@ -2097,7 +2530,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2542,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[30]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2555,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_tenure_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 type StatusResponse_Unled struct {
@@ -2135,7 +2568,7 @@ type StatusResponse_Unled struct {
 
 func (x *StatusResponse_Unled) Reset() {
 	*x = StatusResponse_Unled{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2580,7 @@ func (x *StatusResponse_Unled) String() string {
 func (*StatusResponse_Unled) ProtoMessage() {}
 
 func (x *StatusResponse_Unled) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[31]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2622,7 @@ type ReshapeResponse_Tolerance struct {
 
 func (x *ReshapeResponse_Tolerance) Reset() {
 	*x = ReshapeResponse_Tolerance{}
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2634,7 @@ func (x *ReshapeResponse_Tolerance) String() string {
 func (*ReshapeResponse_Tolerance) ProtoMessage() {}
 
 func (x *ReshapeResponse_Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_tenure_v1_cluster_proto_msgTypes[32]
+	mi := &file_tenure_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2720,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"totalBytes\x126\n" +
 	"\ttime_left\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\btimeLeft\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x0f\n" +
-	"\rStatusRequest\"\xd7\x04\n" +
+	"\rStatusRequest\"\x80\x05\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -2306,7 +2739,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"some_unled\x18\x19 \x03(\v2\x1f.tenure.v1.StatusResponse.UnledR\tsomeUnled\x12/\n" +
 	"\bgranting\x18\r \x01(\v2\x13.tenure.v1.GrantingR\bgranting\x129\n" +
-	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x1a/\n" +
+	"\flost_history\x18\x14 \x01(\v2\x16.tenure.v1.LostHistoryR\vlostHistory\x12'\n" +
+	"\x0ftotals_withheld\x18( \x01(\bR\x0etotalsWithheld\x1a/\n" +
 	"\x05Unled\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\"R\n" +
@@ -2355,7 +2789,34 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"+\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"y\n" +
+	"\vCertificate\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0fnot_before_unix\x18\x03 \x01(\x03R\rnotBeforeUnix\x12\x1a\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"^\n" +
+	"\x03Ban\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
+	"beforeUnix\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\"i\n" +
+	"\n" +
+	"BanRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vbefore_unix\x18\x03 \x01(\x03R\n" +
+	"beforeUnix\x12\x12\n" +
+	"\x04undo\x18\x04 \x01(\bR\x04undo\"\r\n" +
+	"\vBanResponse\"\r\n" +
+	"\vBansRequest\"2\n" +
+	"\fBansResponse\x12\"\n" +
+	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\"5\n" +
+	"\vSeenRequest\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\"\n" +
+	"\fSeenResponse\x12\x12\n" +
+	"\x04seen\x18\x01 \x01(\bR\x04seen\"+\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\bR\ahistory\"\xf5\x04\n" +
 	"\vDescription\x12)\n" +
@@ -2399,7 +2860,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\fFoundRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x0f\n" +
-	"\rFoundResponse2\xe9\x05\n" +
+	"\rFoundResponse2\x91\a\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.tenure.v1.StatusRequest\x1a\x19.tenure.v1.StatusResponse\x12@\n" +
 	"\aReshape\x12\x19.tenure.v1.ReshapeRequest\x1a\x1a.tenure.v1.ReshapeResponse\x12=\n" +
@@ -2408,7 +2869,10 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\bTransfer\x12\x1a.tenure.v1.TransferRequest\x1a\x1b.tenure.v1.TransferResponse\x12I\n" +
 	"\n" +
 	"AcceptLoss\x12\x1c.tenure.v1.AcceptLossRequest\x1a\x1d.tenure.v1.AcceptLossResponse\x12<\n" +
-	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x12>\n" +
+	"\x06Backup\x12\x18.tenure.v1.BackupRequest\x1a\x16.tenure.v1.BackupChunk0\x01\x124\n" +
+	"\x03Ban\x12\x15.tenure.v1.BanRequest\x1a\x16.tenure.v1.BanResponse\x127\n" +
+	"\x04Bans\x12\x16.tenure.v1.BansRequest\x1a\x17.tenure.v1.BansResponse\x127\n" +
+	"\x04Seen\x12\x16.tenure.v1.SeenRequest\x1a\x17.tenure.v1.SeenResponse\x12>\n" +
 	"\bDescribe\x12\x1a.tenure.v1.DescribeRequest\x1a\x16.tenure.v1.Description\x12I\n" +
 	"\n" +
 	"AcceptRisk\x12\x1c.tenure.v1.AcceptRiskRequest\x1a\x1d.tenure.v1.AcceptRiskResponse\x12@\n" +
@@ -2428,7 +2892,7 @@ func file_tenure_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_tenure_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tenure_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tenure_v1_cluster_proto_goTypes = []any{
 	(Change_Phase)(0),                 // 0: tenure.v1.Change.Phase
 	(Description_Stage)(0),            // 1: tenure.v1.Description.Stage
@@ -2454,76 +2918,91 @@ var file_tenure_v1_cluster_proto_goTypes = []any{
 	(*TransferResponse)(nil),          // 21: tenure.v1.TransferResponse
 	(*BackupRequest)(nil),             // 22: tenure.v1.BackupRequest
 	(*BackupChunk)(nil),               // 23: tenure.v1.BackupChunk
-	(*DescribeRequest)(nil),           // 24: tenure.v1.DescribeRequest
-	(*Description)(nil),               // 25: tenure.v1.Description
-	(*Aside)(nil),                     // 26: tenure.v1.Aside
-	(*AcceptRiskRequest)(nil),         // 27: tenure.v1.AcceptRiskRequest
-	(*AcceptRiskResponse)(nil),        // 28: tenure.v1.AcceptRiskResponse
-	(*ReserveRequest)(nil),            // 29: tenure.v1.ReserveRequest
-	(*ReserveResponse)(nil),           // 30: tenure.v1.ReserveResponse
-	(*FoundRequest)(nil),              // 31: tenure.v1.FoundRequest
-	(*FoundResponse)(nil),             // 32: tenure.v1.FoundResponse
-	(*StatusResponse_Unled)(nil),      // 33: tenure.v1.StatusResponse.Unled
-	(*ReshapeResponse_Tolerance)(nil), // 34: tenure.v1.ReshapeResponse.Tolerance
-	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
+	(*Certificate)(nil),               // 24: tenure.v1.Certificate
+	(*Ban)(nil),                       // 25: tenure.v1.Ban
+	(*BanRequest)(nil),                // 26: tenure.v1.BanRequest
+	(*BanResponse)(nil),               // 27: tenure.v1.BanResponse
+	(*BansRequest)(nil),               // 28: tenure.v1.BansRequest
+	(*BansResponse)(nil),              // 29: tenure.v1.BansResponse
+	(*SeenRequest)(nil),               // 30: tenure.v1.SeenRequest
+	(*SeenResponse)(nil),              // 31: tenure.v1.SeenResponse
+	(*DescribeRequest)(nil),           // 32: tenure.v1.DescribeRequest
+	(*Description)(nil),               // 33: tenure.v1.Description
+	(*Aside)(nil),                     // 34: tenure.v1.Aside
+	(*AcceptRiskRequest)(nil),         // 35: tenure.v1.AcceptRiskRequest
+	(*AcceptRiskResponse)(nil),        // 36: tenure.v1.AcceptRiskResponse
+	(*ReserveRequest)(nil),            // 37: tenure.v1.ReserveRequest
+	(*ReserveResponse)(nil),           // 38: tenure.v1.ReserveResponse
+	(*FoundRequest)(nil),              // 39: tenure.v1.FoundRequest
+	(*FoundResponse)(nil),             // 40: tenure.v1.FoundResponse
+	(*StatusResponse_Unled)(nil),      // 41: tenure.v1.StatusResponse.Unled
+	(*ReshapeResponse_Tolerance)(nil), // 42: tenure.v1.ReshapeResponse.Tolerance
+	(*durationpb.Duration)(nil),       // 43: google.protobuf.Duration
 }
 var file_tenure_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tenure.v1.Configuration.servers:type_name -> tenure.v1.Server
 	0,  // 1: tenure.v1.Change.phase:type_name -> tenure.v1.Change.Phase
 	2,  // 2: tenure.v1.Change.from:type_name -> tenure.v1.Server
 	2,  // 3: tenure.v1.Change.to:type_name -> tenure.v1.Server
-	35, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
+	43, // 4: tenure.v1.Progress.lag:type_name -> google.protobuf.Duration
 	6,  // 5: tenure.v1.Progress.download:type_name -> tenure.v1.Download
-	35, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
+	43, // 6: tenure.v1.Download.time_left:type_name -> google.protobuf.Duration
 	2,  // 7: tenure.v1.StatusResponse.servers:type_name -> tenure.v1.Server
 	4,  // 8: tenure.v1.StatusResponse.change:type_name -> tenure.v1.Change
 	5,  // 9: tenure.v1.StatusResponse.progress:type_name -> tenure.v1.Progress
-	33, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
+	41, // 10: tenure.v1.StatusResponse.some_unled:type_name -> tenure.v1.StatusResponse.Unled
 	13, // 11: tenure.v1.StatusResponse.granting:type_name -> tenure.v1.Granting
 	9,  // 12: tenure.v1.StatusResponse.lost_history:type_name -> tenure.v1.LostHistory
 	10, // 13: tenure.v1.LostHistory.nodes:type_name -> tenure.v1.BarredNode
-	35, // 14: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
+	43, // 14: tenure.v1.Granting.saturated:type_name -> google.protobuf.Duration
 	4,  // 15: tenure.v1.ReshapeResponse.change:type_name -> tenure.v1.Change
-	34, // 16: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	34, // 17: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
-	34, // 18: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	42, // 16: tenure.v1.ReshapeResponse.before:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	42, // 17: tenure.v1.ReshapeResponse.during:type_name -> tenure.v1.ReshapeResponse.Tolerance
+	42, // 18: tenure.v1.ReshapeResponse.after:type_name -> tenure.v1.ReshapeResponse.Tolerance
 	4,  // 19: tenure.v1.CancelResponse.change:type_name -> tenure.v1.Change
 	4,  // 20: tenure.v1.HistoryResponse.changes:type_name -> tenure.v1.Change
 	3,  // 21: tenure.v1.HistoryResponse.configurations:type_name -> tenure.v1.Configuration
-	2,  // 22: tenure.v1.Description.server:type_name -> tenure.v1.Server
-	1,  // 23: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
-	3,  // 24: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
-	6,  // 25: tenure.v1.Description.download:type_name -> tenure.v1.Download
-	3,  // 26: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
-	26, // 27: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
-	3,  // 28: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
-	7,  // 29: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
-	14, // 30: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
-	16, // 31: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
-	18, // 32: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
-	20, // 33: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
-	11, // 34: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
-	22, // 35: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
-	24, // 36: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
-	27, // 37: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
-	29, // 38: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
-	31, // 39: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
-	8,  // 40: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
-	15, // 41: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
-	17, // 42: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
-	19, // 43: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
-	21, // 44: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
-	12, // 45: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
-	23, // 46: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
-	25, // 47: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
-	28, // 48: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
-	30, // 49: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
-	32, // 50: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 22: tenure.v1.BansResponse.bans:type_name -> tenure.v1.Ban
+	2,  // 23: tenure.v1.Description.server:type_name -> tenure.v1.Server
+	1,  // 24: tenure.v1.Description.stage:type_name -> tenure.v1.Description.Stage
+	3,  // 25: tenure.v1.Description.configuration:type_name -> tenure.v1.Configuration
+	6,  // 26: tenure.v1.Description.download:type_name -> tenure.v1.Download
+	3,  // 27: tenure.v1.Description.history:type_name -> tenure.v1.Configuration
+	34, // 28: tenure.v1.Description.asides:type_name -> tenure.v1.Aside
+	3,  // 29: tenure.v1.ReserveRequest.configuration:type_name -> tenure.v1.Configuration
+	7,  // 30: tenure.v1.ClusterService.Status:input_type -> tenure.v1.StatusRequest
+	14, // 31: tenure.v1.ClusterService.Reshape:input_type -> tenure.v1.ReshapeRequest
+	16, // 32: tenure.v1.ClusterService.Cancel:input_type -> tenure.v1.CancelRequest
+	18, // 33: tenure.v1.ClusterService.History:input_type -> tenure.v1.HistoryRequest
+	20, // 34: tenure.v1.ClusterService.Transfer:input_type -> tenure.v1.TransferRequest
+	11, // 35: tenure.v1.ClusterService.AcceptLoss:input_type -> tenure.v1.AcceptLossRequest
+	22, // 36: tenure.v1.ClusterService.Backup:input_type -> tenure.v1.BackupRequest
+	26, // 37: tenure.v1.ClusterService.Ban:input_type -> tenure.v1.BanRequest
+	28, // 38: tenure.v1.ClusterService.Bans:input_type -> tenure.v1.BansRequest
+	30, // 39: tenure.v1.ClusterService.Seen:input_type -> tenure.v1.SeenRequest
+	32, // 40: tenure.v1.ClusterService.Describe:input_type -> tenure.v1.DescribeRequest
+	35, // 41: tenure.v1.ClusterService.AcceptRisk:input_type -> tenure.v1.AcceptRiskRequest
+	37, // 42: tenure.v1.ClusterService.Reserve:input_type -> tenure.v1.ReserveRequest
+	39, // 43: tenure.v1.ClusterService.Found:input_type -> tenure.v1.FoundRequest
+	8,  // 44: tenure.v1.ClusterService.Status:output_type -> tenure.v1.StatusResponse
+	15, // 45: tenure.v1.ClusterService.Reshape:output_type -> tenure.v1.ReshapeResponse
+	17, // 46: tenure.v1.ClusterService.Cancel:output_type -> tenure.v1.CancelResponse
+	19, // 47: tenure.v1.ClusterService.History:output_type -> tenure.v1.HistoryResponse
+	21, // 48: tenure.v1.ClusterService.Transfer:output_type -> tenure.v1.TransferResponse
+	12, // 49: tenure.v1.ClusterService.AcceptLoss:output_type -> tenure.v1.AcceptLossResponse
+	23, // 50: tenure.v1.ClusterService.Backup:output_type -> tenure.v1.BackupChunk
+	27, // 51: tenure.v1.ClusterService.Ban:output_type -> tenure.v1.BanResponse
+	29, // 52: tenure.v1.ClusterService.Bans:output_type -> tenure.v1.BansResponse
+	31, // 53: tenure.v1.ClusterService.Seen:output_type -> tenure.v1.SeenResponse
+	33, // 54: tenure.v1.ClusterService.Describe:output_type -> tenure.v1.Description
+	36, // 55: tenure.v1.ClusterService.AcceptRisk:output_type -> tenure.v1.AcceptRiskResponse
+	38, // 56: tenure.v1.ClusterService.Reserve:output_type -> tenure.v1.ReserveResponse
+	40, // 57: tenure.v1.ClusterService.Found:output_type -> tenure.v1.FoundResponse
+	44, // [44:58] is the sub-list for method output_type
+	30, // [30:44] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_cluster_proto_init() }
@@ -2537,7 +3016,7 @@ func file_tenure_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenure_v1_cluster_proto_rawDesc), len(file_tenure_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

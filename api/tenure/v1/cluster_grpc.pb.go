@@ -26,6 +26,9 @@ const (
 	ClusterService_Transfer_FullMethodName   = "/tenure.v1.ClusterService/Transfer"
 	ClusterService_AcceptLoss_FullMethodName = "/tenure.v1.ClusterService/AcceptLoss"
 	ClusterService_Backup_FullMethodName     = "/tenure.v1.ClusterService/Backup"
+	ClusterService_Ban_FullMethodName        = "/tenure.v1.ClusterService/Ban"
+	ClusterService_Bans_FullMethodName       = "/tenure.v1.ClusterService/Bans"
+	ClusterService_Seen_FullMethodName       = "/tenure.v1.ClusterService/Seen"
 	ClusterService_Describe_FullMethodName   = "/tenure.v1.ClusterService/Describe"
 	ClusterService_AcceptRisk_FullMethodName = "/tenure.v1.ClusterService/AcceptRisk"
 	ClusterService_Reserve_FullMethodName    = "/tenure.v1.ClusterService/Reserve"
@@ -52,6 +55,12 @@ type ClusterServiceClient interface {
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupChunk], error)
+	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
+	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	Ban(ctx context.Context, in *BanRequest, opts ...grpc.CallOption) (*BanResponse, error)
+	Bans(ctx context.Context, in *BansRequest, opts ...grpc.CallOption) (*BansResponse, error)
+	// Seen says whether the server that is asked has been shown a certificate of that role and name since it started.
+	Seen(ctx context.Context, in *SeenRequest, opts ...grpc.CallOption) (*SeenResponse, error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
@@ -151,6 +160,36 @@ func (c *clusterServiceClient) Backup(ctx context.Context, in *BackupRequest, op
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ClusterService_BackupClient = grpc.ServerStreamingClient[BackupChunk]
 
+func (c *clusterServiceClient) Ban(ctx context.Context, in *BanRequest, opts ...grpc.CallOption) (*BanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BanResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Ban_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Bans(ctx context.Context, in *BansRequest, opts ...grpc.CallOption) (*BansResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BansResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Bans_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) Seen(ctx context.Context, in *SeenRequest, opts ...grpc.CallOption) (*SeenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SeenResponse)
+	err := c.cc.Invoke(ctx, ClusterService_Seen_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Description)
@@ -211,6 +250,12 @@ type ClusterServiceServer interface {
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	// Backup streams a backup file from the leader. It holds every write acknowledged before the call.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error
+	// Ban cuts off the certificates of one role and name, or lifts that. Each server closes their connections as it learns of
+	// the ban, and refuses them from then on. It never bans a server, or the certificate that asks.
+	Ban(context.Context, *BanRequest) (*BanResponse, error)
+	Bans(context.Context, *BansRequest) (*BansResponse, error)
+	// Seen says whether the server that is asked has been shown a certificate of that role and name since it started.
+	Seen(context.Context, *SeenRequest) (*SeenResponse, error)
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
@@ -251,6 +296,15 @@ func (UnimplementedClusterServiceServer) AcceptLoss(context.Context, *AcceptLoss
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupChunk]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
+}
+func (UnimplementedClusterServiceServer) Ban(context.Context, *BanRequest) (*BanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ban not implemented")
+}
+func (UnimplementedClusterServiceServer) Bans(context.Context, *BansRequest) (*BansResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bans not implemented")
+}
+func (UnimplementedClusterServiceServer) Seen(context.Context, *SeenRequest) (*SeenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Seen not implemented")
 }
 func (UnimplementedClusterServiceServer) Describe(context.Context, *DescribeRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
@@ -404,6 +458,60 @@ func _ClusterService_Backup_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ClusterService_BackupServer = grpc.ServerStreamingServer[BackupChunk]
 
+func _ClusterService_Ban_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Ban(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Ban_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Ban(ctx, req.(*BanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Bans_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BansRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Bans(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Bans_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Bans(ctx, req.(*BansRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_Seen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SeenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).Seen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_Seen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).Seen(ctx, req.(*SeenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
@@ -506,6 +614,18 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _ClusterService_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "Ban",
+			Handler:    _ClusterService_Ban_Handler,
+		},
+		{
+			MethodName: "Bans",
+			Handler:    _ClusterService_Bans_Handler,
+		},
+		{
+			MethodName: "Seen",
+			Handler:    _ClusterService_Seen_Handler,
 		},
 		{
 			MethodName: "Describe",

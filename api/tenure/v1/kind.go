@@ -44,7 +44,7 @@ func (c *Call) Kind() Kind {
 		return Kind{Grants, 1 + len(r.Accept.GetShards())/4, ByNode, withID(r.Accept, Unrepeatable), Logged}
 	case *Call_Release: // Its token does for a request id, since a lease ends only once.
 		return Kind{Grants, 1, ByNode, AtMostOnce, Logged}
-	case *Call_Move, *Call_Drain:
+	case *Call_Move, *Call_Drain, *Call_Ban:
 		return Kind{Grants, 1, ByOperator, Idempotent, Logged}
 	case *Call_Revoke: // It names a token, which can be revoked only once.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, Logged}
@@ -62,6 +62,8 @@ func (c *Call) Kind() Kind {
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | NeedsStore | LargeAnswer}
 	case *Call_ListNodes:
 		return Kind{Metadata, page, ByAnyone, AtMostOnce, ReadOnly | LargeAnswer}
+	case *Call_Bans:
+		return Kind{Metadata, page, ByOperator, AtMostOnce, ReadOnly | LargeAnswer}
 	case *Call_Confirm: // Routers must not fall silent whenever writes are crowded.
 		return Kind{Grants, 1, ByOperator, AtMostOnce, ReadOnly}
 

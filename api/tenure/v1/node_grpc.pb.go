@@ -59,6 +59,7 @@ type NodeServiceClient interface {
 	// answer may be acquired by any node.
 	Stand(ctx context.Context, in *StandRequest, opts ...grpc.CallOption) (*StandResponse, error)
 	Bid(ctx context.Context, in *BidRequest, opts ...grpc.CallOption) (*BidResponse, error)
+	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of
@@ -176,6 +177,7 @@ type NodeServiceServer interface {
 	// answer may be acquired by any node.
 	Stand(context.Context, *StandRequest) (*StandResponse, error)
 	Bid(context.Context, *BidRequest) (*BidResponse, error)
+	// A caller whose certificate names prefixes is shown itself, and the nodes that registered with certificates within those.
 	List(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// Drain asks a node to yield every shard that another candidate can take, and grants it no more,
 	// except a vacant one that no other candidate takes: they are drained, unfit or dead, or a canvass of

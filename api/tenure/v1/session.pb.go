@@ -80,6 +80,8 @@ type Call struct {
 	// For a caller that has no stamp: the highest revision in any answer that it has had. It has the same effect, but only
 	// if the call arrives while the cluster is still behind that revision.
 	SeenRevision uint64 `protobuf:"varint,2,opt,name=seen_revision,json=seenRevision,proto3" json:"seen_revision,omitempty"`
+	// The server that takes the call sets this where the leader needs it, and discards whatever the caller has put here.
+	Certificate *Certificate `protobuf:"bytes,52,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Types that are valid to be assigned to Request:
 	//
 	//	*Call_Heartbeat
@@ -108,6 +110,8 @@ type Call struct {
 	//	*Call_Deregister
 	//	*Call_Revoke
 	//	*Call_AcceptLoss
+	//	*Call_Ban
+	//	*Call_Bans
 	//	*Call_Confirm
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
@@ -163,6 +167,13 @@ func (x *Call) GetSeenRevision() uint64 {
 		return x.SeenRevision
 	}
 	return 0
+}
+
+func (x *Call) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
 }
 
 func (x *Call) GetRequest() isCall_Request {
@@ -406,6 +417,24 @@ func (x *Call) GetAcceptLoss() *AcceptLossRequest {
 	return nil
 }
 
+func (x *Call) GetBan() *BanRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Ban); ok {
+			return x.Ban
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBans() *BansRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Bans); ok {
+			return x.Bans
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetConfirm() *ConfirmRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_Confirm); ok {
@@ -523,6 +552,14 @@ type Call_AcceptLoss struct {
 	AcceptLoss *AcceptLossRequest `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Call_Ban struct {
+	Ban *BanRequest `protobuf:"bytes,50,opt,name=ban,proto3,oneof"`
+}
+
+type Call_Bans struct {
+	Bans *BansRequest `protobuf:"bytes,51,opt,name=bans,proto3,oneof"`
+}
+
 type Call_Confirm struct {
 	Confirm *ConfirmRequest `protobuf:"bytes,60,opt,name=confirm,proto3,oneof"`
 }
@@ -578,6 +615,10 @@ func (*Call_Deregister) isCall_Request() {}
 func (*Call_Revoke) isCall_Request() {}
 
 func (*Call_AcceptLoss) isCall_Request() {}
+
+func (*Call_Ban) isCall_Request() {}
+
+func (*Call_Bans) isCall_Request() {}
 
 func (*Call_Confirm) isCall_Request() {}
 
@@ -649,6 +690,7 @@ type Answer struct {
 	//	*Answer_Transfer
 	//	*Answer_Accept
 	//	*Answer_AcceptLoss
+	//	*Answer_Bans
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -883,6 +925,15 @@ func (x *Answer) GetAcceptLoss() *AcceptLossResponse {
 	return nil
 }
 
+func (x *Answer) GetBans() *BansResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Bans); ok {
+			return x.Bans
+		}
+	}
+	return nil
+}
+
 type isAnswer_Response interface {
 	isAnswer_Response()
 }
@@ -963,6 +1014,10 @@ type Answer_AcceptLoss struct {
 	AcceptLoss *AcceptLossResponse `protobuf:"bytes,41,opt,name=accept_loss,json=acceptLoss,proto3,oneof"`
 }
 
+type Answer_Bans struct {
+	Bans *BansResponse `protobuf:"bytes,50,opt,name=bans,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Response() {}
 
 func (*Answer_Heartbeat) isAnswer_Response() {}
@@ -1000,6 +1055,8 @@ func (*Answer_Transfer) isAnswer_Response() {}
 func (*Answer_Accept) isAnswer_Response() {}
 
 func (*Answer_AcceptLoss) isAnswer_Response() {}
+
+func (*Answer_Bans) isAnswer_Response() {}
 
 type Delivery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1227,11 +1284,12 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\n" +
 	"\x17tenure/v1/session.proto\x12\ttenure.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tenure/v1/cluster.proto\x1a\x15tenure/v1/lease.proto\x1a\x14tenure/v1/meta.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/refusal.proto\".\n" +
 	"\x05Calls\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xa0\f\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.tenure.v1.CallR\x05calls\"\xb3\r\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05stamp\x18( \x01(\fR\x05stamp\x12#\n" +
-	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x12;\n" +
+	"\rseen_revision\x18\x02 \x01(\x04R\fseenRevision\x128\n" +
+	"\vcertificate\x184 \x01(\v2\x16.tenure.v1.CertificateR\vcertificate\x12;\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1b.tenure.v1.HeartbeatRequestH\x00R\theartbeat\x128\n" +
 	"\bregister\x18\x04 \x01(\v2\x1a.tenure.v1.RegisterRequestH\x00R\bregister\x12/\n" +
 	"\x05stand\x18\x05 \x01(\v2\x17.tenure.v1.StandRequestH\x00R\x05stand\x12)\n" +
@@ -1263,10 +1321,12 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"deregister\x122\n" +
 	"\x06revoke\x18\x1e \x01(\v2\x18.tenure.v1.RevokeRequestH\x00R\x06revoke\x12?\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1c.tenure.v1.AcceptLossRequestH\x00R\n" +
-	"acceptLoss\x125\n" +
+	"acceptLoss\x12)\n" +
+	"\x03ban\x182 \x01(\v2\x15.tenure.v1.BanRequestH\x00R\x03ban\x12,\n" +
+	"\x04bans\x183 \x01(\v2\x16.tenure.v1.BansRequestH\x00R\x04bans\x125\n" +
 	"\aconfirm\x18< \x01(\v2\x19.tenure.v1.ConfirmRequestH\x00R\aconfirmB\t\n" +
 	"\arequestJ\x04\b\x1a\x10\x1b\"\x10\n" +
-	"\x0eConfirmRequest\"\xf9\b\n" +
+	"\x0eConfirmRequest\"\xa8\t\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -1293,7 +1353,8 @@ const file_tenure_v1_session_proto_rawDesc = "" +
 	"\btransfer\x18\x13 \x01(\v2\x1b.tenure.v1.TransferResponseH\x00R\btransfer\x123\n" +
 	"\x06accept\x18\x14 \x01(\v2\x19.tenure.v1.AcceptResponseH\x00R\x06accept\x12@\n" +
 	"\vaccept_loss\x18) \x01(\v2\x1d.tenure.v1.AcceptLossResponseH\x00R\n" +
-	"acceptLossB\n" +
+	"acceptLoss\x12-\n" +
+	"\x04bans\x182 \x01(\v2\x17.tenure.v1.BansResponseH\x00R\x04bansB\n" +
 	"\n" +
 	"\bresponse\"\xb4\x01\n" +
 	"\bDelivery\x12+\n" +
@@ -1335,114 +1396,122 @@ var file_tenure_v1_session_proto_goTypes = []any{
 	(*Delivery)(nil),           // 4: tenure.v1.Delivery
 	(*Credit)(nil),             // 5: tenure.v1.Credit
 	(*View)(nil),               // 6: tenure.v1.View
-	(*HeartbeatRequest)(nil),   // 7: tenure.v1.HeartbeatRequest
-	(*RegisterRequest)(nil),    // 8: tenure.v1.RegisterRequest
-	(*StandRequest)(nil),       // 9: tenure.v1.StandRequest
-	(*BidRequest)(nil),         // 10: tenure.v1.BidRequest
-	(*AcquireRequest)(nil),     // 11: tenure.v1.AcquireRequest
-	(*RenewRequest)(nil),       // 12: tenure.v1.RenewRequest
-	(*ReleaseRequest)(nil),     // 13: tenure.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),    // 14: tenure.v1.GetLeaseRequest
-	(*CheckRequest)(nil),       // 15: tenure.v1.CheckRequest
-	(*PutRequest)(nil),         // 16: tenure.v1.PutRequest
-	(*DeleteRequest)(nil),      // 17: tenure.v1.DeleteRequest
-	(*GetMetaRequest)(nil),     // 18: tenure.v1.GetMetaRequest
-	(*ListMetaRequest)(nil),    // 19: tenure.v1.ListMetaRequest
-	(*ListLeasesRequest)(nil),  // 20: tenure.v1.ListLeasesRequest
-	(*ListNodesRequest)(nil),   // 21: tenure.v1.ListNodesRequest
-	(*MoveRequest)(nil),        // 22: tenure.v1.MoveRequest
-	(*DrainRequest)(nil),       // 23: tenure.v1.DrainRequest
-	(*StatusRequest)(nil),      // 24: tenure.v1.StatusRequest
-	(*HistoryRequest)(nil),     // 25: tenure.v1.HistoryRequest
-	(*ReshapeRequest)(nil),     // 26: tenure.v1.ReshapeRequest
-	(*CancelRequest)(nil),      // 27: tenure.v1.CancelRequest
-	(*TransferRequest)(nil),    // 28: tenure.v1.TransferRequest
-	(*AcceptRequest)(nil),      // 29: tenure.v1.AcceptRequest
-	(*DeregisterRequest)(nil),  // 30: tenure.v1.DeregisterRequest
-	(*RevokeRequest)(nil),      // 31: tenure.v1.RevokeRequest
-	(*AcceptLossRequest)(nil),  // 32: tenure.v1.AcceptLossRequest
-	(*Refusal)(nil),            // 33: tenure.v1.Refusal
-	(*HeartbeatResponse)(nil),  // 34: tenure.v1.HeartbeatResponse
-	(*RegisterResponse)(nil),   // 35: tenure.v1.RegisterResponse
-	(*AcquireResponse)(nil),    // 36: tenure.v1.AcquireResponse
-	(*RenewResponse)(nil),      // 37: tenure.v1.RenewResponse
-	(*Lease)(nil),              // 38: tenure.v1.Lease
-	(*WriteResponse)(nil),      // 39: tenure.v1.WriteResponse
-	(*GetMetaResponse)(nil),    // 40: tenure.v1.GetMetaResponse
-	(*ListMetaResponse)(nil),   // 41: tenure.v1.ListMetaResponse
-	(*ListLeasesResponse)(nil), // 42: tenure.v1.ListLeasesResponse
-	(*ListNodesResponse)(nil),  // 43: tenure.v1.ListNodesResponse
-	(*DrainResponse)(nil),      // 44: tenure.v1.DrainResponse
-	(*StatusResponse)(nil),     // 45: tenure.v1.StatusResponse
-	(*HistoryResponse)(nil),    // 46: tenure.v1.HistoryResponse
-	(*ReshapeResponse)(nil),    // 47: tenure.v1.ReshapeResponse
-	(*CancelResponse)(nil),     // 48: tenure.v1.CancelResponse
-	(*TransferResponse)(nil),   // 49: tenure.v1.TransferResponse
-	(*AcceptResponse)(nil),     // 50: tenure.v1.AcceptResponse
-	(*AcceptLossResponse)(nil), // 51: tenure.v1.AcceptLossResponse
-	(*Notice)(nil),             // 52: tenure.v1.Notice
-	(*Configuration)(nil),      // 53: tenure.v1.Configuration
+	(*Certificate)(nil),        // 7: tenure.v1.Certificate
+	(*HeartbeatRequest)(nil),   // 8: tenure.v1.HeartbeatRequest
+	(*RegisterRequest)(nil),    // 9: tenure.v1.RegisterRequest
+	(*StandRequest)(nil),       // 10: tenure.v1.StandRequest
+	(*BidRequest)(nil),         // 11: tenure.v1.BidRequest
+	(*AcquireRequest)(nil),     // 12: tenure.v1.AcquireRequest
+	(*RenewRequest)(nil),       // 13: tenure.v1.RenewRequest
+	(*ReleaseRequest)(nil),     // 14: tenure.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),    // 15: tenure.v1.GetLeaseRequest
+	(*CheckRequest)(nil),       // 16: tenure.v1.CheckRequest
+	(*PutRequest)(nil),         // 17: tenure.v1.PutRequest
+	(*DeleteRequest)(nil),      // 18: tenure.v1.DeleteRequest
+	(*GetMetaRequest)(nil),     // 19: tenure.v1.GetMetaRequest
+	(*ListMetaRequest)(nil),    // 20: tenure.v1.ListMetaRequest
+	(*ListLeasesRequest)(nil),  // 21: tenure.v1.ListLeasesRequest
+	(*ListNodesRequest)(nil),   // 22: tenure.v1.ListNodesRequest
+	(*MoveRequest)(nil),        // 23: tenure.v1.MoveRequest
+	(*DrainRequest)(nil),       // 24: tenure.v1.DrainRequest
+	(*StatusRequest)(nil),      // 25: tenure.v1.StatusRequest
+	(*HistoryRequest)(nil),     // 26: tenure.v1.HistoryRequest
+	(*ReshapeRequest)(nil),     // 27: tenure.v1.ReshapeRequest
+	(*CancelRequest)(nil),      // 28: tenure.v1.CancelRequest
+	(*TransferRequest)(nil),    // 29: tenure.v1.TransferRequest
+	(*AcceptRequest)(nil),      // 30: tenure.v1.AcceptRequest
+	(*DeregisterRequest)(nil),  // 31: tenure.v1.DeregisterRequest
+	(*RevokeRequest)(nil),      // 32: tenure.v1.RevokeRequest
+	(*AcceptLossRequest)(nil),  // 33: tenure.v1.AcceptLossRequest
+	(*BanRequest)(nil),         // 34: tenure.v1.BanRequest
+	(*BansRequest)(nil),        // 35: tenure.v1.BansRequest
+	(*Refusal)(nil),            // 36: tenure.v1.Refusal
+	(*HeartbeatResponse)(nil),  // 37: tenure.v1.HeartbeatResponse
+	(*RegisterResponse)(nil),   // 38: tenure.v1.RegisterResponse
+	(*AcquireResponse)(nil),    // 39: tenure.v1.AcquireResponse
+	(*RenewResponse)(nil),      // 40: tenure.v1.RenewResponse
+	(*Lease)(nil),              // 41: tenure.v1.Lease
+	(*WriteResponse)(nil),      // 42: tenure.v1.WriteResponse
+	(*GetMetaResponse)(nil),    // 43: tenure.v1.GetMetaResponse
+	(*ListMetaResponse)(nil),   // 44: tenure.v1.ListMetaResponse
+	(*ListLeasesResponse)(nil), // 45: tenure.v1.ListLeasesResponse
+	(*ListNodesResponse)(nil),  // 46: tenure.v1.ListNodesResponse
+	(*DrainResponse)(nil),      // 47: tenure.v1.DrainResponse
+	(*StatusResponse)(nil),     // 48: tenure.v1.StatusResponse
+	(*HistoryResponse)(nil),    // 49: tenure.v1.HistoryResponse
+	(*ReshapeResponse)(nil),    // 50: tenure.v1.ReshapeResponse
+	(*CancelResponse)(nil),     // 51: tenure.v1.CancelResponse
+	(*TransferResponse)(nil),   // 52: tenure.v1.TransferResponse
+	(*AcceptResponse)(nil),     // 53: tenure.v1.AcceptResponse
+	(*AcceptLossResponse)(nil), // 54: tenure.v1.AcceptLossResponse
+	(*BansResponse)(nil),       // 55: tenure.v1.BansResponse
+	(*Notice)(nil),             // 56: tenure.v1.Notice
+	(*Configuration)(nil),      // 57: tenure.v1.Configuration
 }
 var file_tenure_v1_session_proto_depIdxs = []int32{
 	1,  // 0: tenure.v1.Calls.calls:type_name -> tenure.v1.Call
-	7,  // 1: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
-	8,  // 2: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
-	9,  // 3: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
-	10, // 4: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
-	11, // 5: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
-	12, // 6: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
-	13, // 7: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
-	14, // 8: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
-	15, // 9: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
-	16, // 10: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
-	17, // 11: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
-	18, // 12: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
-	19, // 13: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
-	20, // 14: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
-	21, // 15: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
-	22, // 16: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
-	23, // 17: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
-	24, // 18: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
-	25, // 19: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
-	26, // 20: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
-	27, // 21: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
-	28, // 22: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
-	29, // 23: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
-	30, // 24: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
-	31, // 25: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
-	32, // 26: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
-	2,  // 27: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
-	33, // 28: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
-	34, // 29: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
-	35, // 30: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
-	36, // 31: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
-	37, // 32: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
-	38, // 33: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
-	39, // 34: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
-	40, // 35: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
-	41, // 36: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
-	42, // 37: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
-	43, // 38: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
-	44, // 39: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
-	45, // 40: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
-	46, // 41: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
-	47, // 42: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
-	48, // 43: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
-	49, // 44: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
-	50, // 45: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
-	51, // 46: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
-	3,  // 47: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
-	52, // 48: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
-	6,  // 49: tenure.v1.Delivery.view:type_name -> tenure.v1.View
-	5,  // 50: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
-	53, // 51: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
-	0,  // 52: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
-	4,  // 53: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
-	53, // [53:54] is the sub-list for method output_type
-	52, // [52:53] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	7,  // 1: tenure.v1.Call.certificate:type_name -> tenure.v1.Certificate
+	8,  // 2: tenure.v1.Call.heartbeat:type_name -> tenure.v1.HeartbeatRequest
+	9,  // 3: tenure.v1.Call.register:type_name -> tenure.v1.RegisterRequest
+	10, // 4: tenure.v1.Call.stand:type_name -> tenure.v1.StandRequest
+	11, // 5: tenure.v1.Call.bid:type_name -> tenure.v1.BidRequest
+	12, // 6: tenure.v1.Call.acquire:type_name -> tenure.v1.AcquireRequest
+	13, // 7: tenure.v1.Call.renew:type_name -> tenure.v1.RenewRequest
+	14, // 8: tenure.v1.Call.release:type_name -> tenure.v1.ReleaseRequest
+	15, // 9: tenure.v1.Call.get_lease:type_name -> tenure.v1.GetLeaseRequest
+	16, // 10: tenure.v1.Call.check:type_name -> tenure.v1.CheckRequest
+	17, // 11: tenure.v1.Call.put:type_name -> tenure.v1.PutRequest
+	18, // 12: tenure.v1.Call.delete:type_name -> tenure.v1.DeleteRequest
+	19, // 13: tenure.v1.Call.get_meta:type_name -> tenure.v1.GetMetaRequest
+	20, // 14: tenure.v1.Call.list_meta:type_name -> tenure.v1.ListMetaRequest
+	21, // 15: tenure.v1.Call.list_leases:type_name -> tenure.v1.ListLeasesRequest
+	22, // 16: tenure.v1.Call.list_nodes:type_name -> tenure.v1.ListNodesRequest
+	23, // 17: tenure.v1.Call.move:type_name -> tenure.v1.MoveRequest
+	24, // 18: tenure.v1.Call.drain:type_name -> tenure.v1.DrainRequest
+	25, // 19: tenure.v1.Call.status:type_name -> tenure.v1.StatusRequest
+	26, // 20: tenure.v1.Call.history:type_name -> tenure.v1.HistoryRequest
+	27, // 21: tenure.v1.Call.reshape:type_name -> tenure.v1.ReshapeRequest
+	28, // 22: tenure.v1.Call.cancel:type_name -> tenure.v1.CancelRequest
+	29, // 23: tenure.v1.Call.transfer:type_name -> tenure.v1.TransferRequest
+	30, // 24: tenure.v1.Call.accept:type_name -> tenure.v1.AcceptRequest
+	31, // 25: tenure.v1.Call.deregister:type_name -> tenure.v1.DeregisterRequest
+	32, // 26: tenure.v1.Call.revoke:type_name -> tenure.v1.RevokeRequest
+	33, // 27: tenure.v1.Call.accept_loss:type_name -> tenure.v1.AcceptLossRequest
+	34, // 28: tenure.v1.Call.ban:type_name -> tenure.v1.BanRequest
+	35, // 29: tenure.v1.Call.bans:type_name -> tenure.v1.BansRequest
+	2,  // 30: tenure.v1.Call.confirm:type_name -> tenure.v1.ConfirmRequest
+	36, // 31: tenure.v1.Answer.refusal:type_name -> tenure.v1.Refusal
+	37, // 32: tenure.v1.Answer.heartbeat:type_name -> tenure.v1.HeartbeatResponse
+	38, // 33: tenure.v1.Answer.register:type_name -> tenure.v1.RegisterResponse
+	39, // 34: tenure.v1.Answer.acquire:type_name -> tenure.v1.AcquireResponse
+	40, // 35: tenure.v1.Answer.renew:type_name -> tenure.v1.RenewResponse
+	41, // 36: tenure.v1.Answer.lease:type_name -> tenure.v1.Lease
+	42, // 37: tenure.v1.Answer.write:type_name -> tenure.v1.WriteResponse
+	43, // 38: tenure.v1.Answer.get_meta:type_name -> tenure.v1.GetMetaResponse
+	44, // 39: tenure.v1.Answer.list_meta:type_name -> tenure.v1.ListMetaResponse
+	45, // 40: tenure.v1.Answer.list_leases:type_name -> tenure.v1.ListLeasesResponse
+	46, // 41: tenure.v1.Answer.list_nodes:type_name -> tenure.v1.ListNodesResponse
+	47, // 42: tenure.v1.Answer.drain:type_name -> tenure.v1.DrainResponse
+	48, // 43: tenure.v1.Answer.status:type_name -> tenure.v1.StatusResponse
+	49, // 44: tenure.v1.Answer.history:type_name -> tenure.v1.HistoryResponse
+	50, // 45: tenure.v1.Answer.reshape:type_name -> tenure.v1.ReshapeResponse
+	51, // 46: tenure.v1.Answer.cancel:type_name -> tenure.v1.CancelResponse
+	52, // 47: tenure.v1.Answer.transfer:type_name -> tenure.v1.TransferResponse
+	53, // 48: tenure.v1.Answer.accept:type_name -> tenure.v1.AcceptResponse
+	54, // 49: tenure.v1.Answer.accept_loss:type_name -> tenure.v1.AcceptLossResponse
+	55, // 50: tenure.v1.Answer.bans:type_name -> tenure.v1.BansResponse
+	3,  // 51: tenure.v1.Delivery.answers:type_name -> tenure.v1.Answer
+	56, // 52: tenure.v1.Delivery.notices:type_name -> tenure.v1.Notice
+	6,  // 53: tenure.v1.Delivery.view:type_name -> tenure.v1.View
+	5,  // 54: tenure.v1.Delivery.credit:type_name -> tenure.v1.Credit
+	57, // 55: tenure.v1.View.configuration:type_name -> tenure.v1.Configuration
+	0,  // 56: tenure.v1.SessionService.Open:input_type -> tenure.v1.Calls
+	4,  // 57: tenure.v1.SessionService.Open:output_type -> tenure.v1.Delivery
+	57, // [57:58] is the sub-list for method output_type
+	56, // [56:57] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_tenure_v1_session_proto_init() }
@@ -1482,6 +1551,8 @@ func file_tenure_v1_session_proto_init() {
 		(*Call_Deregister)(nil),
 		(*Call_Revoke)(nil),
 		(*Call_AcceptLoss)(nil),
+		(*Call_Ban)(nil),
+		(*Call_Bans)(nil),
 		(*Call_Confirm)(nil),
 	}
 	file_tenure_v1_session_proto_msgTypes[3].OneofWrappers = []any{
@@ -1504,6 +1575,7 @@ func file_tenure_v1_session_proto_init() {
 		(*Answer_Transfer)(nil),
 		(*Answer_Accept)(nil),
 		(*Answer_AcceptLoss)(nil),
+		(*Answer_Bans)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -13,7 +13,7 @@ import (
 // its first. The outcome depends on the table and the command alone: now only sets deadlines, which are not
 // replicated.
 //
-// It returns nil where the table does not have the answer: for a command that is no call, for a write
+// It returns nil where the table does not have the answer: for a command that is no call, for a ban, for a write
 // that has passed the fence, and for an acquire by the holder or by a suspected node, which is for an Office
 // to answer.
 func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
@@ -58,7 +58,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		if refusal := cmp.Or(t.restored.refuseRegister(), t.RefuseRegister(r.Register), t.roomForNode(r.Register.Node)); refusal != nil {
 			return refusal.Answer()
 		}
-		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register))}}}
+		return &pb.Answer{Response: &pb.Answer_Register{Register: &pb.RegisterResponse{Incarnation: uint64(t.register(now, r.Register, c.Within()))}}}
 	case *pb.Call_Acquire:
 		return t.acquire(now, r.Acquire)
 	case *pb.Call_Accept:
@@ -73,6 +73,8 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 		refusal = t.stand(r.Stand)
 	case *pb.Call_Move:
 		refusal = t.move(r.Move)
+	case *pb.Call_Ban:
+		return nil
 	default: // No leader proposes one. But a panic here would come again at every replay.
 		refusal = pb.Refuse(pb.Reason_INVALID, "the call changes nothing")
 	}

@@ -69,7 +69,7 @@ func (n *Node) remembering(r *pb.RegisterRequest, incarnation uint64) (recent []
 }
 
 // register begins an incarnation. The leases of the one before run out.
-func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
+func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Prefixes) Incarnation {
 	n := t.NodeNamed(r.Node)
 	if n == nil {
 		n = t.LoadNode(&wire.Node{Name: r.Node, DrainedAt: t.forgotten.revision}) // It may have been drained, and forgotten.
@@ -89,6 +89,7 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest) Incarnation {
 		HeartbeatIntervalNs: int64(r.HeartbeatInterval.AsDuration()),
 		Registrations:       recent,
 		RetiredRequestIds:   retired,
+		Prefixes:            within,
 	}
 	n.tokenSum = 0
 	n.usable = 0

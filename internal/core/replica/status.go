@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/timing"
 )
@@ -25,6 +26,8 @@ type Status struct {
 	Load        Load
 	// Some server still needs the entries after this index.
 	Needed uint64
+	// As far as this server has applied the log.
+	Bans bans.List
 }
 
 // Counts are totals since the replica started.
@@ -61,6 +64,7 @@ func (r *Replica) Status() Status {
 	}
 	if r.state != nil {
 		s.Needed = r.peers.Needed(r.state.StoredIndex())
+		s.Bans = r.state.Bans
 	}
 	if r.lead.InOffice() {
 		s.Cluster = r.lead.Status()

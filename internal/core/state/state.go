@@ -7,6 +7,7 @@
 //
 //	h                    wire.Head
 //	c                    wire.Membership
+//	b                    wire.Bans
 //	n NODE               wire.Node
 //	s SHARD              wire.Shard
 //	t NODE 0x00 PAGE     wire.CandidacyPage; the page is four bytes, big-endian
@@ -24,6 +25,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/bans"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/membership"
@@ -34,7 +36,7 @@ import (
 // ErrCorrupt marks a record or an entry that we cannot have written.
 var ErrCorrupt = errors.New("the state is corrupt")
 
-var membershipKey = []byte("c")
+var membershipKey, bansKey = []byte("c"), []byte("b")
 
 const (
 	nodePrefix      = "n"
@@ -51,7 +53,9 @@ type Memory struct {
 	Applied *wire.EntryID
 	Leases  *lease.Table
 	Members membership.State
+	Bans    bans.List
 
+	newBans   *wire.Bans
 	stored    *wire.Membership
 	writes    []Write
 	proposals []*wire.Proposal
@@ -61,6 +65,7 @@ type Memory struct {
 type Update struct {
 	Head       *wire.Head
 	Membership *wire.Membership // Nil if unchanged.
+	Bans       *wire.Bans       // Likewise.
 	lease.Changes
 	Writes []Write
 	// The last of each term.
@@ -88,6 +93,10 @@ func Load(r Reader) (*Memory, error) {
 		return nil, fmt.Errorf("%w: it has no position or no configuration", ErrCorrupt)
 	}
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
+	var err error
+	if m.Bans, err = Bans(r); err != nil {
+		return nil, err
+	}
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
 		return nil, err
 	}
@@ -147,6 +156,8 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 			m.Members, _ = m.Members.Apply(cmd.GetStep())
 		case cmd.GetCall().Kind().Is(pb.Write):
 			m.writes = append(m.writes, Write{cmd.GetCall(), m.Leases.Revision(), answer.GetRefusal(), cmd.NoRoom, awaited})
+		case cmd.GetCall().GetBan() != nil:
+			answers[i] = m.ban(cmd.GetCall())
 		default:
 			answers[i] = answer
 		}
@@ -154,11 +165,22 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	return answers, nil
 }
 
+func (m *Memory) ban(c *pb.Call) *pb.Answer {
+	list, refusal := m.Bans.Apply(c.GetBan(), c.Certificate, m.Leases.Revision())
+	if refusal != nil {
+		return refusal.Answer()
+	}
+	m.Bans = list
+	m.newBans = list.Bans
+	return &pb.Answer{}
+}
+
 // TakeUpdate returns what the entries applied since the last call have done.
 func (m *Memory) TakeUpdate() *Update {
 	u := &Update{
 		Head:      m.Leases.Head(m.Applied),
 		Changes:   m.Leases.TakeChanges(),
+		Bans:      m.newBans,
 		Writes:    m.writes,
 		Proposals: m.proposals,
 	}
@@ -166,6 +188,7 @@ func (m *Memory) TakeUpdate() *Update {
 		u.Membership = m.Members.Membership
 	}
 	m.stored = m.Members.Membership
+	m.newBans = nil
 	m.writes = nil
 	m.proposals = nil
 	return u
@@ -227,6 +250,19 @@ func IsMetadata(key []byte) bool { return len(key) > 0 && key[0] == metaPrefix[0
 // says how it ends.
 func Seed(w Writer, revision uint64, takenAtUnix int64) {
 	w.Set(HeadKey, wire.Encode(&wire.Head{Revision: revision, Embargo: true, BackupTakenAtUnix: takenAtUnix}))
+}
+
+// SeedBans carries a dead cluster's bans over to a store that Seed prepares.
+func SeedBans(w Writer, revision uint64, all []*pb.Ban) {
+	if len(all) > 0 {
+		w.Set(bansKey, wire.Encode(&wire.Bans{Bans: all, Revision: revision}))
+	}
+}
+
+// Bans reads which certificates a stored state has cut off.
+func Bans(r Reader) (bans.List, error) {
+	record := &wire.Bans{}
+	return bans.List{Bans: record}, get(r, bansKey, record)
 }
 
 // Replay applies entries straight to a store, as a recovery does with the tail of a survivor's log.

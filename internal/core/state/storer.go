@@ -50,6 +50,9 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	for _, p := range u.Proposals {
 		w.Set(proposalKey(p), wire.Encode(p))
 	}
+	if u.Bans != nil {
+		w.Set(bansKey, wire.Encode(u.Bans))
+	}
 	if u.Membership != nil {
 		w.Set(membershipKey, wire.Encode(u.Membership))
 	}

@@ -1399,7 +1399,9 @@ type Node struct {
 	// The incarnation has ended, and no other has begun.
 	Deregistered bool `protobuf:"varint,11,opt,name=deregistered,proto3" json:"deregistered,omitempty"`
 	// From a Warn to the next Clear.
-	Warned        bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
+	Warned bool `protobuf:"varint,15,opt,name=warned,proto3" json:"warned,omitempty"`
+	// Those of the certificate with which the incarnation registered.
+	Prefixes      []string `protobuf:"bytes,40,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,6 +1539,13 @@ func (x *Node) GetWarned() bool {
 		return x.Warned
 	}
 	return false
+}
+
+func (x *Node) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 // Forgotten has a hash of the name and the request id of each registration without a date, of the nodes that one command forgot.
@@ -2029,6 +2038,61 @@ func (x *HighWater) GetRun() uint64 {
 	return 0
 }
 
+// Bans is the one record of the certificates that are cut off.
+type Bans struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of role and name, with at most one for each.
+	Bans []*v1.Ban `protobuf:"bytes,1,rep,name=bans,proto3" json:"bans,omitempty"`
+	// The revision of the last change.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bans) Reset() {
+	*x = Bans{}
+	mi := &file_wire_disk_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bans) ProtoMessage() {}
+
+func (x *Bans) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bans.ProtoReflect.Descriptor instead.
+func (*Bans) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Bans) GetBans() []*v1.Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
+func (x *Bans) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type Reached_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2043,7 +2107,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2119,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2175,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2187,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2326,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\x9a\x05\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xb6\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -2281,7 +2345,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"last_stand\x18\n" +
 	" \x01(\x04R\tlastStand\x12\"\n" +
 	"\fderegistered\x18\v \x01(\bR\fderegistered\x12\x16\n" +
-	"\x06warned\x18\x0f \x01(\bR\x06warned\x1ae\n" +
+	"\x06warned\x18\x0f \x01(\bR\x06warned\x12\x1a\n" +
+	"\bprefixes\x18( \x03(\tR\bprefixes\x1ae\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12 \n" +
@@ -2327,7 +2392,10 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05voted\x18\x03 \x01(\bR\x05voted\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03runB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
+	"\x03run\x18\x05 \x01(\x06R\x03run\"F\n" +
+	"\x04Bans\x12\"\n" +
+	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevisionB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
 	file_wire_disk_proto_rawDescOnce sync.Once
@@ -2342,7 +2410,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -2370,19 +2438,21 @@ var file_wire_disk_proto_goTypes = []any{
 	(*CandidacyPage)(nil),     // 23: tenure.wire.CandidacyPage
 	(*Identity)(nil),          // 24: tenure.wire.Identity
 	(*HighWater)(nil),         // 25: tenure.wire.HighWater
-	(*Reached_Shard)(nil),     // 26: tenure.wire.Reached.Shard
-	(*Node_Registration)(nil), // 27: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 28: tenure.v1.Call
-	(*v1.BarredNode)(nil),     // 29: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),      // 30: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 31: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 32: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 33: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 34: tenure.v1.Candidacy
+	(*Bans)(nil),              // 26: tenure.wire.Bans
+	(*Reached_Shard)(nil),     // 27: tenure.wire.Reached.Shard
+	(*Node_Registration)(nil), // 28: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 29: tenure.v1.Call
+	(*v1.BarredNode)(nil),     // 30: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),      // 31: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 32: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 33: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 34: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 35: tenure.v1.Candidacy
+	(*v1.Ban)(nil),            // 36: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	28, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	29, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -2394,26 +2464,27 @@ var file_wire_disk_proto_depIdxs = []int32{
 	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	29, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	30, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	13, // 14: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	26, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	27, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
 	0,  // 16: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	30, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	31, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	31, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	32, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
 	16, // 19: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	32, // 20: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	33, // 21: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	33, // 20: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	34, // 21: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
 	16, // 22: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	27, // 23: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	28, // 23: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
 	22, // 24: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	34, // 25: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	32, // 26: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	35, // 25: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	33, // 26: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
 	25, // 27: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	36, // 28: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2437,14 +2508,14 @@ func file_wire_disk_proto_init() {
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
 	}
-	file_wire_disk_proto_msgTypes[25].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

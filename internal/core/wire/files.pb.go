@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	v1 "tenure/api/tenure/v1"
 	unsafe "unsafe"
 )
 
@@ -367,7 +368,8 @@ type BackupHeader struct {
 	// It holds every write up to this revision, and none after.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// By the wall clock. No restore trusts a clock that is earlier.
-	TakenAtUnix   int64 `protobuf:"varint,3,opt,name=taken_at_unix,json=takenAtUnix,proto3" json:"taken_at_unix,omitempty"`
+	TakenAtUnix   int64     `protobuf:"varint,3,opt,name=taken_at_unix,json=takenAtUnix,proto3" json:"taken_at_unix,omitempty"`
+	Bans          []*v1.Ban `protobuf:"bytes,4,rep,name=bans,proto3" json:"bans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *BackupHeader) GetTakenAtUnix() int64 {
 		return x.TakenAtUnix
 	}
 	return 0
+}
+
+func (x *BackupHeader) GetBans() []*v1.Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
 }
 
 type Checkpoint_File struct {
@@ -479,7 +488,7 @@ var File_wire_files_proto protoreflect.FileDescriptor
 
 const file_wire_files_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/files.proto\x12\vtenure.wire\x1a\x0fwire/disk.proto\"\xe7\x01\n" +
+	"\x10wire/files.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x0fwire/disk.proto\"\xe7\x01\n" +
 	"\fIdentityFile\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.tenure.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
@@ -513,12 +522,13 @@ const file_wire_files_proto_rawDesc = "" +
 	"\x06source\x18\x04 \x01(\tR\x06source\x1a.\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"m\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x91\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\"\n" +
-	"\rtaken_at_unix\x18\x03 \x01(\x03R\vtakenAtUnixB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
+	"\rtaken_at_unix\x18\x03 \x01(\x03R\vtakenAtUnix\x12\"\n" +
+	"\x04bans\x18\x04 \x03(\v2\x0e.tenure.v1.BanR\x04bansB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
 
 var (
 	file_wire_files_proto_rawDescOnce sync.Once
@@ -542,16 +552,18 @@ var file_wire_files_proto_goTypes = []any{
 	(*BackupHeader)(nil),    // 5: tenure.wire.BackupHeader
 	(*Checkpoint_File)(nil), // 6: tenure.wire.Checkpoint.File
 	(*Identity)(nil),        // 7: tenure.wire.Identity
+	(*v1.Ban)(nil),          // 8: tenure.v1.Ban
 }
 var file_wire_files_proto_depIdxs = []int32{
 	7, // 0: tenure.wire.IdentityFile.identity:type_name -> tenure.wire.Identity
 	4, // 1: tenure.wire.SnapshotReply.checkpoint:type_name -> tenure.wire.Checkpoint
 	6, // 2: tenure.wire.Checkpoint.files:type_name -> tenure.wire.Checkpoint.File
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 3: tenure.wire.BackupHeader.bans:type_name -> tenure.v1.Ban
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_wire_files_proto_init() }

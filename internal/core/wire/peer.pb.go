@@ -104,7 +104,10 @@ type Envelope struct {
 	// The sender's monotonic clock, in nanoseconds. It only times relayed calls, and nothing safe depends on it.
 	Clock int64 `protobuf:"varint,21,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a leader's replies: the window of its credit, which the relay's sessions must keep to as well.
-	Window        uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
+	Window uint32 `protobuf:"varint,22,opt,name=window,proto3" json:"window,omitempty"`
+	// With gossip: the revision of the bans that the sender enforces, and those bans if the receiver has named an earlier one.
+	BansRevision  uint64 `protobuf:"varint,40,opt,name=bans_revision,json=bansRevision,proto3" json:"bans_revision,omitempty"`
+	Bans          *Bans  `protobuf:"bytes,41,opt,name=bans,proto3" json:"bans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +238,20 @@ func (x *Envelope) GetWindow() uint32 {
 		return x.Window
 	}
 	return 0
+}
+
+func (x *Envelope) GetBansRevision() uint64 {
+	if x != nil {
+		return x.BansRevision
+	}
+	return 0
+}
+
+func (x *Envelope) GetBans() *Bans {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
 }
 
 // Gossip is what servers tell each other beside Raft, many times a second.
@@ -1213,7 +1230,7 @@ var File_wire_peer_proto protoreflect.FileDescriptor
 
 const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\x8f\x03\n" +
+	"\x0fwire/peer.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x14tenure/v1/node.proto\x1a\x17tenure/v1/session.proto\x1a\x0fwire/disk.proto\"\xdb\x03\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1230,7 +1247,9 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x12\n" +
 	"\x04lane\x18\x14 \x01(\rR\x04lane\x12\x14\n" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
-	"\x06window\x18\x16 \x01(\rR\x06window\"\x9f\x0f\n" +
+	"\x06window\x18\x16 \x01(\rR\x06window\x12#\n" +
+	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
+	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\x9f\x0f\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1374,48 +1393,50 @@ var file_wire_peer_proto_goTypes = []any{
 	(*Welcome)(nil),           // 10: tenure.wire.Welcome
 	nil,                       // 11: tenure.wire.Gossip.TurnsEntry
 	nil,                       // 12: tenure.wire.Handover.RunsEntry
-	(*v1.Configuration)(nil),  // 13: tenure.v1.Configuration
-	(*EntryID)(nil),           // 14: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 15: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 16: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 17: tenure.v1.Download
-	(*v1.Server)(nil),         // 18: tenure.v1.Server
-	(*v1.Call)(nil),           // 19: tenure.v1.Call
-	(*v1.Answer)(nil),         // 20: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 21: tenure.v1.Notice
-	(*v1.Description)(nil),    // 22: tenure.v1.Description
+	(*Bans)(nil),              // 13: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 14: tenure.v1.Configuration
+	(*EntryID)(nil),           // 15: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 16: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 17: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 18: tenure.v1.Download
+	(*v1.Server)(nil),         // 19: tenure.v1.Server
+	(*v1.Call)(nil),           // 20: tenure.v1.Call
+	(*v1.Answer)(nil),         // 21: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 22: tenure.v1.Notice
+	(*v1.Description)(nil),    // 23: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
 	7,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
 	8,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	13, // 3: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	14, // 4: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	15, // 5: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	16, // 6: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	14, // 7: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	17, // 8: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	16, // 9: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	3,  // 10: tenure.wire.Gossip.handover:type_name -> tenure.wire.Handover
-	14, // 11: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	18, // 12: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
-	6,  // 13: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
-	0,  // 14: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	11, // 15: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	14, // 16: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	4,  // 17: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	5,  // 18: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	12, // 19: tenure.wire.Handover.runs:type_name -> tenure.wire.Handover.RunsEntry
-	14, // 20: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	19, // 21: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	20, // 22: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	21, // 23: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	22, // 24: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	14, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	15, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	16, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	17, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	15, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	18, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	17, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	3,  // 11: tenure.wire.Gossip.handover:type_name -> tenure.wire.Handover
+	15, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	19, // 13: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
+	6,  // 14: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
+	0,  // 15: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	11, // 16: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	15, // 17: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	4,  // 18: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	5,  // 19: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	12, // 20: tenure.wire.Handover.runs:type_name -> tenure.wire.Handover.RunsEntry
+	15, // 21: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	20, // 22: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	21, // 23: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	22, // 24: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	23, // 25: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }

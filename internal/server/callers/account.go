@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/backpressure"
@@ -43,6 +45,9 @@ type account struct {
 	paging sync.Mutex
 	unsent atomic.Int64 // See Conn.Sending.
 
+	refusalLines rate.Sometimes
+	unlogged     atomic.Uint64 // Refusals since the last line.
+
 	shares [pb.Classes]share
 }
 
@@ -54,7 +59,7 @@ type share struct {
 }
 
 func newAccount(k key) *account {
-	a := &account{key: k, turn: make(turns, 1)}
+	a := &account{key: k, turn: make(turns, 1), refusalLines: rate.Sometimes{Interval: refusalLineEvery}}
 	a.time.fill(backpressure.Burst)
 	a.stands.fill(backpressure.StandBurst)
 	for class := range a.shares {

@@ -21,10 +21,11 @@ type Conn struct {
 	ctx    context.Context
 	end    context.CancelFunc
 
-	account   atomic.Pointer[account]
-	trusted   atomic.Bool
-	handshake handshake
-	messages  messages
+	account     atomic.Pointer[account]
+	certificate atomic.Pointer[pb.Certificate]
+	trusted     atomic.Bool
+	handshake   handshake
+	messages    messages
 
 	mu       sync.Mutex
 	held     int
@@ -104,6 +105,9 @@ func CostOfTransfer(bytes int) time.Duration {
 
 // Greet says that the handshake is over, and what it proved, if anything. Only the first call counts.
 func (c *Conn) Greet(caller *certs.Caller) {
+	if caller != nil { // Requests share a connection, and none may be served before Expel can find it.
+		c.certificate.Store(caller.Certificate)
+	}
 	if c.endHandshake() && caller != nil {
 		c.name(key{caller.Role, caller.Name})
 	}

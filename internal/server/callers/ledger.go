@@ -56,17 +56,19 @@ type Ledger struct {
 
 	pauses, evictions atomic.Uint64
 	warnings          rate.Sometimes
+	refusalLines      *rate.Limiter
 
 	mu       sync.Mutex
 	accounts map[key]*account // Of those that have a name.
 	conns    map[*Conn]struct{}
+	seen     map[key]bool
 	accepted uint64
 }
 
 func NewLedger(limits Limits) *Ledger {
 	return &Ledger{
 		limits: limits, encoders: make(turns, limits.Cores), warnings: rate.Sometimes{Interval: 10 * time.Second},
-		accounts: map[key]*account{}, conns: map[*Conn]struct{}{},
+		accounts: map[key]*account{}, conns: map[*Conn]struct{}{}, seen: map[key]bool{}, refusalLines: rate.NewLimiter(1, refusalLineBurst),
 	}
 }
 
@@ -99,6 +101,9 @@ func (l *Ledger) join(c *Conn, k key) bool {
 	if a == nil {
 		a = newAccount(k)
 		l.accounts[k] = a
+	}
+	if len(l.seen) < maxSeen {
+		l.seen[k] = true
 	}
 	a.conns++
 	if a.conns == 1 {

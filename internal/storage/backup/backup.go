@@ -1,7 +1,7 @@
 // Package backup gets a cluster's metadata out of a disaster: into a file, from a running cluster or
 // from the disk of a survivor, and out of that file into the seed of a new cluster.
 //
-// A backup holds the metadata and the revision. It leaves out the servers, the nodes and the leases,
+// A backup holds the metadata, the revision and the bans. It leaves out the servers, the nodes and the leases,
 // all of which a new cluster must learn afresh.
 //
 //	"tenure backup 1\n"
@@ -25,6 +25,7 @@ import (
 	"strings"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
 	"tenure/internal/frame"
@@ -69,6 +70,11 @@ func Write(w io.Writer, from state.Reader, now time.Time) (Summary, error) {
 	if header.ClusterId, err = state.ClusterID(from); err != nil {
 		return Summary{}, err
 	}
+	banned, err := state.Bans(from)
+	if err != nil {
+		return Summary{}, err
+	}
+	header.Bans = banned.GetBans()
 	summary, digest := summarize(header), sha256.New()
 	hashed := io.MultiWriter(digest, w)
 	if _, err := io.WriteString(hashed, firstLine); err != nil {
@@ -135,11 +141,11 @@ func eachRecord(records []byte, visit func(key, value []byte)) error {
 
 // Verify reads a backup to its end.
 func Verify(r io.Reader) (Summary, error) {
-	return read(r, func([]byte) error { return nil })
+	return read(r, func([]*pb.Ban) {}, func([]byte) error { return nil })
 }
 
-// read passes each frame of records to use. Only its success shows that they were the whole backup.
-func read(file io.Reader, use func(records []byte) error) (Summary, error) {
+// read passes on the bans, and then each frame of records. Only its success shows that they were the whole backup.
+func read(file io.Reader, useBans func([]*pb.Ban), use func(records []byte) error) (Summary, error) {
 	r, digest := bufio.NewReader(file), sha256.New()
 	line, _ := r.ReadSlice('\n')
 	if version, ok := strings.CutPrefix(string(line), magic); !ok {
@@ -152,6 +158,7 @@ func read(file io.Reader, use func(records []byte) error) (Summary, error) {
 	if err := frame.ReadMessage(hashed, header); err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+	useBans(header.Bans)
 	summary := summarize(header)
 	var err error
 	if summary.Keys, err = readRecords(hashed, use); err != nil {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/state"
 	"tenure/internal/storage/datadir"
@@ -26,7 +27,8 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 		return Summary{}, err
 	}
 	err = datadir.Seed(d, dir, func(s *store.Store) (digest string, err error) {
-		summary, err = read(file, func(records []byte) error {
+		var bans []*pb.Ban
+		summary, err = read(file, func(all []*pb.Ban) { bans = all }, func(records []byte) error {
 			return s.Update(func(w state.Writer) error { return eachRecord(records, w.Set) })
 		})
 		if err != nil {
@@ -34,6 +36,7 @@ func Restore(d disk.Disk, file io.ReadSeeker, dir string, now time.Time) (Summar
 		}
 		return summary.Digest, s.Update(func(w state.Writer) error {
 			state.Seed(w, summary.Revision, summary.TakenAt.Unix())
+			state.SeedBans(w, summary.Revision, bans)
 			return nil
 		})
 	})

@@ -30,6 +30,7 @@ type desk struct {
 	chooser *placement.Chooser
 	routes  map[lease.NodeID]route
 
+	fence      fence
 	room       room
 	enrolment  enrolment
 	blocked    []*requests.Call // Confirmed, and waiting for a proposal.
@@ -41,6 +42,7 @@ func newDesk(t *Term) *desk {
 	d := &desk{
 		Post: t.Post, readIndex: &t.readIndex, proposals: &t.proposals, reshape: &t.reshape, transfer: &t.transfer, followers: &t.followers,
 		routes: map[lease.NodeID]route{}, room: newRoom(t.Post), remindedAt: t.Env.Now.Add(-remindEvery),
+		fence: newFence(t.State.Leases),
 	}
 	d.office = d.State.Leases.TakeOffice(d.now())
 	d.chooser = placement.New(d.now(), d.office, d.reachable)
@@ -59,6 +61,7 @@ func (d *desk) tick(slowLog bool) {
 	d.office.LiftEmbargo(d.now())
 	d.chooser.Tick(d.now())
 	d.room.tick()
+	d.fence.tick()
 	if d.Crowded {
 		d.office.EvictOldest(d.now(), d.Env.Rand.IntN(2) == 0)
 	}
@@ -74,6 +77,10 @@ func (d *desk) remind() {
 }
 
 func (d *desk) serve(c *requests.Call) {
+	if refusal := d.fence.refuseHeartbeat(c.Call); refusal != nil {
+		d.Requests.Refuse(c, refusal)
+		return
+	}
 	if c.Kind.Is(pb.DrawsNotices) {
 		d.noteRoute(c)
 	}
@@ -143,6 +150,10 @@ func (d *desk) propose(c *requests.Call) {
 		d.Requests.Refuse(c, d.Requests.Policy.Costly())
 		return
 	}
+	if refusal := d.fence.refuseDeregister(c.Call); refusal != nil {
+		d.Requests.Refuse(c, refusal)
+		return
+	}
 	if d.room.overdrawn && d.office.Hoards(c.Call) {
 		d.Requests.Refuse(c, d.Requests.Policy.DisksFilling())
 		return
@@ -151,7 +162,7 @@ func (d *desk) propose(c *requests.Call) {
 		d.proposePut(c)
 		return
 	}
-	logged := &pb.Call{Request: c.Request}
+	logged := &pb.Call{Request: c.Request, Certificate: c.Certificate}
 	if accept := c.GetAccept(); accept != nil {
 		logged.Request = &pb.Call_Accept{Accept: d.office.Narrow(d.now(), accept, d.permits)}
 	}
@@ -269,7 +280,9 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Confirm:
 		d.Requests.Answer(c, &pb.Answer{})
 	case *pb.Call_ListNodes:
-		d.Requests.Answer(c, d.listNodes(req.ListNodes))
+		d.Requests.Answer(c, d.listNodes(c.Call))
+	case *pb.Call_Bans:
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Bans{Bans: &pb.BansResponse{Bans: d.State.Bans.GetBans()}}})
 	default:
 		d.start(c) // It came this way only to have its revision checked.
 	}

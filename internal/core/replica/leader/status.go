@@ -21,7 +21,11 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 		history := &pb.HistoryResponse{Changes: d.State.Members.Changes, Configurations: d.State.Members.Configurations}
 		return &pb.Answer{Response: &pb.Answer_History{History: history}}
 	}
-	return &pb.Answer{Response: &pb.Answer_Status{Status: d.status()}}
+	status := d.status()
+	if !c.Within().All() {
+		status = withoutTotals(status)
+	}
+	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}
 }
 
 // Status is the cluster as the leader in office sees it.
@@ -46,13 +50,17 @@ func (d *desk) status() *pb.StatusResponse {
 	return status
 }
 
-// listNodes costs a step for each node on the page, however many there are.
-func (d *desk) listNodes(req *pb.ListNodesRequest) *pb.Answer {
+// listNodes costs a step for each node on the page, and a far smaller one for each that the caller may not see.
+func (d *desk) listNodes(c *pb.Call) *pb.Answer {
+	req := c.GetListNodes()
 	page := &pb.ListNodesResponse{}
 	size := state.PageSize(req.Limit)
 	for _, n := range d.office.NodesFrom(max(req.Prefix, req.After+"\x00")) {
 		if !strings.HasPrefix(n.Name, req.Prefix) {
 			break
+		}
+		if !shows(c, n) {
+			continue
 		}
 		if len(page.Nodes) == size {
 			page.Next = page.Nodes[size-1].Name

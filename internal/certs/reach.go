@@ -1,0 +1,100 @@
+package certs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// Authorize refuses a call that is not the caller's to make, and confines any other to the caller's prefixes. Every call from
+// outside goes through it once, at the server that has the caller's connection. The leader trusts the servers that relay.
+func (c Caller) Authorize(call *pb.Call) *pb.Refusal {
+	if refusal := c.May(call); refusal != nil {
+		return refusal
+	}
+	if call.GetBan() != nil {
+		call.Certificate = c.Certificate // Nobody may ban the certificate that asks.
+	}
+	if c.Prefixes().All() {
+		return nil
+	}
+	return c.confine(call)
+}
+
+// confine is the table of how far each call reaches. A call that it does not list is refused.
+func (c Caller) confine(call *pb.Call) (refusal *pb.Refusal) {
+	switch r := call.Request.(type) {
+	case *pb.Call_Heartbeat, *pb.Call_Register, *pb.Call_Deregister, *pb.Call_ListNodes, *pb.Call_Status:
+		call.Certificate = c.Certificate // They name no shard, so only the leader can tell. See leader/fence.go.
+	case *pb.Call_History: // It is of the servers alone.
+	case *pb.Call_Renew:
+		return reachEach(c, r.Renew.GetLeases(), (*pb.RenewRequest_Held).GetShard)
+	case *pb.Call_Stand:
+		return cmp.Or(reachEach(c, r.Stand.GetCandidacies(), (*pb.Candidacy).GetShard), c.reach(r.Stand.GetWithdrawn()...))
+	case *pb.Call_Bid:
+		return reachEach(c, r.Bid.GetBids(), (*pb.BidRequest_Bid).GetShard)
+	case *pb.Call_Accept:
+		return c.reach(r.Accept.GetShards()...)
+	case *pb.Call_Acquire:
+		return c.reach(r.Acquire.GetShard())
+	case *pb.Call_Release:
+		return c.reach(r.Release.GetShard())
+	case *pb.Call_GetLease:
+		return c.reach(r.GetLease.GetShard())
+	case *pb.Call_Check:
+		return c.reach(r.Check.GetShard())
+	case *pb.Call_Put:
+		return c.reach(r.Put.GetShard())
+	case *pb.Call_Delete:
+		return c.reach(r.Delete.GetShard())
+	case *pb.Call_GetMeta:
+		return c.reach(r.GetMeta.GetShard())
+	case *pb.Call_ListMeta:
+		return c.reach(r.ListMeta.GetShard())
+	case *pb.Call_ListLeases:
+		r.ListLeases.Prefix, refusal = c.Narrow(r.ListLeases.Prefix)
+	default:
+		return c.MayReadAll()
+	}
+	return refusal
+}
+
+func (c Caller) reach(shards ...string) *pb.Refusal {
+	for _, shard := range shards {
+		if !c.Prefixes().Cover(shard) {
+			return c.outside("shard", shard)
+		}
+	}
+	return nil
+}
+
+func reachEach[T any](c Caller, items []T, shard func(T) string) *pb.Refusal {
+	for _, item := range items {
+		if refusal := c.reach(shard(item)); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// outside cuts the name short, since it has not been validated and may have megabytes.
+func (c Caller) outside(what, name string) *pb.Refusal {
+	return pb.Refuse(pb.Reason_FORBIDDEN, "the %s %.255q is outside the prefixes of %v, whose certificate is for %v", what, name, c, c.Prefixes())
+}
+
+// Narrow returns the prefix that a list or a watch is served with: of the shards that it asks for, those that the caller may see.
+func (c Caller) Narrow(asked string) (string, *pb.Refusal) {
+	if c.Prefixes().Cover(asked) {
+		return asked, nil
+	}
+	under := slices.DeleteFunc(slices.Clone(c.Prefixes()), func(own string) bool { return !strings.HasPrefix(own, asked) })
+	switch len(under) {
+	case 0:
+		return asked, c.outside("prefix", asked)
+	case 1:
+		return under[0], nil
+	}
+	return asked, pb.Refuse(pb.Reason_FORBIDDEN, "the certificate of %v is for %v; list or watch one of those prefixes at a time", c, c.Prefixes())
+}

@@ -1,0 +1,68 @@
+// Package bans is the replicated list of certificates that an operator has cut off.
+//
+// A ban names a role and a name, and perhaps a time: then it spares the certificates that begin at or after that, so a node whose
+// key was stolen can go on under its own name with a new one. No clock is read, only the dates in the certificates.
+//
+// The list cannot lock everybody out. Only a caller that it lets in can change it, and never so that it is shut out itself, so
+// after every change some operator is left. Servers are never banned: their links have no list to go by until they have a state.
+package bans
+
+import (
+	"cmp"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// maxBans keeps the list near half a megabyte with the longest names, since it travels whole. A fleet that has lost more keys
+// needs a new authority.
+const maxBans = 1024
+
+// A List is never changed, so any goroutine may read it. The zero List is empty.
+type List struct{ *wire.Bans }
+
+func (l List) find(role, name string) (at int, found bool) {
+	return slices.BinarySearchFunc(l.GetBans(), name, func(b *pb.Ban, name string) int {
+		return cmp.Or(cmp.Compare(b.Role, role), cmp.Compare(b.Name, name))
+	})
+}
+
+// Covers reports whether the certificate is cut off.
+func (l List) Covers(c *pb.Certificate) bool {
+	at, found := l.find(c.GetRole(), c.GetName())
+	if !found {
+		return false
+	}
+	before := l.GetBans()[at].BeforeUnix
+	return before == 0 || c.NotBeforeUnix < before
+}
+
+// Apply returns the list as a request leaves it, which was made with that certificate and has that revision.
+func (l List) Apply(r *pb.BanRequest, by *pb.Certificate, revision uint64) (List, *pb.Refusal) {
+	at, found := l.find(r.Role, r.Name)
+	all := slices.Clone(l.GetBans())
+	if found {
+		all = slices.Delete(all, at, at+1)
+	}
+	if !r.Undo {
+		all = slices.Insert(all, at, &pb.Ban{Role: r.Role, Name: r.Name, BeforeUnix: r.BeforeUnix, By: by.GetName()})
+	}
+	next := List{&wire.Bans{Bans: all, Revision: revision}}
+	switch {
+	case l.Covers(by): // Its server had not yet heard. Two operators who ban each other at once must not both succeed.
+		return l, Refusal(by)
+	case next.Covers(by):
+		return l, pb.Refuse(pb.Reason_INVALID, "that would ban the certificate that asks for it; ask with another operator's")
+	case r.Undo && !found:
+		return l, pb.Refuse(pb.Reason_NOT_FOUND, "there is no ban of %s %s; `tenure certs bans` lists them", r.Role, r.Name)
+	case len(all) > maxBans:
+		return l, pb.Refuse(pb.Reason_INVALID, "there are %d bans already; lift those whose certificates have expired, or replace the authority", maxBans)
+	}
+	return next, nil
+}
+
+// Refusal is what a banned certificate is told.
+func Refusal(c *pb.Certificate) *pb.Refusal {
+	return pb.Refuse(pb.Reason_UNAUTHENTICATED, "the certificate of %s %s has been banned; see `tenure certs bans`", c.Role, c.Name)
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/certs"
+	"tenure/internal/core/bans"
+	"tenure/internal/core/wire"
+)
+
+// knownBans are the newest that a server has applied or been told of. They travel with gossip as well as in the log, because a
+// server that is catching up, or has no state yet, still relays its callers' calls. It is safe for concurrent use.
+type knownBans struct {
+	mu      sync.RWMutex
+	cluster string
+	list    bans.List
+	behind  map[uint64]bool // The servers whose last gossip named an older list.
+}
+
+func (k *knownBans) covers(c *pb.Certificate) bool {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.list.Covers(c)
+}
+
+// learn reports whether the list is news. A server that becomes a spare keeps its list until it is in another cluster.
+func (k *knownBans) learn(cluster string, list bans.List) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if cluster == "" || cluster == k.cluster && list.GetRevision() <= k.list.GetRevision() {
+		return false
+	}
+	k.cluster, k.list, k.behind = cluster, list, map[uint64]bool{}
+	return true
+}
+
+// hear takes an envelope of gossip, and returns the list that it brings, if any.
+func (k *knownBans) hear(e *wire.Envelope) *wire.Bans {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if e.ClusterId != k.cluster {
+		return nil
+	}
+	if e.BansRevision < k.list.GetRevision() {
+		k.behind[e.From] = true
+	}
+	return e.Bans
+}
+
+// tell adds to an envelope of gossip.
+func (k *knownBans) tell(e *wire.Envelope) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	e.BansRevision = k.list.GetRevision()
+	if k.behind[e.To] {
+		e.Bans = k.list.Bans
+		delete(k.behind, e.To)
+	}
+}
+
+// enforce puts a list in force, if it is news. No connection slips through: each shows the ledger its certificate before
+// that is checked against the list, and the list changes before the ledger is searched.
+func (s *server) enforce(cluster string, list bans.List) {
+	if s.bans.learn(cluster, list) {
+		go s.callers.Expel(s.bans.covers)
+	}
+}
+
+func (s *server) hearOfBans(e *wire.Envelope) {
+	if told := s.bans.hear(e); told != nil {
+		s.enforce(e.ClusterId, bans.List{Bans: told})
+	}
+}
+
+func (s clusterService) Ban(ctx context.Context, r *pb.BanRequest) (*pb.BanResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Ban{Ban: r}}, empty[pb.BanResponse])
+}
+
+func (s clusterService) Bans(ctx context.Context, r *pb.BansRequest) (*pb.BansResponse, error) {
+	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_Bans{Bans: r}}, (*pb.Answer).GetBans)
+}
+
+func (s clusterService) Seen(ctx context.Context, r *pb.SeenRequest) (*pb.SeenResponse, error) {
+	if _, err := s.require(ctx, certs.Caller.MayOperate); err != nil {
+		return nil, err
+	}
+	return &pb.SeenResponse{Seen: s.callers.Seen(certs.Role(r.Role), r.Name)}, nil
+}

@@ -1,0 +1,174 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/client"
+	"tenure/internal/certs"
+)
+
+func (c *cluster) issueFor(role certs.Role, name string, prefixes ...string) string {
+	return c.issue(certs.Request{Role: role, Name: name, Prefixes: prefixes})
+}
+
+// requestFor makes a method's request in the name of node n, with the shard wherever the request has a place for one.
+func requestFor(method protoreflect.MethodDescriptor, incarnation any, shard string) (request proto.Message, namesShard bool) {
+	prefix := shard
+	if method.Parent().Name() != "LeaseService" { // The others' are of nodes and keys.
+		prefix = ""
+	}
+	request = must(protoregistry.GlobalTypes.FindMessageByName(method.Input().FullName())).New().Interface()
+	text := fmt.Sprintf(`{"node": "n", "incarnation": %q, "ttl": "60s", "key": "k", "request_id": 1, "if_none_since": 1, "explain": true, "prefix": %q, "shard": %q,
+		"shards": [%[3]q], "candidacies": [{"shard": %[3]q}], "bids": [{"shard": %[3]q}], "leases": [{"shard": %[3]q}]}`, incarnation, prefix, shard)
+	must(0, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal([]byte(text), request))
+	return request, shard != "" && strings.Contains(fmt.Sprint(request), shard)
+}
+
+// answersTo makes a request in each way that there is: as a gRPC method, as JSON, and in a session.
+func answersTo(m *member, conn *grpc.ClientConn, web curl, name string, request proto.Message) (answers []string) {
+	method := everyMethod()[name]
+	stream := must(conn.NewStream(within(m.t, patience), &grpc.StreamDesc{ServerStreams: true}, fmt.Sprint("/", method.Parent().FullName(), "/", method.Name())))
+	_ = stream.SendMsg(request) // The refusal may come first.
+	_ = stream.CloseSend()
+	response := dynamicpb.NewMessage(method.Output())
+	err := stream.RecvMsg(response)
+	answers = append(answers, fmt.Sprint(response, pb.RefusalOf(err).GetReason(), err))
+	if !method.IsStreamingServer() {
+		answers = append(answers, fmt.Sprint(web.post(m, name, protojson.Format(request)).body))
+	}
+	if call := pb.CallOf(request); call != nil {
+		call.Certificate = &pb.Certificate{Prefixes: []string{"billing/"}} // A caller's own word counts for nothing.
+		session := must(pb.NewSessionServiceClient(conn).Open(within(m.t, patience)))
+		check(m.t, session.Send(&pb.Calls{Calls: []*pb.Call{call}}))
+		var d *pb.Delivery
+		for len(d.GetAnswers()) == 0 {
+			d, err = session.Recv()
+			check(m.t, err)
+		}
+		answers = append(answers, fmt.Sprint(d))
+	}
+	return answers
+}
+
+func TestNoMethodOnAnyPortReachesOrRevealsAnotherTeam(t *testing.T) {
+	c := newCluster(t).steady().secured().founded()
+	theirs := c.join(client.Config{Name: "a-secret", Address: "secret:1", TTL: time.Minute})
+	must(theirs.Acquire(within(t, patience), "billing/secret"))
+	lease := must(theirs.Acquire(within(t, patience), "billing/1"))
+	put(t, lease, "k", "secret")
+	put(t, lease, "secret", "")
+
+	config := c.presenting(c.issueFor(certs.Node, "n", "kv/"))
+	web := curl{t, config}
+	incarnation := web.ask(c, "node/register", object{"node": "n"}).ok()["incarnation"]
+	web.ask(c, "lease/acquire", object{"node": "n", "incarnation": incarnation, "shard": "kv/1", "ttl": "60s"}).ok()
+	leader, others := c.roles()
+	for _, m := range []*member{leader, others[0]} {
+		conn := m.dial(config)
+		for name, method := range everyMethod() {
+			for _, shard := range []string{"billing/1", "kv/1", ""} {
+				request, namesShard := requestFor(method, incarnation, shard)
+				forbidden := shard == "billing/1" || strings.Contains(rights["operator"], name)
+				for _, answer := range answersTo(m, conn, web, name, request) {
+					if strings.Contains(answer, "secret") || namesShard && strings.Contains(answer, "FORBIDDEN") != forbidden {
+						t.Errorf("%s {%v} at %s is answered with %s", name, request, m.name, answer)
+					}
+				}
+			}
+		}
+		for _, page := range []string{"GET /", "GET /metrics", "GET /leader/metrics", "GET /debug/pprof/heap", "POST /leader/v1/lease/list", "POST /leader/v1/node/list", "POST /leader/v1/cluster/status"} {
+			method, path, _ := strings.Cut(page, " ")
+			must(web.try(m, method, path, "")).refused(http.StatusForbidden, "FORBIDDEN")
+		}
+		m.prints(`a caller was refused" role=node name=n .*reason=FORBIDDEN`)
+	}
+	status := web.ask(c, "cluster/status", "").ok()
+	equal(t, []any{status["totals_withheld"], status["nodes"], status["leases"]}, []any{true, nil, nil})
+	stillHeld(t, lease)
+}
+
+func TestATeamWorksWithinItsPrefix(t *testing.T) {
+	c := newCluster(t).secured().founded()
+	c.holder("billing", time.Minute)
+	hold := func(node, shard string, prefixes ...string) *process {
+		return launch(t, []string{"TENURE_FENCED=true"}, "hold", shard, "--node", node, "--servers", strings.Join(addresses(c.servers), ","),
+			"--certs", c.issueFor(certs.Node, node, prefixes...), "--promote", "true", "--demote", "true", "--stop", "true")
+	}
+	hold("kv-1", "kv/1", "kv/").prints("msg=leading")
+	hold("web-1", "web/1", "web/").prints("msg=leading")
+	hold("kv-2", "kb/1", "kv/").fails(`"kb/1" is outside the prefixes of node kv-2, whose certificate is for shards that start with kv/`)
+
+	reader := c.issueFor(certs.Reader, "router", "kv/")
+	c.tenure("lease", "list", "--certs", reader).succeeds(`^SHARD.*\nkv/1 +kv-1 .*\n$`)
+	c.tenure("node", "list", "--certs", reader).succeeds(`^NODE.*\nkv-1 .*\n$`)
+	c.tenure("lease", "watch", "--prefix", "kb/", "--certs", reader).fails(`"kb/" is outside the prefixes`)
+	watch := c.tenure("lease", "watch", "--certs", reader)
+	watch.prints("kv/1")
+	hold("web-2", "web/2", "web/").prints("msg=leading")
+	hold("kv-3", "kv/3", "kv/").prints("msg=leading")
+	watch.prints("kv/3")
+	if seen := watch.stdout.String(); strings.Contains(seen, "web") || strings.Contains(seen, "billing") {
+		t.Errorf("the watch shows:\n%s", seen)
+	}
+}
+
+func TestANarrowedCertificateKeepsOnlyANodeThatIsWithinIt(t *testing.T) {
+	c := newCluster(t).steady().secured().founded()
+	for node, shard := range map[string]string{"within": "kv/1", "astray": "billing/1"} {
+		wide, narrow := curl{t, c.presenting(c.issueFor(certs.Node, node))}, curl{t, c.presenting(c.issueFor(certs.Node, node, "kv/"))}
+		incarnation := wide.ask(c, "node/register", object{"node": node}).ok()["incarnation"]
+		wide.ask(c, "lease/acquire", object{"node": node, "incarnation": incarnation, "shard": shard, "ttl": "60s"}).ok()
+		kept := narrow.ask(c, "node/heartbeat", object{"node": node, "incarnation": incarnation, "keep_all": true})
+		released := narrow.ask(c, "node/deregister", object{"node": node, "incarnation": incarnation, "release_all": true})
+		if node == "within" {
+			equal(t, kept.ok()["kept"], true)
+			released.ok()
+		} else {
+			kept.refused(http.StatusConflict, "STALE_INCARNATION")
+			released.refused(http.StatusForbidden, "FORBIDDEN")
+		}
+	}
+}
+
+func TestIssuingCertificatesForTeams(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	issue := func(args ...string) *process {
+		return launch(t, nil, append([]string{"certs", "issue", "--dir", dir}, args...)...)
+	}
+	launch(t, nil, "certs", "init", "--dir", dir).succeeds()
+	issue("node", "old").succeeds("all shards", "warning: with no --prefix")
+	issue("node", "a", "--prefix", "kv/, web/", "--lifetime", "90d").succeeds("1 node can still take any shard, such as node old")
+	equal(t, time.Until(must(certs.Inspect(filepath.Join(dir, "node-a"))).Expires).Round(time.Hour), 90*24*time.Hour)
+	issue("node", "a", "old").succeeds("node-a +shards that start with kv/ or web/", "node-old +all shards")
+	issue("node", "old", "--prefix", "kv/").succeeds("tenure certs ban node old --older-than")
+	issue("reader", "prometheus", "--all-shards").succeeds("all shards")
+	issue("backup", "nightly").succeeds()
+
+	before := must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile)))
+	for args, cause := range map[string]string{
+		"node a new": "which shards node new may reach", "reader new": "--prefix PREFIX, or --all-shards",
+		"node a --prefix=": "a prefix is empty", "node a --prefix=kv/*": "not a pattern", "node a --prefix=\ufeffkv/": "unprintable",
+		"node a --prefix=kv/ --all-shards": "not both", "operator a --prefix=kv/": "only a node or a reader",
+		"node a --lifetime=-1h": "must be positive", "node a --lifetime=0": "must be positive", "node a --lifetime=90": "such as 12h, 90d",
+	} {
+		issue(strings.Fields(args)...).fails(cause)
+	}
+	equal(t, must(os.ReadFile(filepath.Join(dir, "node-a", certs.CertFile))), before)
+}

@@ -196,10 +196,13 @@ func (c *stream) refuse(id uint64, refusal *pb.Refusal) {
 
 func (s *server) openPolled(connection sessions.Connection, proof credentials.AuthInfo) (sessions.Session, error) {
 	caller, refusal := s.identify(proof)
-	if refusal != nil {
-		return &turnedAway{connection: connection, refusal: s.refusedAt(connection.Account(), refusal)}, nil
+	switch conn := connection.Account(); {
+	case refusal == nil:
+		return s.openStream(conn, caller, connection.Wake, connection.HangUp), nil
+	case s.bans.covers(conn.Certificate()): // Its handshake has succeeded, so nothing else would tell it.
+		return &turnedAway{connection: connection, refusal: s.refusedAt(conn, refusal)}, nil
 	}
-	return s.openStream(connection.Account(), caller, connection.Wake, connection.HangUp), nil
+	return nil, refusal
 }
 
 // turnedAway is a session that tells its caller why it is refused, and hangs up.

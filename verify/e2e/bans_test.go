@@ -5,6 +5,7 @@ package e2e
 import (
 	"crypto/rand"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -66,7 +67,7 @@ func TestABanOutlastsElectionsRestartsSnapshotsAndBackups(t *testing.T) {
 	c := newCluster(t).secured().founded()
 	request, renewed := certs.Request{Role: certs.Node, Name: "n"}, filepath.Join(c.dir, "renewed")
 	stolen := c.issue(request)
-	succeeding(t, "cp", "-r", stolen, renewed)
+	check(t, os.CopyFS(renewed, os.DirFS(stolen)))
 	check(t, c.authority.Issue(renewed, request))
 	c.tenure("certs", "ban", "node", "n", "--older-than", renewed).succeeds()
 	c.tenure("cluster", "transfer").succeeds()

@@ -155,7 +155,7 @@ func TestARenewedServerCertificateKeepsItsHosts(t *testing.T) {
 		{"issue server s1", "server-s1", "[t2.internal]"},
 	} {
 		launch(t, nil, append(strings.Fields("certs "+step.command), "--dir", dir)...).succeeds()
-		equal(t, fmt.Sprint(must(certs.HostsIn(filepath.Join(dir, step.holder)))), step.want)
+		equal(t, fmt.Sprint(must(certs.Inspect(filepath.Join(dir, step.holder))).Hosts), step.want)
 	}
 }
 

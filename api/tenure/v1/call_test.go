@@ -21,7 +21,7 @@ func TestNoCallWithAStringThatIsNotUTF8IsValid(t *testing.T) {
 			if call.Validate() == nil {
 				t.Errorf("%s is valid with half a character in %s", name, field)
 			}
-			set("x")
+			set("node")
 		}
 	}
 	if tried < 30 {
@@ -45,7 +45,7 @@ func fillValidly(m protoreflect.Message) map[protoreflect.FullName]func(string) 
 			texts[field.FullName()] = func(text string) { list.Set(1, protoreflect.ValueOfString(text)) }
 		case kind == protoreflect.StringKind:
 			texts[field.FullName()] = func(text string) { m.Set(field, protoreflect.ValueOfString(text)) }
-			texts[field.FullName()]("x")
+			texts[field.FullName()]("node") // It is also a role.
 		case kind == protoreflect.MessageKind && field.IsList():
 			inner = m.Mutable(field).List().AppendMutable().Message()
 		case kind == protoreflect.MessageKind:

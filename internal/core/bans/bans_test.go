@@ -27,7 +27,7 @@ func TestABanCoversItsRoleAndNameAndSparesWhatIsNewer(t *testing.T) {
 			t.Errorf("{%v} is covered: %v", c.certificate, !c.covered)
 		}
 	}
-	if len(lifted) != 1 || lifted.Covers(certificate("node", "a", 500)) {
+	if len(lifted.GetBans()) != 1 || lifted.Covers(certificate("node", "a", 500)) {
 		t.Errorf("lifting a ban left %v", lifted)
 	}
 }

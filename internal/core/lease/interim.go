@@ -112,7 +112,7 @@ func (i *Interim) foreseeCall(c *pb.Call) {
 		i.revision += uint64(len(r.Accept.Shards))
 		i.unsummed[r.Accept.Node] = true
 	case *pb.Call_Revoke: // The Office answers it, by way of a wire.Revoke.
-	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Put, *pb.Call_Delete:
+	case *pb.Call_Stand, *pb.Call_Move, *pb.Call_Drain, *pb.Call_Ban, *pb.Call_Put, *pb.Call_Delete:
 	default:
 		i.unknown = true
 	}

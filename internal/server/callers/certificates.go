@@ -16,6 +16,9 @@ const (
 	maxSeen = 1 << 18
 )
 
+// Certificate is what the handshake proved, or nil.
+func (c *Conn) Certificate() *pb.Certificate { return c.certificate.Load() }
+
 // LogRefusal records that a call was refused for its certificate. A line counts the caller's refusals since its last line.
 func (c *Conn) LogRefusal(refusal *pb.Refusal) {
 	a, l := c.account.Load(), c.ledger
@@ -31,7 +34,7 @@ func (c *Conn) LogRefusal(refusal *pb.Refusal) {
 // Expel closes every connection whose certificate is unwelcome.
 func (l *Ledger) Expel(unwelcome func(*pb.Certificate) bool) {
 	for _, c := range l.open() {
-		if certificate := c.certificate.Load(); certificate != nil && unwelcome(certificate) {
+		if certificate := c.Certificate(); certificate != nil && unwelcome(certificate) {
 			c.Close()
 		}
 	}

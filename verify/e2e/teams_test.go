@@ -116,7 +116,7 @@ func TestATeamWorksWithinItsPrefix(t *testing.T) {
 
 	reader := c.issueFor(certs.Reader, "router", "kv/")
 	c.tenure("lease", "list", "--certs", reader).succeeds(`^SHARD.*\nkv/1 +kv-1 .*\n$`)
-	c.tenure("node", "list", "--certs", reader).succeeds(`^NODE.*\nkv-1 .*\n$`)
+	c.tenure("node", "list", "--certs", reader).succeeds(`^NODE.*\nkv-1 .*\nkv-2 .*\n$`)
 	c.tenure("lease", "watch", "--prefix", "kb/", "--certs", reader).fails(`"kb/" is outside the prefixes`)
 	watch := c.tenure("lease", "watch", "--certs", reader)
 	watch.prints("kv/1")
@@ -153,11 +153,11 @@ func TestIssuingCertificatesForTeams(t *testing.T) {
 		return launch(t, nil, append([]string{"certs", "issue", "--dir", dir}, args...)...)
 	}
 	launch(t, nil, "certs", "init", "--dir", dir).succeeds()
-	issue("node", "old").succeeds("all shards", "warning: with no --prefix")
-	issue("node", "a", "--prefix", "kv/, web/", "--lifetime", "90d").succeeds("1 node can still take any shard, such as node old")
+	issue("node", "old").succeeds("all shards").prints("warning: with no --prefix")
+	issue("node", "a", "--prefix", "kv/, web/", "--lifetime", "90d").succeeds().prints("1 node can still take any shard, such as node old")
 	equal(t, time.Until(must(certs.Inspect(filepath.Join(dir, "node-a"))).Expires).Round(time.Hour), 90*24*time.Hour)
 	issue("node", "a", "old").succeeds("node-a +shards that start with kv/ or web/", "node-old +all shards")
-	issue("node", "old", "--prefix", "kv/").succeeds("tenure certs ban node old --older-than")
+	issue("node", "old", "--prefix", "kv/").succeeds().prints("tenure certs ban node old --older-than")
 	issue("reader", "prometheus", "--all-shards").succeeds("all shards")
 	issue("backup", "nightly").succeeds()
 

@@ -1,12 +1,18 @@
-# Everything here needs only Go, except `test-all`, `acceptance`, `audit` and `failover`, which install Debian packages.
+# `build` and `test` need only Go. A target that calls `need` installs Debian packages if they are missing, which takes root.
 export CGO_ENABLED := 0
-INSTALL := sh -c 'apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends "$$@"' install
+need = test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(1) 2>&1 | sort -u)" = installed || \
+	{ apt-get update && DEBIAN_FRONTEND=noninteractive apt-get install -y --no-install-recommends $(1); }
 
-# Only a hang should use up the time that a package's tests are given, however crowded the machine.
-TIMEOUT := -timeout 40m
+CORES := $(shell nproc 2>/dev/null || echo 2)
+
+# What only computes gives way to what is held to the real clock.
+YIELD ?= nice -n 19
+
+# Only a hang should use up the time that a package's tests are given, however crowded the machine. Vetting is left to `lint`.
+GO_TEST := go test -timeout 40m -vet=off
 
 .PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
-.PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed
+.PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -28,30 +34,41 @@ bench: build drivers
 # From a fault to PostgreSQL's first commit, under examples/postgres and under Patroni: as root, about ten minutes.
 FAILOVER_PACKAGES := postgresql-15 patroni python3-etcd etcd-server
 failover:
-	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(FAILOVER_PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(FAILOVER_PACKAGES)
+	$(call need,$(FAILOVER_PACKAGES))
 	go run ./verify/failover $(FLAGS)
 
-# One package at a time: several start real servers, and two cores are enough for only one of them.
-# `test` leaves out those that spend ten seconds or more waiting, and leaves vetting to `lint`. It then takes
-# about ten minutes on two cores. `go list` compiles on every core, which -p 1 would not.
+# Every package's tests. Those that wait for ten seconds or more are left out, unless LONG=yes. From eight cores up, the two
+# halves run side by side. `go list` compiles on every core first, so that no compiler competes with a test.
 test:
 	go list -export -deps -test ./... >/dev/null
-	go test $(TIMEOUT) -p 1 -short -vet=off ./...
+	$(MAKE) --no-print-directory -k -j $$(($(CORES) < 8 ? 1 : 2)) test-simulated test-timed
+
+test-all:
+	$(MAKE) --no-print-directory test LONG=yes
 
 # No test of the simulated packages is held to the real clock, so no crowding can fail one. All others count as timed, the longest first.
 SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models ./verify/sim/...
-TIMED = $$(go list ./verify/e2e ./... | grep -vxF "$$(go list $(SIMULATED))")
-
-test-all: test-simulated test-timed
+TIMED = $$(go list ./verify/e2e ./verify/lab ./client ./... | grep -vxF "$$(go list $(SIMULATED))")
+SHORT = $(if $(filter yes,$(LONG)),,-short)
 
 test-simulated:
-	go test $(TIMEOUT) $(SIMULATED)
+	$(YIELD) $(GO_TEST) $(SHORT) $(SIMULATED)
 
-AT_ONCE ?= 1
+# Several timed packages start real servers, and two cores are enough for only one of them.
+AT_ONCE ?= $$((1 + $(CORES) / 4))
 test-timed:
-	command -v python3 || $(INSTALL) python3
-	go test $(TIMEOUT) -p $(AT_ONCE) $(TIMED)
-	go test -tags portable ./internal/server/sessions
+	$(GO_TEST) $(SHORT) -p $(AT_ONCE) $(TIMED)
+	$(GO_TEST) -tags portable ./internal/server/sessions
+
+race: race-simulated race-timed
+
+# Only one simulated package has goroutines: the core has none, as verify/lint checks, and a simulated world runs in one.
+# The three tests that are skipped repeat the others' calls for thousands of kinds of damage.
+race-simulated:
+	CGO_ENABLED=1 $(GO_TEST) -race -skip 'DamageIsHarmless|DamageToAnAsidesLog|WhateverItsHistory' ./internal/storage/datadir
+
+race-timed:
+	CGO_ENABLED=1 $(GO_TEST) -race -p $(AT_ONCE) $(TIMED)
 
 # More seeds than `test` has time for: about three minutes on 32 cores.
 SEEDS ?= 20000
@@ -85,8 +102,9 @@ mutants-simulated mutants-timed: mutants-%:
 # An independent check of every promise, in two and a half minutes. It needs user namespaces, and root
 # if ip or nft is missing.
 SEED ?= 1
+AUDIT_PACKAGES := iproute2 nftables
 audit: build
-	command -v ip && command -v nft || $(INSTALL) iproute2 nftables
+	command -v ip && command -v nft || $(call need,$(AUDIT_PACKAGES))
 	go run ./verify/audit -seed $(SEED)
 
 # Each workload of reshaping/ and fleet/, by the command in its opening comment: a quarter of an hour, as
@@ -101,21 +119,17 @@ scenarios: build
 known: build
 	TENURE_KNOWN=all go test -p 1 -parallel 1 -count 1 -timeout 30m -v -run 'FullSizeWorkloads|LargeReadsAreAllAnswered|OnACrowdedMachine' ./client ./verify/e2e
 
-race: race-simulated race-timed
-
-race-simulated:
-	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 $(SIMULATED)
-
-race-timed:
-	CGO_ENABLED=1 go test $(TIMEOUT) -race -p 4 $(TIMED)
-
 # Other people's software against ours, as root. postgres_test.go cuts a node off with nftables.
-PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
+ACCEPTANCE_PACKAGES := chromium curl dnsmasq-base fonts-inter jq nftables postgresql-15 procps prometheus \
 	python3-grpcio python3-protobuf protobuf-compiler protobuf-compiler-grpc libprotobuf-dev systemd
 
 acceptance: tools
-	test "$$(dpkg-query -Wf '$${db:Status-Status}\n' $(PACKAGES) 2>&1 | sort -u)" = installed || $(INSTALL) $(PACKAGES)
-	go test $(TIMEOUT) -tags acceptance -count 1 -run Acceptance -v ./verify/e2e
+	$(call need,$(ACCEPTANCE_PACKAGES))
+	$(GO_TEST) -tags acceptance -count 1 -run Acceptance -v ./verify/e2e
+
+# All that .ci/run needs.
+packages:
+	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) gcc libc6-dev python3)
 
 lint: tools
 	test -z "$$(gofmt -l .)" || { gofmt -l .; exit 1; }
@@ -127,3 +141,9 @@ generate: tools
 
 tools:
 	cd tools && GOBIN=$(CURDIR)/bin/tools go install tool
+
+# Fills Go's cache with what the tests are linked from.
+compiled:
+	go list -export -deps -test ./... >/dev/null
+	go list -export -deps -test -tags acceptance ./verify/e2e >/dev/null
+	CGO_ENABLED=1 go list -export -deps -test -race $(TIMED) >/dev/null

@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -55,7 +56,7 @@ func TestMain(m *testing.M) {
 	if signal.Ignored(syscall.SIGHUP) { // Under nohup, which the processes that we hang up on must not inherit.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
-	flag.Set("test.parallel", "4") // Whatever the cores: these tests mostly wait.
+	flag.Set("test.parallel", fmt.Sprint(min(max(4, runtime.NumCPU()), 12))) // These tests mostly wait, and share one disk.
 	os.Exit(m.Run())
 }
 

@@ -118,17 +118,24 @@ func fetcher(servers map[string]*server, rate int64) *Fetcher {
 }
 
 // fetches fails the test unless the fetcher brings exactly the checkpoint at the index.
-func fetches(t *testing.T, f *Fetcher, index uint64, sources ...string) {
+func fetches(t *testing.T, f *Fetcher, index uint64, sources ...string) (dir string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	dir, err := f.Fetch(ctx, sources, 5)
 	must(t, err)
-	if files := disktest.Files(t, f.disk.FS, dir); len(files) != len(sizes) {
+	holds(t, f.disk.FS, dir, index)
+	return dir
+}
+
+// holds requires that a directory has the files of the checkpoint at an index, and no others.
+func holds(t *testing.T, fs vfs.FS, dir string, index uint64) {
+	t.Helper()
+	if files := disktest.Files(t, fs, dir); len(files) != len(sizes) {
 		t.Fatalf("fetched %q", files)
 	}
 	for name := range sizes {
-		file, err := f.disk.FS.Open(dir + "/" + name)
+		file, err := fs.Open(dir + "/" + name)
 		must(t, err)
 		if got, _ := io.ReadAll(file); !bytes.Equal(got, content(name, index)) {
 			t.Fatalf("%s is not that of the checkpoint at %d", name, index)
@@ -325,6 +332,12 @@ func TestAFetcherThatCrashesAtAnyWriteFinishesAfterItsRestart(t *testing.T) {
 			t.Errorf("only %d of %d restarts kept what they had", resumed, len(crashes))
 		}
 	})
+}
+
+func TestASnapshotThatHasBeenFetchedSurvivesAPowerCut(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	dir := fetches(t, NewFetcher(disktest.On(mem), "download", dialer(map[string]*server{"a": newServer(t, 7)}), 0), 7, "a")
+	holds(t, mem.CrashClone(vfs.CrashCloneCfg{}), dir, 7)
 }
 
 func TestAFullDiskEndsTheFetch(t *testing.T) {

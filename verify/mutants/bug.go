@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -25,6 +26,20 @@ func (b *bug) isForSimulator() bool { return b.kind == "bugs" }
 func (b *bug) isForSqueezes() bool  { return b.kind == "squeezes" }
 func (b *bug) isOfTheHost() bool    { return b.kind == "host" }
 func (b *bug) isForPowerCuts() bool { return b.isOfTheHost() && !b.namesTests() }
+
+// simulated matches the packages that the Makefile calls so.
+var simulated = regexp.MustCompile(`^(internal/core|internal/storage/datadir|verify/models|verify/sim)(/|$)`)
+
+func (b *bug) namesOnlySimulatedTests() bool { return b.namesTests() && !b.namesTimedTests() }
+
+func (b *bug) namesTimedTests() bool {
+	for pkg := range b.tests {
+		if !simulated.MatchString(pkg) {
+			return true
+		}
+	}
+	return false
+}
 
 func readBugs(root string) (bugs []*bug, err error) {
 	paths, _ := filepath.Glob(filepath.Join(root, "verify/mutants/*/*.txt"))
@@ -106,6 +121,7 @@ func (b *bug) withProgram(pkg string, command []string, use func(program string)
 	}
 	program := filepath.Join(dir, "program")
 	build := exec.Command("go", append(command, "-ldflags=-s", "-overlay", overlay, "-o", program, "./"+pkg)...)
+	build.Env = append(build.Environ(), "GOGC=400") // The compiler and the linker are most of a hunt's cost.
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build: %w\n%s", err, out)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -48,55 +49,86 @@ var failure = regexp.MustCompile(`(?m)^seed (\d+): at [\d.]+ s, ([^:]+):`)
 
 var errNoSeed = errors.New("no seed broke a promise")
 
-// search returns the first failure that a program prints. Hunts start from seed 1, so the seed is also about how many it took.
-func search(b *bug, cores int, pkg string, args ...string) (seed uint64, promise string, err error) {
-	err = b.withProgram(pkg, []string{"build"}, func(program string) error {
-		cmd := exec.Command(program, args...)
-		cmd.Dir = filepath.Dir(program) // Whatever it leaves is deleted with it.
-		cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
-		out, err := cmd.Output()
-		found := failure.FindSubmatch(out)
-		if found == nil {
-			return cmp.Or(err, errNoSeed)
-		}
-		promise = string(found[2])
-		seed, err = strconv.ParseUint(string(found[1]), 10, 64)
-		return err
-	})
-	return seed, promise, err
-}
-
-// simulator hunts through a range of seeds.
-func simulator(first, last, cores int) hunter {
-	return hunter{cores: cores, find: func(b *bug) (how string, err error) {
-		seed, promise, err := search(b, cores, "cmd/tenure-lab", "sim", fmt.Sprint("--seed=", first), fmt.Sprint("--runs=", last-first+1))
-		switch {
-		case errors.Is(err, errNoSeed) && last < *simSeeds:
-			return "", errLater
-		case err != nil:
-			return "", err
-		}
-		if _, err := sim.Run(seed, nil, false); err != nil {
-			return "", fmt.Errorf("seed %d fails without the bug too: %w", seed, err)
-		}
-		return fmt.Sprintf("simulated seed %d breaks %q", seed, promise), nil
-	}}
-}
-
-func squeezeServers(b *bug) (how string, err error) {
-	seed, rule, err := search(b, runtime.GOMAXPROCS(0), "cmd/tenure-lab", "squeeze", "--seed=1", fmt.Sprint("--runs=", *squeezeSeeds), "--reached")
-	if err != nil {
-		return "", err
+// firstFailure runs a search, and returns the first failure that it prints.
+func firstFailure(program string, cores int, args ...string) (seed uint64, promise string, err error) {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = filepath.Dir(program) // Whatever it leaves is deleted with it.
+	cmd.Env = append(cmd.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	out, err := cmd.Output()
+	found := failure.FindSubmatch(out)
+	if found == nil {
+		return 0, "", cmp.Or(err, errNoSeed)
 	}
+	seed, err = strconv.ParseUint(string(found[1]), 10, 64)
+	return seed, string(found[2]), err
+}
+
+// A search is a command of tenure-lab whose seeds replay.
+type search struct {
+	command []string
+	replay  func(seed uint64) error // Without any bug.
+}
+
+var simulator = search{[]string{"sim"}, func(seed uint64) error {
+	_, err := sim.Run(seed, nil, false)
+	return err
+}}
+
+var squeezer = search{[]string{"squeeze", "--reached"}, func(seed uint64) error {
 	if broken := squeeze.Run(squeeze.Draw(seed, squeeze.Reached), nil, "").Broken; len(broken) > 0 {
-		return "", fmt.Errorf("squeeze %d fails without the bug too: %w", seed, broken[0])
+		return broken[0]
 	}
-	return fmt.Sprintf("squeeze %d breaks %q", seed, rule), nil
+	return nil
+}}
+
+// A span is so many seeds in a row.
+type span struct {
+	first uint64
+	runs  int
+}
+
+// hunters try the seed that last found a bug and the first few on one core, and then the rest on all.
+func (s search) hunters(lucky *seeds, few, all int) []hunter {
+	cores := runtime.GOMAXPROCS(0)
+	early := func(b *bug) (how string, err error) {
+		if how, err = s.hunt(b, lucky, 1, lucky.of(b), span{1, few}); errors.Is(err, errNoSeed) {
+			err = errLater
+		}
+		return how, err
+	}
+	late := func(b *bug) (how string, err error) { return s.hunt(b, lucky, cores, span{uint64(1 + few), all - few}) }
+	return []hunter{{early, 1}, {late, cores}}
+}
+
+func (s search) hunt(b *bug, lucky *seeds, cores int, spans ...span) (how string, err error) {
+	err = b.withProgram("cmd/tenure-lab", []string{"build"}, func(program string) error {
+		for _, tried := range slices.DeleteFunc(spans, func(s span) bool { return s.runs == 0 }) {
+			args := slices.Concat(s.command, []string{fmt.Sprint("--seed=", tried.first), fmt.Sprint("--runs=", tried.runs)})
+			seed, promise, err := firstFailure(program, cores, args...)
+			if errors.Is(err, errNoSeed) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			how = fmt.Sprintf("%s seed %d breaks %q", s.command[0], seed, promise)
+			if err := s.replay(seed); err != nil {
+				return fmt.Errorf("%s, and fails without the bug too: %w", how, err)
+			}
+			lucky.note(b, seed)
+			return nil
+		}
+		return errNoSeed
+	})
+	return how, err
 }
 
 // cutPower cannot replay the seed without the bug. That the same search passes without it is for `make powercut` to show.
 func cutPower(b *bug) (how string, err error) {
 	parallel := 4 * min(powercutCores, runtime.GOMAXPROCS(0))
-	seed, promise, err := search(b, runtime.GOMAXPROCS(0), "verify/powercut/search", fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
-	return fmt.Sprintf("power cuts of seed %d break %q", seed, promise), err
+	err = b.withProgram("verify/powercut/search", []string{"build"}, func(program string) error {
+		seed, promise, err := firstFailure(program, runtime.GOMAXPROCS(0), fmt.Sprint("-runs=", *powercutSeeds), fmt.Sprint("-parallel=", parallel))
+		how = fmt.Sprintf("power cuts of seed %d break %q", seed, promise)
+		return err
+	})
+	return how, err
 }

@@ -1,5 +1,10 @@
 // Mutants shows that the tests can fail. It plants each bug, one to a build, and requires that the bug is found.
-// Run it from the root of the repository, with the names of some bugs or directories, or with none.
+// Run it from the root of the repository:
+//
+//	go run ./verify/mutants                        every bug
+//	go run ./verify/mutants early-vote guards      by name, or by directory
+//	go run ./verify/mutants internal/core/lease    those that are planted in a file or folder
+//	go run ./verify/mutants -since main            those that are planted or described in a file that this branch has changed
 //
 // A bug is a file with a description and then edits, which `go build -overlay` applies without touching the source:
 //
@@ -40,7 +45,9 @@ var (
 	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
 	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
-	only          = flag.String("only", "", "hunt only by the `means` named: simulated (the simulator and squeezes), timed (tests and power cuts), tests, or cuts (whatever tests a bug names)")
+	only          = flag.String("only", "", "hunt only by the `means` named: simulated (searches and tests with no real clock), timed (other tests, and power cuts), tests, searches, or cuts (whatever tests a bug names)")
+	since         = flag.String("since", "", "hunt only the bugs in files that have changed since this branch left `commit`")
+	record        = flag.Bool("record", false, "note in "+seedsFile+" the seeds that found bugs, which later hunts try first")
 )
 
 // Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
@@ -62,16 +69,15 @@ type pack struct {
 	hunters []hunter
 }
 
-func packs() []pack {
-	all := runtime.GOMAXPROCS(0)
-	first := min(firstSeeds, *simSeeds)
+func packs(lucky *seeds) []pack {
 	if *only == "cuts" {
 		return []pack{{[]string{"cuts"}, (*bug).isOfTheHost, []hunter{{cutPower, powercutCores}}}}
 	}
 	return []pack{
-		{[]string{"timed", "tests"}, (*bug).namesTests, []hunter{{failNamedTests, 1}}},
-		{[]string{"simulated"}, (*bug).isForSimulator, []hunter{simulator(1, first, 1), simulator(first+1, *simSeeds, all)}},
-		{[]string{"simulated"}, (*bug).isForSqueezes, []hunter{{squeezeServers, all}}},
+		{[]string{"timed", "tests"}, (*bug).namesTimedTests, []hunter{{failNamedTests, 1}}},
+		{[]string{"simulated", "tests"}, (*bug).namesOnlySimulatedTests, []hunter{{failNamedTests, 1}}},
+		{[]string{"simulated", "searches"}, (*bug).isForSimulator, simulator.hunters(lucky, min(firstSeeds, *simSeeds), *simSeeds)},
+		{[]string{"simulated", "searches"}, (*bug).isForSqueezes, squeezer.hunters(lucky, 0, *squeezeSeeds)},
 		{[]string{"timed"}, (*bug).isForPowerCuts, []hunter{{cutPower, powercutCores}}},
 	}
 }
@@ -86,10 +92,22 @@ func main() {
 	if bugs, err = choose(bugs, flag.Args()); err != nil {
 		log.Fatal(err)
 	}
+	if *since != "" {
+		if bugs, err = changedSince(bugs, *since); err != nil {
+			log.Fatal(err)
+		} else if len(bugs) == 0 {
+			log.Print("no bug is planted in what has changed")
+			return
+		}
+	}
+	lucky, err := readSeeds(seedsFile)
+	if err != nil {
+		log.Fatal(err)
+	}
 	var hunted int
 	var found atomic.Int64
 	// One kind after another: the simulator would starve the power cuts, which run on the real clock.
-	for _, p := range packs() {
+	for _, p := range packs(lucky) {
 		if *only != "" && !slices.Contains(p.means, *only) {
 			continue
 		}
@@ -99,28 +117,15 @@ func main() {
 			quarry = h.huntAll(quarry, &found)
 		}
 	}
+	if *record {
+		if err := lucky.write(seedsFile); err != nil {
+			log.Fatal(err)
+		}
+	}
 	log.Printf("%d of %d hunts found their bug", found.Load(), hunted)
 	if int(found.Load()) != hunted || hunted == 0 {
 		log.Fatal("FAIL")
 	}
-}
-
-func choose(bugs []*bug, names []string) (chosen []*bug, err error) {
-	if len(names) == 0 {
-		return bugs, nil
-	}
-	for _, name := range names {
-		before := len(chosen)
-		for _, b := range bugs {
-			if b.name == name || b.kind == name {
-				chosen = append(chosen, b)
-			}
-		}
-		if len(chosen) == before {
-			return nil, fmt.Errorf("there is no bug or directory of bugs named %s", name)
-		}
-	}
-	return chosen, nil
 }
 
 // huntAll counts the bugs that it finds, and returns those that it leaves for later.

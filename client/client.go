@@ -36,6 +36,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/core/holder"
+	"tenure/internal/lookup"
 )
 
 // The cluster's refusals. [tenurev1.RefusalOf] returns the refusal itself, with its retry hint.
@@ -120,7 +121,8 @@ type Cluster struct {
 	Certs string
 	// TLS is used in place of Certs, if it is set. With neither, calls are in plain text.
 	TLS *tls.Config
-	// Dialer replaces the ordinary way of making a TCP connection.
+	// Dialer replaces the ordinary way of making a TCP connection. It is given host names as they are, and 1.2 s for each
+	// attempt, so it must cope with slow name servers itself.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
 	// Log is told of trouble that the package deals with by itself. Nil means [slog.Default].
 	Log *slog.Logger
@@ -145,7 +147,17 @@ func (c *Cluster) connect(ctx context.Context, address string) (net.Conn, error)
 	if c.Dialer != nil {
 		return c.Dialer(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return lookup.System.Dial(ctx, address)
+}
+
+// prepare looks up the servers' names, since the name servers may be down by the time that one is needed.
+func (c *Cluster) prepare(config *pb.Configuration) {
+	if c.Dialer != nil {
+		return
+	}
+	for _, server := range config.GetServers() {
+		lookup.System.Prepare(server.Address)
+	}
 }
 
 // channel returns a gRPC channel to one server, with gRPC's own resolving and retrying turned off.

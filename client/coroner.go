@@ -66,7 +66,7 @@ func init() {
 func beCoroner() error {
 	// A service manager signals whatever a crash has left, and the log's reader may have died too.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
-	will, err := coroner.Await[Will](os.Stdin)
+	will, err := coroner.Await(os.Stdin, Will.Prepare)
 	if err != nil {
 		return fmt.Errorf("the coroner has no proof of a death: %w", err)
 	}

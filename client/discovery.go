@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -14,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"tenure/internal/lookup"
 )
 
 // A Source knows where servers may be. It is asked about once a second for as long as no known
@@ -32,10 +33,10 @@ func (f SourceFunc) Addresses(ctx context.Context) ([]string, error) { return f(
 
 const (
 	discoveryTimeout = 1500 * time.Millisecond
-	// A fleet that asks all at once overflows a DNS server's queue, and the resolver would wait 5 s for
-	// each lost packet. So a lookup is joined by another after one to three times this.
-	askAgainAfter = 150 * time.Millisecond
-	maxListBytes  = 64 << 10
+	// A source is asked because what is known has failed, so a new answer is worth a wait that covers a lost packet.
+	// An SRV record and its targets each take this long at most, once they have been answered for.
+	dnsPatience  = 600 * time.Millisecond
+	maxListBytes = 64 << 10
 )
 
 func (c *Cluster) discover(ctx context.Context) ([]string, error) {
@@ -106,75 +107,42 @@ func Sources(sources ...Source) Source {
 // DNS finds servers in the A and AAAA records of host:port. The resolver is the address of a DNS
 // server, or empty for the system's.
 func DNS(hostPort, resolver string) Source {
-	return SourceFunc(func(ctx context.Context) ([]string, error) {
-		host, port, err := net.SplitHostPort(hostPort)
-		if err != nil {
-			return nil, err
-		}
-		return lookUp(ctx, resolverAt(resolver), host, port)
-	})
+	return hostSource(lookup.New(resolverAt(resolver), dnsPatience), hostPort)
+}
+
+func hostSource(r *lookup.Resolver, hostPort string) Source {
+	return SourceFunc(func(ctx context.Context) ([]string, error) { return r.Resolve(ctx, hostPort) })
 }
 
 // SRV finds servers in the SRV records of a name. The resolver is as for DNS.
 func SRV(name, resolver string) Source {
+	r := lookup.New(resolverAt(resolver), dnsPatience)
 	return SourceFunc(func(ctx context.Context) ([]string, error) {
-		r := resolverAt(resolver)
-		records, err := insist(ctx, func(ctx context.Context) ([]*net.SRV, error) {
-			_, records, err := r.LookupSRV(ctx, "", "", name)
-			return records, err
-		})
+		records, err := r.SRV(ctx, name)
 		if len(records) == 0 {
 			return nil, err
 		}
 		var targets []Source
 		for _, record := range records {
-			targets = append(targets, DNS(net.JoinHostPort(record.Target, strconv.Itoa(int(record.Port))), resolver))
+			targets = append(targets, hostSource(r, net.JoinHostPort(record.Target, strconv.Itoa(int(record.Port)))))
 		}
 		return Sources(targets...).Addresses(ctx)
 	})
 }
 
-func lookUp(ctx context.Context, r *net.Resolver, host, port string) ([]string, error) {
-	addresses, err := insist(ctx, func(ctx context.Context) ([]string, error) { return r.LookupHost(ctx, host) })
-	for i, ip := range addresses {
-		addresses[i] = net.JoinHostPort(ip, port)
-	}
-	return addresses, err
-}
-
-// insist starts one lookup after another, at random times, and returns the result of the first to end.
-func insist[T any](ctx context.Context, ask func(context.Context) (T, error)) (T, error) {
-	type result struct {
-		answer T
-		err    error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for first := make(chan result, 1); ; {
-		go func() {
-			answer, err := ask(ctx)
-			select {
-			case first <- result{answer, err}:
-			default:
-			}
-		}()
-		select {
-		case r := <-first:
-			return r.answer, r.err
-		case <-time.After(askAgainAfter + rand.N(2*askAgainAfter)):
-		}
-	}
-}
-
-func resolverAt(address string) *net.Resolver {
+func resolverAt(address string) lookup.Service {
 	if address == "" {
-		return net.DefaultResolver
+		return lookup.Machine{}
 	}
 	if checkAddress(address) != nil {
 		address = net.JoinHostPort(strings.Trim(address, "[]"), "53")
 	}
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, address)
+		found, err := lookup.System.Resolve(ctx, address)
+		if len(found) == 0 {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, network, found[0])
 	}}
 }
 
@@ -191,6 +159,11 @@ func File(path string) Source {
 	})
 }
 
+// web lets a connection that is being made outlive its request, and keeps it for the next.
+var web = &http.Client{Transport: &http.Transport{
+	Proxy: http.ProxyFromEnvironment, DialContext: lookup.System.DialHTTP, TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: time.Minute,
+}}
+
 // URL finds servers in a list, as for File, that is served over HTTP.
 func URL(url string) Source {
 	return SourceFunc(func(ctx context.Context) ([]string, error) {
@@ -198,7 +171,7 @@ func URL(url string) Source {
 		if err != nil {
 			return nil, err
 		}
-		response, err := http.DefaultClient.Do(request)
+		response, err := web.Do(request)
 		if err != nil {
 			return nil, err
 		}

@@ -324,6 +324,7 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	if d.Stage != pb.Description_MEMBER || c.config.Server(d.Server.GetId()) == nil {
 		return sighting{err: fmt.Errorf("%s is %v with configuration %d, and does not serve configuration %d", address, d.Stage, config.Number, c.config.Number)}
 	}
+	c.cluster.prepare(c.config)
 	c.term = max(c.term, d.Term)
 	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
 }

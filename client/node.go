@@ -83,6 +83,7 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.Cluster.prepare(known)
 	deciding := cfg.deciding()
 	deciding.Known = known
 	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
@@ -280,6 +281,7 @@ func (n *Node) step(event func(now Instant)) {
 	}
 	if out.Save != nil {
 		n.servers = out.Save
+		n.cfg.Cluster.prepare(out.Save)
 		n.reshaped.Ring()
 		n.file.save(out.Save)
 	}

@@ -11,6 +11,7 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 	"tenure/internal/frame"
+	"tenure/internal/lookup"
 )
 
 const (
@@ -51,6 +52,10 @@ func (n *Node) Will() Will {
 	}
 	return w
 }
+
+// Prepare looks up the servers' names in the background, so that the will can be carried out when the name servers are
+// slow or down. Call it whenever a will arrives.
+func (w Will) Prepare() { lookup.System.Prepare(w.Servers...) }
 
 // ReleaseAll ends the incarnation and every lease of it, once the Margin has passed from now.
 func (w Will) ReleaseAll(ctx context.Context) error {

@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
 	"tenure/internal/logqueue"
+	"tenure/internal/lookup"
 	"tenure/internal/server"
 )
 
@@ -117,8 +118,8 @@ func onlyLoopback(addresses ...string) error {
 		if err != nil {
 			return fmt.Errorf("%w; give HOST:PORT", err)
 		}
-		ips, _ := net.LookupIP(host)
-		if len(ips) == 0 || slices.ContainsFunc(ips, func(ip net.IP) bool { return !ip.IsLoopback() }) {
+		ips, _ := lookup.System.Host(context.Background(), host)
+		if len(ips) == 0 || slices.ContainsFunc(ips, func(ip string) bool { return !net.ParseIP(ip).IsLoopback() }) {
 			return fmt.Errorf("%s is not a loopback address, and in plain text whoever reaches it could take any lease; "+
 				"give --certs (see `tenure certs`), or --insecure", address)
 		}

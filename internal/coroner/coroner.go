@@ -130,14 +130,15 @@ func (c *Coroner) Tell(instructions any) {
 func (c *Coroner) Exited() <-chan error { return c.exited }
 
 // Await is the coroner's own end. It returns the last instructions once the process that started it is proven dead.
-func Await[T any](input io.Reader) (last T, err error) {
+// It shows each to prepare as it comes.
+func Await[T any](input io.Reader, prepare func(T)) (last T, err error) {
 	if err := closeStrays(); err != nil {
 		return last, fmt.Errorf("close inherited files: %w", err)
 	}
 	if _, err := syscall.Write(readyFD, []byte{'\n'}); err != nil {
 		return last, fmt.Errorf("say that it is ready: %w", err)
 	}
-	last, err = readLast[T](input)
+	last, err = readLast(input, prepare)
 	if err != nil {
 		return last, fmt.Errorf("read the instructions: %w", err)
 	}
@@ -150,7 +151,7 @@ func Await[T any](input io.Reader) (last T, err error) {
 	return last, nil
 }
 
-func readLast[T any](input io.Reader) (last T, err error) {
+func readLast[T any](input io.Reader, prepare func(T)) (last T, err error) {
 	lines := json.NewDecoder(input)
 	lines.DisallowUnknownFields() // A newer client may have set a condition that we would not keep.
 	for told := false; ; told = true {
@@ -162,6 +163,7 @@ func readLast[T any](input io.Reader) (last T, err error) {
 		if err != nil {
 			return last, err
 		}
+		prepare(next)
 		last = next
 	}
 }

@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -18,10 +20,14 @@ import (
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/timing"
+	"tenure/internal/lookup"
 )
 
 // How long a server named in a reshape has to answer: three round trips, and half of the 2 s promise.
 const sightingTimeout = time.Second
+
+// lookUpTimeout allows for one dead name server, and leaves time for a sighting.
+const lookUpTimeout = 300 * time.Millisecond
 
 type clusterService struct {
 	pb.UnimplementedClusterServiceServer
@@ -68,6 +74,9 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 	var looking sync.WaitGroup
 	for i, address := range r.Voters {
 		looking.Go(func() {
+			if unfit[i] = s.lookUpNewcomer(ctx, address, cluster.Servers); unfit[i] != nil {
+				return
+			}
 			sightings[i] = s.sight(ctx, address)
 			unfit[i] = s.vet(ctx, sightings[i], &pb.Configuration{Servers: cluster.Servers})
 		})
@@ -85,6 +94,23 @@ func (s clusterService) Reshape(ctx context.Context, r *pb.ReshapeRequest) (*pb.
 	return answer.GetReshape(), err
 }
 
+// lookUpNewcomer keeps a slow name server from being taken for a dead newcomer, and a newcomer from being sought where its
+// name once led. The look-up goes on, so a retry has its answer.
+func (s *server) lookUpNewcomer(ctx context.Context, address string, members []*pb.Server) error {
+	if s.Network != nil || slices.ContainsFunc(members, func(member *pb.Server) bool { return member.Address == address }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	switch _, err := lookup.System.Resolve(ctx, address); {
+	case errors.Is(err, lookup.ErrPending):
+		return pb.Refuse(pb.Reason_OVERLOADED, "%v", err).After(retryHint())
+	case err != nil:
+		return pb.Refuse(pb.Reason_INVALID, "no server answers at %s (%v); give an address that the servers can look up", address, err)
+	}
+	return nil
+}
+
 // vet refuses a server that answers, but could not serve under the address that the configuration has or would have
 // for it. That is the address which nodes are told, and Raft's traffic, on another port, never tries it.
 func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.Configuration) error {
@@ -97,6 +123,9 @@ func (s *server) vet(ctx context.Context, seen membership.Sighting, config *pb.C
 	}
 	member := config.Server(found.Id)
 	recorded := cmp.Or(member, found.ReachedAt(seen.Address)).Address
+	if err := s.lookUpNewcomer(ctx, recorded, config.Servers); pb.RefusalOf(err).GetReason() == pb.Reason_OVERLOADED {
+		return err
+	}
 	switch {
 	case recorded == seen.Address, s.sight(ctx, recorded).Found.GetServer().GetId() == found.Id:
 		return nil
@@ -116,17 +145,21 @@ func (s *server) sight(ctx context.Context, address string) membership.Sighting 
 		transport = credentials.NewTLS(s.Certs.ClientConfig())
 	}
 	seen := membership.Sighting{Address: address}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(transport), grpc.WithNoProxy()}
-	if s.Network != nil {
-		options = append(options, grpc.WithContextDialer(s.Network.Dial))
-	}
-	conn, err := grpc.NewClient("passthrough:///"+address, options...)
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport), grpc.WithContextDialer(s.dial))
 	if err == nil {
 		defer conn.Close()
 		seen.Found, err = pb.NewClusterServiceClient(conn).Describe(ctx, &pb.DescribeRequest{})
 	}
 	seen.Trouble = status.Convert(err).Message()
 	return seen
+}
+
+// dial connects from the address that the server listens on, as its links do.
+func (s *server) dial(ctx context.Context, address string) (net.Conn, error) {
+	if s.Network != nil {
+		return s.Network.Dial(ctx, address)
+	}
+	return lookup.System.DialFrom(s.listening)(ctx, address)
 }
 
 func (s clusterService) Describe(ctx context.Context, r *pb.DescribeRequest) (*pb.Description, error) {

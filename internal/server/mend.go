@@ -39,6 +39,7 @@ func (s *server) condemn(corruption error) {
 
 // serveOrMend returns errStateDamaged both when it has found damage and when it has mended it.
 func (s *server) serveOrMend(ctx context.Context, mayMend bool) error {
+	defer s.rememberAddresses()()
 	if !s.dir.OnlyStateDamaged() && !s.dir.OnlyDoubted() {
 		if err := s.serve(ctx); !s.dir.Doubt(err) {
 			return err

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync/atomic"
@@ -28,6 +29,7 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
 	"tenure/internal/logqueue"
+	"tenure/internal/lookup"
 	"tenure/internal/mailbox"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
@@ -90,13 +92,14 @@ const DefaultSnapshotRate = 500 << 20
 
 type server struct {
 	Options
-	self    *pb.Server
-	started time.Time
-	disk    disk.Disk
-	dir     *datadir.Dir
-	links   *transport.Links
-	callers *callers.Ledger
-	metrics *metrics.Metrics
+	self      *pb.Server
+	listening net.Addr // For gRPC. It is nil until the ports are open.
+	started   time.Time
+	disk      disk.Disk
+	dir       *datadir.Dir
+	links     *transport.Links
+	callers   *callers.Ledger
+	metrics   *metrics.Metrics
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
@@ -134,6 +137,16 @@ func Run(ctx context.Context, opts Options) error {
 			return nil
 		}
 	}
+}
+
+// rememberAddresses lets a server that restarts while the name servers are down find the others.
+func (s *server) rememberAddresses() (stop func()) {
+	if s.Disk.FS != nil {
+		return func() {}
+	}
+	path := filepath.Join(s.DataDir, "addresses.json")
+	lookup.System.Load(path)
+	return lookup.System.Save(path, s.Log)
 }
 
 // openWitness returns nil if none was asked for and the system has no place for one.
@@ -181,6 +194,7 @@ func (s *server) serve(ctx context.Context) error {
 		return err
 	}
 	defer ports.close()
+	s.listening = ports.grpc.Addr()
 	h, err := s.nextHost()
 	if err != nil {
 		return err
@@ -274,7 +288,11 @@ func (s *server) listenAt(address string) (net.Listener, error) {
 	if s.Network != nil {
 		return s.Network.Listen(address)
 	}
-	return net.Listen("tcp", address)
+	own, err := lookup.System.Own(address)
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", own.String())
 }
 
 // advertised takes the host of --advertise, or of the address itself. If that is every interface, the

@@ -11,6 +11,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/lookup"
 )
 
 // pollEvery is how late Await can be in noticing that a change is over.
@@ -147,7 +148,7 @@ func SamePlace(a, b string) bool {
 	if errA != nil || errB != nil || portA != portB {
 		return false
 	}
-	ipsA, _ := net.LookupHost(hostA)
-	ipsB, _ := net.LookupHost(hostB)
+	ipsA, _ := lookup.System.Host(context.Background(), hostA)
+	ipsB, _ := lookup.System.Host(context.Background(), hostB)
 	return slices.ContainsFunc(ipsA, func(ip string) bool { return slices.Contains(ipsB, ip) })
 }

@@ -76,6 +76,7 @@ func Watch(host Host, input io.Reader, report io.ReadCloser, keeper io.Writer) e
 		return err
 	}
 	fmt.Fprintln(keeper)
+	c.Will.Prepare()
 
 	latest, keeperDead := orders.follow(c.order, setFuse)
 	endFuse(latest)
@@ -172,6 +173,7 @@ func readOrders(lines *json.Decoder, input io.Reader) orders {
 	go func() {
 		defer close(s)
 		for o := (order{}); lines.Decode(&o) == nil; o = (order{}) {
+			o.Will.Prepare()
 			s <- o
 		}
 		_, _ = io.Copy(io.Discard, input) // A garbled order must not pass for the keeper's death.

@@ -13,6 +13,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"time"
+
+	"tenure/internal/lookup"
 )
 
 //go:embed index.html page.css page.js
@@ -51,7 +53,7 @@ func Handler(o Options) http.Handler {
 
 func (o Options) relay() http.HandlerFunc {
 	// A connection that was kept would outlast the certificate that it was made with, for as long as a page was open.
-	scheme, transport := "http", &http.Transport{TLSClientConfig: o.TLS, DisableKeepAlives: true}
+	scheme, transport := "http", &http.Transport{DialContext: lookup.System.DialHTTP, TLSClientConfig: o.TLS, DisableKeepAlives: true}
 	if o.TLS != nil {
 		scheme = "https"
 	}

@@ -10,6 +10,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/wire"
+	"tenure/internal/lookup"
 )
 
 // greetingTimeout covers TCP, TLS and the greeting: three round trips of more than a second each.
@@ -28,17 +29,6 @@ type connection struct {
 func (c *connection) discardOnClose() {
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
 		tcp.SetLinger(0)
-	}
-}
-
-// dialFrom dials from the address that a server listens on, which is how firewalls know it.
-func dialFrom(listening net.Addr) func(context.Context, string) (net.Conn, error) {
-	var dialer net.Dialer
-	if own, ok := listening.(*net.TCPAddr); ok && !own.IP.IsUnspecified() {
-		dialer.LocalAddr = &net.TCPAddr{IP: own.IP, Zone: own.Zone}
-	}
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
 	}
 }
 
@@ -79,11 +69,11 @@ type SnapshotDialer interface {
 // and dials from the host of the given address, which is how firewalls know it.
 func Dialer(opts Options, address string) SnapshotDialer {
 	if opts.Dial == nil {
-		own, err := net.ResolveTCPAddr("tcp", address)
+		own, err := lookup.System.Own(address)
 		if err != nil {
 			own = new(net.TCPAddr)
 		}
-		opts.Dial = dialFrom(own)
+		opts.Dial = lookup.System.DialFrom(own)
 	}
 	return &Links{opts: opts}
 }

@@ -24,6 +24,7 @@ import (
 	"tenure/internal/certs"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
+	"tenure/internal/lookup"
 	"tenure/internal/punctual"
 	"tenure/internal/server/callers"
 )
@@ -89,7 +90,7 @@ func Start(opts Options) *Links {
 	l := &Links{opts: opts, outgoing: map[route]*link{}, controls: map[uint64]net.Conn{}, warnedAt: map[string]time.Time{}}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if opts.Dial == nil {
-		l.opts.Dial = dialFrom(opts.Listener.Addr())
+		l.opts.Dial = lookup.System.DialFrom(opts.Listener.Addr())
 	}
 	l.running.Go(l.accept)
 	l.running.Go(func() { l.meter.Run(l.ctx, timing.Pulse) })

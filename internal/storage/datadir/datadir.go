@@ -11,6 +11,7 @@
 //	aside/  aside-2/   each an earlier data/ that was quarantined, kept until a cluster is known to hold it
 //	  note             why
 //	seed/              a restored backup, for a cluster to be founded on
+//	addresses.json     where the servers' names last led; package server keeps it, and can do without
 //	scratch/           checkpoints, things half made and things half deleted; emptied at each start
 //
 // Whatever must change at once is built under scratch/ and then renamed, and whatever must vanish at

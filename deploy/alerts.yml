@@ -4,14 +4,18 @@ groups:
   - name: tenure
     rules:
       - alert: TenureNoLeader
-        expr: max by (job) (up{job=~"tenure.*"}) unless on (job) tenure_is_leader == 1
+        # Service discovery may drop a dead cluster's targets, and a server whose loop has hung goes on saying that it leads.
+        expr: >
+          (group by (job) (last_over_time(up{job=~"tenure.*"}[1d])) or absent_over_time(up{job=~"tenure.*"}[1d]))
+          unless on (job) (tenure_is_leader == 1 unless rate(tenure_loop_turn_seconds_count[2m]) == 0)
         for: 15s
         labels: {severity: page}
         annotations:
           summary: No server leads. Leases are lapsing.
 
       - alert: TenureCallerAhead
-        expr: sum by (job) (increase(tenure_callers_ahead_total[10m])) > 0
+        # Not increase(), which misses what a server has counted before its first scrape.
+        expr: sum by (job) (max_over_time(tenure_callers_ahead_total[10m])) > 0
         labels: {severity: page}
         annotations:
           summary: A node has seen a revision that the cluster lacks. Acknowledged writes may have been lost.
@@ -47,7 +51,7 @@ groups:
           summary: More than one call in a hundred is refused with {{ $labels.reason }}.
 
       - alert: TenureHoldingBackWrites
-        expr: max by (job) (avg_over_time((tenure_credit_window > bool 0)[5m:15s])) > 0.5
+        expr: avg_over_time((max by (job) (tenure_credit_window) > bool 0)[5m:15s]) > 0.5
         labels: {severity: page}
         annotations:
           summary: For most of five minutes the servers have been too busy to take all of the nodes' reads and writes.
@@ -94,8 +98,18 @@ groups:
         annotations:
           summary: The leader has changed more than 8 times in 15 minutes.
 
+      - alert: TenureServerRestarting
+        # Each start resets the server's counters, and the time for which other alerts have been pending.
+        expr: changes(process_start_time_seconds{job=~"tenure.*"}[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has started {{ $value }} times in 15 minutes."
+
       - alert: TenureCertificateExpiring
-        expr: tenure_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        # A server whose certificate has expired cannot be scraped.
+        expr: >
+          (tenure_certificate_expiry_timestamp_seconds or last_over_time(tenure_certificate_expiry_timestamp_seconds[14d]) and up == 0)
+          - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 14 days.

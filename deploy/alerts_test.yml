@@ -11,6 +11,8 @@ tests:
       - {series: 'tenure_is_leader{job="tenure", instance="s1"}', values: 1x9 0x20}
       - {series: 'tenure_is_leader{job="tenure", instance="s2"}', values: 0x9 1x20}
       - {series: 'tenure_leader_changes_total{job="tenure", instance="s1"}', values: 1x9 2x20}
+      - {series: 'tenure_loop_turn_seconds_count{job="tenure", instance="s2"}', values: 0+1000x30}
+      - {series: 'process_start_time_seconds{job="tenure", instance="s1"}', values: 0x9 600x20}
       - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x30}
       - {series: 'tenure_unled_shards{job="tenure", instance="s2"}', values: 0x30}
       - {series: 'tenure_granting_saturated_seconds{job="tenure", instance="s2"}', values: 0x20 2 0x8}
@@ -72,3 +74,60 @@ tests:
           - {labels: '{alertname="TenureDiskSlow"}', value: 2}
           - {labels: '{alertname="TenureLeaderFlapping"}', value: 1}
           - {labels: '{alertname="TenureCertificateExpiring"}', value: 1}
+
+  - name: servers return on old volumes, and refuse nodes before their first scrape
+    interval: 1m
+    input_series:
+      - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x10 stale _x19 4000x25}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureCallerAhead", alertstate="firing"})', eval_time: 50m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: one of two clusters loses all of its targets
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tenure", instance="s1"}', values: 1x10 stale}
+      - {series: 'tenure_is_leader{job="tenure", instance="s1"}', values: 1x10 stale}
+      - {series: 'up{job="tenure-b", instance="s1"}', values: 1x60}
+      - {series: 'tenure_is_leader{job="tenure-b", instance="s1"}', values: 1x60}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureNoLeader", alertstate="firing"})', eval_time: 50m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: no target has ever been found
+    interval: 1m
+    input_series:
+      - {series: 'up{job="other", instance="s1"}', values: 1x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureNoLeader", alertstate="firing"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: the leader's loop hangs, and nobody takes over
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tenure", instance="s1"}', values: 1x20}
+      - {series: 'tenure_is_leader{job="tenure", instance="s1"}', values: 1x20}
+      - {series: 'tenure_loop_turn_seconds_count{job="tenure", instance="s1"}', values: 0+1000x10 10000x9}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureNoLeader", alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: three leaders in turn hold writes back
+    interval: 1m
+    input_series:
+      - {series: 'tenure_credit_window{job="tenure", instance="s1"}', values: 0x5 8 8 0x5}
+      - {series: 'tenure_credit_window{job="tenure", instance="s2"}', values: 0x7 8 8 0x3}
+      - {series: 'tenure_credit_window{job="tenure", instance="s3"}', values: 0x9 8 8 0 0}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureHoldingBackWrites", alertstate="firing"})', eval_time: 11m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a server crashes every two minutes
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="tenure", instance="s1"}', values: 0 0 120 120 240 240 360 360 480 480 600}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureServerRestarting", alertstate="firing"})', eval_time: 10m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: a certificate expires, which ends the scrapes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tenure", instance="s1"}', values: 1x10 0x50}
+      - {series: 'tenure_certificate_expiry_timestamp_seconds{job="tenure", instance="s1"}', values: 600x10 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureCertificateExpiring", alertstate="firing"})', eval_time: 50m, exp_samples: [{labels: '{}', value: 1}]}

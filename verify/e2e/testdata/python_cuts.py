@@ -1,15 +1,14 @@
 """python_cuts.py PAGE cuts answers short at every byte, and fails if the client that PAGE shows takes one for a final refusal, or dies."""
-import re, sys
+import contextlib, socket, sys, threading, time, urllib.request
 
-exec(re.search(r"```python\n(.*?)```", open(sys.argv[1]).read(), re.DOTALL)[1])
-import socket
+from page import Node, TryAgain
 
 
-def answer(status, header, body):
+def answer(status: str, header: str, body: str) -> bytes:
     return f"HTTP/1.1 {status}\r\n{header}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
 
 
-def serve():
+def serve() -> None:
     while True:
         with listener.accept()[0] as connection:
             request = b""
@@ -33,7 +32,7 @@ for whole in (
     for length in range(len(whole)):
         sent = whole[:length]
         try:
-            sys.exit(f"{sent} was taken for {node.call('node/heartbeat')}")
+            sys.exit(f"{sent!r} was taken for {node.call('node/heartbeat')}")
         except TryAgain:
             pass
 

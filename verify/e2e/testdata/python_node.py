@@ -4,21 +4,23 @@ Even after that, the grants of node a come late, and just ahead of the answer to
 For each time that it may act it prints: SHARD TOKEN FROM TO, in seconds of the machine's boot clock.
 With the RULE "orphans" it releases the leases that a complete list leaves out, unless it is still asking for their shards.
 """
-import re, signal, sys
+import contextlib, random, signal, sys, threading, time
+from typing import Any, Callable, Sequence
 
-page, seed, rule, name, urls, shards = sys.argv[1:]
-exec(re.search(r"```python\n(.*?)```", open(page).read(), re.DOTALL)[1])
+from page import Node, TryAgain, now
+
+seed, rule, name, urls, shards = sys.argv[2:]
 TTL, MARGIN = 2, 0.1
 dice, mended = random.Random(seed), threading.Event()
 signal.signal(signal.SIGUSR1, lambda *_: mended.set())
 
 
 class OnABadNetwork(Node):
-    withheld = None  # While the answer to an accept is: how many more heartbeats are to be answered first.
-    passed, deaf_until = threading.Event(), 0
+    withheld: int | None = None  # While the answer to an accept is: how many more heartbeats are to be answered first.
+    passed, deaf_until = threading.Event(), 0.0
 
-    def call(self, path, **request):
-        send = lambda: Node.call(self, path, **request)
+    def call(self, path: str, **request: Any) -> Any:
+        send: Callable[[], Any] = lambda: Node.call(self, path, **request)
         roll = 1 if mended.is_set() else dice.random()
         if path == "node/heartbeat" and now() < self.deaf_until:
             time.sleep(0.02)
@@ -39,18 +41,18 @@ class OnABadNetwork(Node):
             self.overtake()
         return answer
 
-    def ignore(self, send):
+    def ignore(self, send: Callable[[], object]) -> None:
         with contextlib.suppress(TryAgain, RuntimeError):
             send()
 
-    def withhold(self):
+    def withhold(self) -> None:
         self.passed.clear()
         self.withheld = 4
         self.beat_now.set()
         self.passed.wait(TTL)
         self.withheld = None
 
-    def overtake(self):
+    def overtake(self) -> None:
         """Lets a grant arrive just before an answer that was made while it was on its way, and then lets no news follow."""
         if left := self.withheld:
             self.withheld = left - 1
@@ -62,14 +64,15 @@ class OnABadNetwork(Node):
 
 
 class ReleasingOrphans(OnABadNetwork):
-    asking, differences = (), (0, 0)
+    asking: Sequence[str] = ()
+    differences = 0, 0
 
-    def accept(self, shards):
+    def accept(self, shards: list[str]) -> None:
         self.asking = shards
         super().accept(shards)
         self.asking = ()
 
-    def call(self, path, **request):
+    def call(self, path: str, **request: Any) -> Any:
         if path != "node/heartbeat":
             return super().call(path, **request)
         own = request.pop("if_token_sum")

@@ -1,14 +1,15 @@
 """python_servers.py PAGE runs the client that PAGE shows against make-believe servers, and fails if it chooses among them badly."""
-import re, sys
+import contextlib, io, json, sys, threading
+from typing import Any
+from unittest import mock
 
-exec(re.search(r"```python\n(.*?)```", open(sys.argv[1]).read(), re.DOTALL)[1])
-import io
+from page import Node, TryAgain
 
-servers, number, failing, asked = ["a", "b", "c"], 1, set(), []
+servers, number, failing, asked = ["a", "b", "c"], 1, set[str](), list[str]()
 described = threading.Semaphore(0)
 
 
-def urlopen(post, *_, **__):
+def urlopen(post: Any, *_: object, **__: object) -> io.StringIO:
     server, _, path = getattr(post, "full_url", post).removeprefix("http://").partition("/v1/")
     if path == "lease/get":
         asked.append(server)
@@ -24,7 +25,7 @@ def urlopen(post, *_, **__):
     }.get(path, {})))
 
 
-def tries():
+def tries() -> list[str]:
     """The servers that a call goes to until it is answered."""
     asked.clear()
     while len(asked) < 10:
@@ -34,9 +35,9 @@ def tries():
     sys.exit(f"it has lost the cluster, and asks {asked}")
 
 
-urllib.request.urlopen = urlopen
-Node.heartbeats = lambda self: threading.Event().wait()
-node = Node([f"http://{name}" for name in servers], "n", [], None)
+mock.patch("urllib.request.urlopen", urlopen).start()
+mock.patch("page.Node.heartbeats", lambda self: threading.Event().wait()).start()
+node = Node([f"http://{name}" for name in servers], "n", [], lambda shard: 0)
 for _ in range(30):
     failing = {node.url.removeprefix("http://")}
     if len(tries()) > 2:

@@ -56,6 +56,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
+| [teams](teams.md) | a certificate names the prefixes of its shards | stands |  |
+| [bans](bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |
 | [call-kinds](call-kinds.md) | one table says what kind each call is | stands |  |
 
 ## Disks
@@ -116,7 +118,6 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
 | [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
-| [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | partly fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |
@@ -242,6 +243,8 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [python-client](bug-python-client.md) | the page's client lost the cluster in a full swap, and leases to one frozen server | fixed |
 | [state-file-not-retried](bug-state-file-not-retried.md) | a list of servers that could not be saved was never saved again | fixed |
 | [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | the runbook's renewal of a certificate locked every JSON caller out | fixed |
+| [unusable-certificate-is-reloaded](bug-unusable-certificate-is-reloaded.md) | a bad renewal failed every new connection | fixed |
+| [pg-outsider](bug-pg-outsider.md) | any node of the fleet could replace the database | fixed |
 | [silence-counts-as-late](bug-silence-counts-as-late.md) | a node that had recovered from two short outages was revoked | fixed |
 | [conn-waits-for-a-silent-leader](bug-conn-waits-for-a-silent-leader.md) | a Conn waited 2.5 s for a leader whose machine was lost | fixed |
 | [flaky-tests](bug-flaky-tests.md) | five tests failed by chance under the race detector | fixed |

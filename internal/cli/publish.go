@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/cli/operator"
+	"tenure/internal/lookup"
 )
 
 // publishEvery is well inside the seconds for which a newcomer is a learner, so it is published
@@ -39,43 +41,93 @@ func (c *clusterPublish) Validate() error {
 // Run fails only at first. Later it leaves the last list in place through any trouble, since a list
 // that may be stale is worth more to a node than none.
 func (c *clusterPublish) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	published, err := c.refresh(ctx, p, o, nil)
-	if err != nil || c.Once {
+	w := publisher{clusterPublish: c, program: p, cluster: o.Cluster, resolver: lookup.System}
+	if err := w.refresh(ctx, p.Timeout); err != nil || c.Once {
 		return err
 	}
 	trouble := narrator{program: p}
 	for operator.Pause(ctx, publishEvery) == nil {
-		if published, err = c.refresh(ctx, p, o, published); err != nil && ctx.Err() == nil {
+		if err := w.refresh(ctx, publishEvery); err != nil && ctx.Err() == nil {
 			trouble.update("keeping the last list: ", explain(err))
 		}
 	}
 	return nil
 }
 
-// refresh publishes the servers if they differ from those published, and returns what now is.
-func (c *clusterPublish) refresh(ctx context.Context, p *program, o *operator.Operator, published []string) ([]string, error) {
-	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
-	if err != nil {
-		return published, err
-	}
-	addresses := operator.Addresses(status.Servers)
-	if slices.Equal(addresses, published) {
-		return published, nil
-	}
-	if err := c.publish(ctx, p, addresses); err != nil {
-		return nil, err // Some of it may have been written, so whatever comes next is a change.
-	}
-	return addresses, p.print(status, fmt.Sprintf("published configuration %d: %s", status.Config, strings.Join(addresses, " ")))
+type publisher struct {
+	*clusterPublish
+	program  *program
+	cluster  pb.ClusterServiceClient
+	resolver *lookup.Resolver
+
+	status *pb.StatusResponse // The latest.
+	// What has been published. There are IP addresses only for a hosts file.
+	addresses, ips []string
+	missing        []string // The names that did not resolve last time.
 }
 
-func (c *clusterPublish) publish(ctx context.Context, p *program, addresses []string) error {
+// refresh publishes the servers if they, or the addresses that their names lead to, differ from those published. Names are
+// followed even if the cluster does not answer.
+func (w *publisher) refresh(ctx context.Context, lookUpTime time.Duration) error {
+	status, unanswered := w.cluster.Status(ctx, &pb.StatusRequest{})
+	if unanswered == nil {
+		w.status = status
+	}
+	if w.status == nil {
+		return unanswered
+	}
+	addresses := operator.Addresses(w.status.Servers)
+	ips, err := w.resolve(ctx, addresses, lookUpTime)
+	if err != nil || slices.Equal(addresses, w.addresses) && slices.Equal(ips, w.ips) {
+		return cmp.Or(err, unanswered)
+	}
+	w.addresses = nil // If only some of it is written, whatever comes next is a change.
+	if err := w.publish(ctx, w.program, addresses, ips); err != nil {
+		return err
+	}
+	w.addresses = addresses
+	w.ips = ips
+	return w.program.print(w.status, fmt.Sprintf("published configuration %d: %s", w.status.Config, strings.Join(addresses, " ")))
+}
+
+// resolve leaves out a server whose name has never resolved or no longer exists, as may be so of one that is being replaced.
+func (w *publisher) resolve(ctx context.Context, addresses []string, within time.Duration) (ips []string, err error) {
+	if w.HostsFile == "" {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	w.resolver.Prepare(addresses...) // So that the first look-ups go side by side.
+	var missing []string
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		found, why := w.resolver.Host(ctx, host)
+		if failure, ok := errors.AsType[*net.DNSError](why); len(found) == 0 || ok && failure.IsNotFound {
+			missing = append(missing, host)
+			err = why
+			continue
+		}
+		ips = append(ips, found...)
+	}
+	if ips == nil {
+		return nil, fmt.Errorf("none of %v resolves to an IP address: %w", addresses, err)
+	}
+	if missing != nil && !slices.Equal(missing, w.missing) {
+		w.program.say("the hosts file lacks %s: %v", strings.Join(missing, " "), err)
+	}
+	w.missing = missing
+	slices.Sort(ips)
+	return slices.Compact(ips), nil
+}
+
+func (c *clusterPublish) publish(ctx context.Context, p *program, addresses, ips []string) error {
 	if c.File != "" {
 		if err := client.WriteServers(c.File, addresses); err != nil {
 			return err
 		}
 	}
 	if c.HostsFile != "" {
-		if err := c.writeHosts(ctx, addresses); err != nil {
+		if err := c.writeHosts(ips); err != nil {
 			return err
 		}
 	}
@@ -92,25 +144,16 @@ func (c *clusterPublish) publish(ctx context.Context, p *program, addresses []st
 	return nil
 }
 
-// writeHosts leaves out a server whose name does not resolve, as one being replaced may not.
-func (c *clusterPublish) writeHosts(ctx context.Context, addresses []string) error {
-	var lines []string
-	for _, address := range addresses {
-		host, _, _ := net.SplitHostPort(address)
-		ips, _ := net.DefaultResolver.LookupHost(ctx, host)
-		for _, ip := range ips {
-			lines = append(lines, ip+" "+c.DNSName+"\n")
-		}
+func (c *clusterPublish) writeHosts(ips []string) error {
+	var text []byte
+	for _, ip := range ips {
+		text = fmt.Appendln(text, ip, c.DNSName)
 	}
-	if lines == nil {
-		return fmt.Errorf("none of %v resolves to an IP address", addresses)
-	}
-	slices.Sort(lines)
 	// dnsmasq ignores names that end in a tilde, so it never reads half of a file.
 	// The name is this process's own, or another could rename what this one has only begun.
 	next := c.HostsFile + "." + rand.Text()[:8] + "~"
 	defer os.Remove(next)
-	if err := os.WriteFile(next, []byte(strings.Join(slices.Compact(lines), "")), 0o644); err != nil {
+	if err := os.WriteFile(next, text, 0o644); err != nil {
 		return err
 	}
 	return os.Rename(next, c.HostsFile)

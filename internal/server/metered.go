@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -66,7 +67,7 @@ func sizeOf(headers metadata.MD) (bytes int) {
 type parcel struct {
 	conn    *callers.Conn
 	message any
-	refusal *pb.Refusal // gRPC would report it as a fault of its own.
+	refusal *pb.Refusal // The codec must not return it, since gRPC would at once send it as a fault of its own.
 	sent    func()      // If there is one, it is told when gRPC has done with a large message.
 }
 
@@ -83,19 +84,20 @@ func (codec) Unmarshal(data mem.BufferSlice, into any) error {
 	return p.conn.InTurn(func() error {
 		whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 		defer whole.Free()
-		return p.decode(whole.ReadOnlyData())
+		if err := p.decode(whole.ReadOnlyData()); err != nil {
+			p.refusal = cmp.Or(pb.RefusalOf(err), pb.Refuse(pb.Reason_INVALID, "the message is malformed: %v", err))
+		}
+		return nil
 	})
 }
 
 func (p *parcel) decode(b []byte) error {
 	if receive, ok := p.message.(receiver); ok {
-		err := receive(b)
-		p.refusal = pb.RefusalOf(err)
-		return err
+		return receive(b)
 	}
 	request := p.message.(proto.Message)
-	if p.refusal = weigh(p.conn, b, request.ProtoReflect().Descriptor()); p.refusal != nil {
-		return p.refusal
+	if refusal := weigh(p.conn, b, request.ProtoReflect().Descriptor()); refusal != nil {
+		return refusal
 	}
 	return decodeRequest(b, request)
 }

@@ -65,15 +65,43 @@ func TestAPageFromAnotherSiteCannotCallAServerInPlainText(t *testing.T) {
 	}
 }
 
-func TestAGRPCCallCannotBringMegabytesOfHeaders(t *testing.T) {
+// dialRig connects to the gRPC port of a new server.
+func dialRig(t *testing.T) (context.Context, *grpc.ClientConn) {
 	r := newRig(t)
 	listener := r.listen()
-	defer r.startGRPC(listener, r.poller)()
+	t.Cleanup(r.startGRPC(listener, r.poller))
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	disktest.Must(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
+	t.Cleanup(cancel)
+	return ctx, conn
+}
+
+func TestAMessageThatIsNotDecodedIsRefusedAsInvalid(t *testing.T) {
+	ctx, conn := dialRig(t)
+	for fault, encoded := range map[string]string{
+		"too many fields": strings.Repeat("\xf8\x07\x01", pb.MaxFields+1),
+		"cut short":       "\x0a\x05a",
+		"not UTF-8":       "\x0a\x01\xff",
+	} {
+		for _, method := range []string{pb.NodeService_Stand_FullMethodName, pb.LeaseService_Watch_FullMethodName, "/tenure.v1.SessionService/" + pb.SessionService_ServiceDesc.Streams[0].StreamName} {
+			request := new(pb.StatusRequest)
+			request.ProtoReflect().SetUnknown([]byte(encoded))
+			stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method)
+			disktest.Must(t, err)
+			for err = stream.SendMsg(request); err == nil; {
+				err = stream.RecvMsg(new(pb.Delivery))
+			}
+			if status.Code(err) != codes.InvalidArgument || pb.RefusalOf(err).GetReason() != pb.Reason_INVALID {
+				t.Errorf("%s, %s: %v", method, fault, err)
+			}
+		}
+	}
+}
+
+func TestAGRPCCallCannotBringMegabytesOfHeaders(t *testing.T) {
+	ctx, conn := dialRig(t)
 	for _, c := range []struct {
 		bytes int
 		want  codes.Code

@@ -19,6 +19,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/client"
+	"tenure/internal/storage/volume"
 )
 
 // A promise is worth something only if the node still has all that it has acknowledged, and nothing on a disk can
@@ -59,15 +60,11 @@ func traces(dir string) string {
 		return "none"
 	}
 	found := fmt.Sprintf("%d.%09d", s.Ctime.Sec, s.Ctime.Nsec)
-	if device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", s.Dev_major, s.Dev_minor)); err == nil {
-		mounts, _ := filepath.Glob("/sys/fs/*/" + filepath.Base(device)) // The pattern is well formed.
-		for _, mount := range mounts {
-			if unix.Statx(unix.AT_FDCWD, mount, 0, unix.STATX_INO, &s) == nil {
-				found += fmt.Sprint(" ", s.Ino)
-			}
-		}
+	device, _ := volume.Of(dir) // With an error there are no mounts, which is a change too.
+	for _, mount := range device.Mounts {
+		found += fmt.Sprint(" ", mount)
 	}
-	return found
+	return found + device.Subvolume
 }
 
 // walPutBack reports whether WAL has been given an earlier time since the last stamp, as by rsync, which leaves alone

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +23,7 @@ func settingOf(dataDir string) (string, error) {
 }
 
 // safeFromRollback reports whether a folder is on the system's own volume, which cannot be rolled back without a reboot.
-func safeFromRollback(folder string, _ fs.FileInfo) bool {
+func safeFromRollback(folder, _ string) bool {
 	own, err := os.Stat(folder)
 	system, systemErr := os.Stat("/private/var")
 	return err == nil && systemErr == nil && statOf(own).Dev == statOf(system).Dev

@@ -10,10 +10,16 @@ import (
 // A server may run once where this witness does not see it, as by hand beside its unit. If its volume is then rolled back to before
 // that, the disk is just as the witness last saw it. Only the mount shows that something has happened.
 func TestTheSettingChangesWhenTheVolumeIsMountedAgain(t *testing.T) {
+	for _, system := range []string{"ext4", "btrfs"} {
+		t.Run(system, func(t *testing.T) { mountTwice(t, system) })
+	}
+}
+
+func mountTwice(t *testing.T, system string) {
 	image, volume := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	out, err := exec.Command("sh", "-c", `truncate -s 8M "$0" && mkfs.ext4 -q "$0" >&2 && losetup --find --show "$0"`, image).Output()
+	out, err := exec.Command("sh", "-c", `truncate -s 128M "$0" && mkfs.$1 -q "$0" >&2 && losetup --find --show "$0"`, image, system).Output()
 	if err != nil {
-		t.Skip("there is no loop device:", err)
+		t.Skip("there is no loop device, or no mkfs:", err)
 	}
 	device := strings.TrimSpace(string(out))
 	defer exec.Command("losetup", "--detach", device).Run()

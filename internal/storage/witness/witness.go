@@ -77,7 +77,7 @@ func outsideTheVolume(folder, dataDir string) error {
 	if err != nil {
 		return err
 	}
-	if within(folder, data) || !safeFromRollback(folder, data) {
+	if within(folder, data) || !safeFromRollback(folder, dataDir) {
 		return fmt.Errorf("%s is not in memory, or is in the data directory, and would be rolled back with it", folder)
 	}
 	return nil

@@ -61,7 +61,7 @@ tenure.token = %d
 `
 	followingForm = `synchronous_standby_names = 'nobody'
 wal_retrieve_retry_interval = 200ms
-primary_conninfo = 'host=%s port=%s application_name=%s'
+primary_conninfo = '%s port=%s application_name=%s'
 `
 	followedForm = "# It follows token %d.\n"
 )
@@ -79,7 +79,7 @@ const copyingName = "copying"
 
 func streaming(address string, as alias) role {
 	host, port, _ := net.SplitHostPort(address) // It has been connected to.
-	return role(fmt.Sprintf(followingForm, host, port, as))
+	return role(fmt.Sprintf(followingForm, whereIs(host, " "), port, as))
 }
 
 // follows reports whether this is the role of one of p's standbys.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"slices"
 	"time"
@@ -241,7 +240,7 @@ func (n *node) rewindInPlace(ctx context.Context, p primary, theirs history, for
 	if err := errors.Join(unix.Mkfifo(piecesFile, 0o600), syncPath(dataDir)); err != nil {
 		return err
 	}
-	if err := n.tool(ctx, "pg_rewind", "--target-pgdata", dataDir, "--source-server", conninfo(p.address)); err != nil {
+	if err := n.tool(ctx, "pg_rewind", "--target-pgdata", dataDir, "--source-server", toolConninfo(p.address)); err != nil {
 		return err
 	}
 	// The history is copied with everything else, unless pg_rewind has seen nothing to do.
@@ -324,13 +323,13 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := errors.Join(n.halt(ctx, killed), n.note()); err != nil {
 		return err
 	}
-	if stray, err := net.DialTimeout("tcp", n.Address, answerTime); err == nil {
+	if stray, err := dial(ctx, n.Address); err == nil {
 		return errors.Join(fmt.Errorf("a server that this node did not start answers at %s, and may be acknowledging. Stop it", n.Address), stray.Close())
 	}
 	if err := n.clearSpare(ctx); err != nil {
 		return err
 	}
-	if err := n.tool(ctx, "pg_basebackup", "--dbname", conninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {
+	if err := n.tool(ctx, "pg_basebackup", "--dbname", toolConninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {
 		return err
 	}
 	if err := p.stillReigns(ctx); err != nil {

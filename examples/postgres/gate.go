@@ -12,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
@@ -47,7 +46,7 @@ func (n *node) closeGate(ctx context.Context, r role) error {
 	waiting, cancel := context.WithTimeoutCause(ctx, patience, errGateOpen)
 	defer cancel()
 	err := until(waiting, func() (bool, error) {
-		conn, err := pgx.Connect(waiting, plainConninfo(n.Address))
+		conn, err := logIn(waiting, plainConninfo(n.Address))
 		if err == nil {
 			_ = conn.Close(ctx) // It only says goodbye.
 		}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"slices"
 	"strings"
@@ -154,7 +153,7 @@ func (n *node) reachesAPeer(ctx context.Context) bool {
 
 // reaches reports whether a machine answers, if only that it has no server yet.
 func reaches(ctx context.Context, address string) bool {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := dial(ctx, address)
 	if err == nil {
 		conn.Close()
 	}
@@ -201,7 +200,7 @@ func (n *node) firstPromise(ctx context.Context, promises <-chan promise, limit 
 
 // turnsAway reports whether a peer takes no connection of ours, or rejects our login. One that is starting or mute does neither.
 func turnsAway(ctx context.Context, address string) bool {
-	conn, err := (&net.Dialer{Timeout: answerTime}).DialContext(ctx, "tcp", address)
+	conn, err := dial(ctx, address)
 	if err != nil {
 		return true
 	}

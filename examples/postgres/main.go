@@ -15,6 +15,7 @@
 //	doubt          if present, the data may be an old copy
 //	servers.json   Tenure's id and servers, as hold has last known them
 //	watch.json     the same, for this program
+//	addresses.json where the members' names last led
 //	options        the server's command line. Its processes are known by having this open
 package main
 
@@ -31,6 +32,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"tenure/internal/logqueue"
+	"tenure/internal/lookup"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -104,6 +106,9 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 	}
 	if err := os.Chdir(n.Dir); err != nil {
 		return err
+	}
+	if command != "run" {
+		lookup.System.Load(addressesFile)
 	}
 	switch command {
 	case "init":

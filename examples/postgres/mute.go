@@ -69,7 +69,7 @@ func (n *node) haltAndRead(ctx context.Context) (lsn, error) {
 func greets(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := dial(ctx, address)
 	if err != nil {
 		return false
 	}
@@ -105,7 +105,7 @@ func (n *node) announce(ctx context.Context, p promise) (stop func(), err error)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", n.Address)
+	listener, err := listen(n.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (n *node) announced(ctx context.Context, address string) (text string, err 
 		return "", err
 	}
 	config.Password = "" // It may be a server after all, and this is plain text.
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := connectWith(ctx, config)
 	if err == nil {
 		return "", errors.Join(errors.New("it has a server"), conn.Close(ctx))
 	}

@@ -17,7 +17,7 @@ func TestEachStandbyIsCountedUnderTheAliasAndKnownByItsSpelling(t *testing.T) {
 			t.Errorf("%s spells %s as %s, and the others as %v", address, standbys, name, names)
 		}
 		names[name] = true
-		if p := (primary{address: "d:1", token: 7}); !following(p, name).follows(p) || !following(p, name).outlastsRestart() {
+		if p := (primary{address: "127.0.0.4:1", token: 7}); !following(p, name).follows(p) || !following(p, name).outlastsRestart() {
 			t.Errorf("as %s it is not known to follow", name)
 		}
 	}

@@ -57,6 +57,7 @@ func (c *runCommand) run(ctx context.Context, n *node) error {
 	if err := errors.Join(n.silence(ctx, killed, mayLead), ours.sign()); err != nil {
 		return err
 	}
+	defer shareAddresses(ctx, ours.Members)()
 	attest := func() error { return n.attest(context.Background()) }
 	if err := exclusively(ctx, attest); err != nil {
 		return err

@@ -143,7 +143,7 @@ func (n *node) launch(ctx context.Context, standbys alias, options ...string) er
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(self, "parent", "--dir", n.Dir, "--bin", n.Bin, "--", "-D", dataDir, "-h", host, "-p", port)
+	cmd := exec.Command(self, "parent", "--dir", n.Dir, "--bin", n.Bin, "--", "-D", dataDir, "-h", cmp.Or(strings.Join(ipsOf(host), ","), host), "-p", port)
 	cmd.Args = slices.Concat(cmd.Args, options, loggedCancels)
 	cmd.Args = append(cmd.Args, standbys.option(), outlivingMemory,
 		"--dynamic_shared_memory_type=posix", // filter.go would keep System V's from ever being freed.

@@ -53,7 +53,7 @@ func (s *session) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	conn, err := pgx.Connect(ctx, conninfo(s.address))
+	conn, err := logIn(ctx, conninfo(s.address))
 	if err != nil {
 		return err
 	}

@@ -166,7 +166,7 @@ func (n *node) openStream(ctx context.Context, postmaster int) (*stream, error) 
 		return nil, err
 	}
 	config.RuntimeParams["application_name"] = aliasIn(n.commandLine()).standIn()
-	conn, err := pgconn.ConnectConfig(opening, config)
+	conn, err := connectWith(opening, config)
 	if err != nil {
 		return nil, err
 	}

@@ -145,6 +145,12 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 
 | bug | what went wrong | now |
 |---|---|---|
+| [slow-look-up](bug-slow-look-up.md) | name servers that were slow or down cut nodes off, and kept a cluster from electing a leader | fixed |
+| [cannot-dial-ipv6](bug-cannot-dial-ipv6.md) | voters that listened on IPv4 could not dial a newcomer on IPv6 | fixed |
+| [hosts-file-goes-stale](bug-hosts-file-goes-stale.md) | `publish --hosts-file` kept the servers' old IP addresses | fixed |
+| [alerts-stay-silent](bug-alerts-stay-silent.md) | some alerts did not fire in their own disasters | fixed |
+| [refusal-becomes-internal](bug-refusal-becomes-internal.md) | a request that was refused while it was decoded got `INTERNAL` | fixed |
+| [btrfs-remount-unseen](bug-btrfs-remount-unseen.md) | on Btrfs a witness vouched for a volume that had been mounted again | fixed |
 | [refused-heartbeat-renews](bug-refused-heartbeat-renews.md) | a heartbeat that a follower refuses may have renewed its leases | fixed |
 | [drained-acquirer](bug-drained-acquirer.md) | a holder that did not stand could not take back a shard that its drain left unled | fixed |
 | [needless-hand-over](bug-needless-hand-over.md) | when all disks turned slow alike, the leader handed over, and leases could lapse | fixed |

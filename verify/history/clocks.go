@@ -56,6 +56,10 @@ func (p *part) setBack(by func(Time) time.Duration) {
 	move(p.Statuses, by, func(n *Status) []*Time { return []*Time{&n.At} })
 	move(p.Configurations, by, func(n *Configuration) []*Time { return []*Time{&n.At} })
 	move(p.Usages, by, func(n *Usage) []*Time { return []*Time{&n.At} })
+	move(p.Routers, by, func(n *Router) []*Time { return []*Time{&n.Started} })
+	move(p.Stalls, by, func(n *Stall) []*Time { return []*Time{&n.At} })
+	move(p.Elections, by, func(n *Election) []*Time { return []*Time{&n.At} })
+	move(p.Treatments, by, func(n *Treatment) []*Time { return []*Time{&n.At} })
 	move(p.Skips, by, func(n *Skip) []*Time { return []*Time{&n.At} })
 }
 

@@ -41,13 +41,22 @@ const (
 	Lookup         // Shard; Holder and Token, with a zero Token for a vacant shard.
 	Probe          // As Read, sent straight to one server. Node is the N of the server's name, sN.
 
+	// The rest are news that came, and no requests. All their times are one; see [Journal.AddNews].
+
+	Canvass  // Node was asked whether it would take Shard.
+	Sighting // The table of the router numbered Node changed: Shard has Holder and Token, or with a zero Token is vacant.
+	Progress // The map of the router numbered Node is whole, and has every grant up to Token.
+
 	// Kinds is one more than the highest kind.
 	Kinds
 )
 
-var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe"}
+var kindNames = [Kinds]string{"", "heartbeat", "acquire", "renew", "release", "write", "read", "lookup", "probe", "canvass", "sighting", "progress"}
 
 func (k Kind) String() string { return kindNames[k] }
+
+// News reports whether the kind is something that a node or a router was told, and not a request.
+func (k Kind) News() bool { return k > Probe }
 
 // Reads reports whether the request reads a key.
 func (k Kind) Reads() bool { return k == Read || k == Probe }
@@ -153,6 +162,8 @@ func (op *Op) Describe(origin Time) string {
 		if op.Flags&Withheld != 0 {
 			asked = fmt.Sprint(" for token ", op.Token)
 		}
+	case Progress:
+		asked = fmt.Sprint(" up to token ", op.Token)
 	case Renew, Release:
 		asked += fmt.Sprintf(" token %d", op.Token)
 	case Write:
@@ -166,14 +177,16 @@ func (op *Op) Describe(origin Time) string {
 		answer = fmt.Sprint("token ", op.Token)
 	case op.Kind.Reads():
 		answer = op.Value.String()
-	case op.Kind == Lookup && op.Token == 0:
+	case (op.Kind == Lookup || op.Kind == Sighting) && op.Token == 0:
 		answer = "vacant"
-	case op.Kind == Lookup:
+	case op.Kind == Lookup, op.Kind == Sighting:
 		answer = fmt.Sprintf("node %d token %d", op.Holder, op.Token)
 	}
 	switch {
 	case op.Kind == Probe:
 		who = "at " + op.Server()
+	case op.Kind == Sighting, op.Kind == Progress:
+		who = fmt.Sprint("router ", op.Node)
 	case op.Flags&Final != 0:
 		who = "final"
 	}

@@ -109,6 +109,12 @@ func (j *Journal) Add(op Op) {
 	Pending{j.take()}.End(op)
 }
 
+// AddNews records news that came at the given time.
+func (j *Journal) AddNews(at Time, op Op) {
+	op.Outcome, op.Due, op.Sent, op.Ended = OK, at, at, at
+	j.Add(op)
+}
+
 // NewValue returns a value that no other write of the run has, for a node to write now.
 func (j *Journal) NewValue(node int32, now Time) Value {
 	for {

@@ -25,6 +25,9 @@ type part struct {
 	// Damage says what is wrong with its files, if anything is.
 	Damage string `json:",omitempty"`
 	ops    []Op
+	// unread is the file that has its ops, in at least so many slots, until they have been read.
+	unread string
+	slots  int64
 }
 
 // Load merges every journal found in or below the given paths.
@@ -67,7 +70,7 @@ func (r *Record) killExplains(p *part, slack Time) bool {
 	last := map[int32]Time{}
 	for i := range p.ops {
 		op := &p.ops[i]
-		if op.Kind == Probe {
+		if op.Kind == Probe || op.Kind == Progress {
 			return false
 		}
 		last[op.Node] = max(last[op.Node], op.Sent)
@@ -82,8 +85,17 @@ func (r *Record) killExplains(p *part, slack Time) bool {
 	return len(last) == 0 && len(p.Steps) == 0
 }
 
-// readParts reads journals in either form. One that is there in both counts once, as it was written.
-func readParts(paths []string) ([]*part, error) {
+// Scan shows visit every op that has so far been written to the journals in dir, and keeps none of them in memory.
+func Scan(dir string, visit func(Op)) error {
+	files, err := findJournals(dir)
+	for _, file := range files {
+		_ = scanOps(withoutSuffix(file)+opsSuffix, 0, visit) // Damage is for the judge to tell of.
+	}
+	return err
+}
+
+// findJournals returns a file of each journal, in either form. One that is there in both counts once, as it was written.
+func findJournals(paths ...string) ([]string, error) {
 	var files []string
 	for _, root := range paths {
 		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -100,13 +112,32 @@ func readParts(paths []string) ([]*part, error) {
 		return nil, fmt.Errorf("no journal in %s", strings.Join(paths, ", "))
 	}
 	slices.Sort(files)
-	files = slices.CompactFunc(files, func(a, b string) bool { return withoutSuffix(a) == withoutSuffix(b) })
+	return slices.CompactFunc(files, func(a, b string) bool { return withoutSuffix(a) == withoutSuffix(b) }), nil
+}
+
+func readParts(paths []string) ([]*part, error) {
+	parts, err := openParts(paths...)
+	if err != nil {
+		return nil, err
+	}
+	return parts, each(len(parts), func(i int) error {
+		parts[i].readOps()
+		return nil
+	})
+}
+
+// openParts leaves the ops of journals that are not packed for readOps.
+func openParts(paths ...string) ([]*part, error) {
+	files, err := findJournals(paths...)
+	if err != nil {
+		return nil, err
+	}
 	parts := make([]*part, len(files))
 	return parts, each(len(files), func(i int) (err error) {
 		if filepath.Ext(files[i]) == packSuffix {
 			parts[i], err = readPack(files[i])
 		} else {
-			parts[i], err = readJournal(withoutSuffix(files[i]))
+			parts[i], err = openJournal(withoutSuffix(files[i]))
 		}
 		return err
 	})
@@ -124,13 +155,12 @@ func each(n int, f func(i int) error) error {
 	return group.Wait()
 }
 
-func readJournal(base string) (*part, error) {
+func openJournal(base string) (*part, error) {
 	text, err := os.ReadFile(base + notesSuffix)
 	if err != nil {
 		return nil, err
 	}
-	p := &part{Name: filepath.Base(base)}
-	var used int64
+	p := &part{Name: filepath.Base(base), unread: base + opsSuffix}
 	for b := range bytes.Lines(text) {
 		var l line
 		if err := json.Unmarshal(b, &l); err != nil {
@@ -142,40 +172,49 @@ func readJournal(base string) (*part, error) {
 		}
 		p.merge(l.Notes)
 		if l.Closed != nil {
-			p.Closed, used = true, *l.Closed
+			p.Closed, p.slots = true, *l.Closed
 		}
-	}
-	if err := p.readOps(base+opsSuffix, used); err != nil {
-		p.Damage = err.Error()
 	}
 	return p, nil
 }
 
-func (p *part) readOps(path string, used int64) error {
+func (p *part) readOps() {
+	if p.unread == "" {
+		return
+	}
+	if info, err := os.Stat(p.unread); err == nil {
+		p.ops = slices.Grow(p.ops, int(info.Size())/slotBytes)
+	}
+	if err := scanOps(p.unread, p.slots, func(op Op) { p.ops = append(p.ops, op) }); err != nil {
+		p.Damage = err.Error()
+	}
+	p.unread = ""
+}
+
+func scanOps(path string, used int64, visit func(Op)) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if info, err := f.Stat(); err == nil {
-		p.ops = slices.Grow(p.ops, int(info.Size())/slotBytes)
-	}
+	count := 0
 	seg := new(segment)
 	for slots := int64(0); ; slots += segmentSlots {
 		n, err := io.ReadFull(f, unsafe.Slice((*byte)(unsafe.Pointer(seg)), unsafe.Sizeof(*seg)))
 		for i := range n / slotBytes {
 			switch op, ok := seg[i].read(); {
 			case ok && !op.valid():
-				return fmt.Errorf("request %d makes no sense", len(p.ops))
+				return fmt.Errorf("request %d makes no sense", count)
 			case ok:
-				p.ops = append(p.ops, op)
+				count++
+				visit(op)
 			}
 		}
 		switch {
 		case err == io.EOF && slots >= used:
 			return nil
 		case err != nil:
-			return fmt.Errorf("after %d requests: %w", len(p.ops), err)
+			return fmt.Errorf("after %d requests: %w", count, err)
 		}
 	}
 }

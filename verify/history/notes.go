@@ -23,6 +23,10 @@ type Notes struct {
 	Skips          []Skip          `json:",omitempty"`
 	Remarks        []Remark        `json:",omitempty"`
 	ClockReadings  []ClockReading  `json:",omitempty"`
+	Routers        []Router        `json:",omitempty"`
+	Stalls         []Stall         `json:",omitempty"`
+	Elections      []Election      `json:",omitempty"`
+	Treatments     []Treatment     `json:",omitempty"`
 	// Only [Pack] makes these.
 	Thinnings []Thinning `json:",omitempty"`
 	Folds     []Fold     `json:",omitempty"`
@@ -41,6 +45,10 @@ func (n Usage) only() Notes         { return Notes{Usages: []Usage{n}} }
 func (n Skip) only() Notes          { return Notes{Skips: []Skip{n}} }
 func (n ClockReading) only() Notes  { return Notes{ClockReadings: []ClockReading{n}} }
 func (n Remark) only() Notes        { return Notes{Remarks: []Remark{n}} }
+func (n Router) only() Notes        { return Notes{Routers: []Router{n}} }
+func (n Stall) only() Notes         { return Notes{Stalls: []Stall{n}} }
+func (n Election) only() Notes      { return Notes{Elections: []Election{n}} }
+func (n Treatment) only() Notes     { return Notes{Treatments: []Treatment{n}} }
 
 // Add appends notes.
 func (n *Notes) Add(notes ...Note) {
@@ -63,6 +71,10 @@ func (n *Notes) merge(m Notes) {
 	n.Skips = append(n.Skips, m.Skips...)
 	n.Remarks = append(n.Remarks, m.Remarks...)
 	n.ClockReadings = append(n.ClockReadings, m.ClockReadings...)
+	n.Routers = append(n.Routers, m.Routers...)
+	n.Stalls = append(n.Stalls, m.Stalls...)
+	n.Elections = append(n.Elections, m.Elections...)
+	n.Treatments = append(n.Treatments, m.Treatments...)
 	n.Thinnings = append(n.Thinnings, m.Thinnings...)
 	n.Folds = append(n.Folds, m.Folds...)
 }
@@ -100,10 +112,11 @@ type Setup struct {
 	Name   string
 	System string
 	// Hollow is set for a system that only echoes. Its waits are measured, and nothing is judged.
-	Hollow bool `json:",omitempty"`
-	Seed   uint64
-	Nodes  int
-	Shards int
+	Hollow  bool `json:",omitempty"`
+	Seed    uint64
+	Nodes   int
+	Shards  int
+	Routers int `json:",omitempty"`
 	// Keys is how many keys each shard starts with. Key k of shard s holds Preloaded(s, k).
 	Keys          int
 	TTL           time.Duration
@@ -137,14 +150,37 @@ type Limits struct {
 	CatchupMaxS float64 `json:"catchup_max_s"`
 	MemoryMaxMB float64 `json:"memory_max_mb"`
 	// These are nil if the workload sets no such limit.
-	LeaderChanges *int `json:"leader_changes,omitempty"`
-	Grants        *int `json:"grants,omitempty"`
+	LeaderChanges  *int     `json:"leader_changes,omitempty"`
+	Grants         *int     `json:"grants,omitempty"`
+	RouterLagMaxS  *float64 `json:"router_lag_max_s,omitempty"`
+	RouterFillMaxS *float64 `json:"router_fill_max_s,omitempty"`
 }
 
 // Replicas lists the shards of which one node has a replica. Note it once for each node.
 type Replicas struct {
 	Node   int32
 	Shards []int32
+}
+
+// A Router is one watcher of holders. Note it as it starts.
+type Router struct {
+	Number int32
+	// Started is when it was due to start.
+	Started Time
+	// It follows so many shards from First on, and records a Sighting of those that leave the remainder Offset when divided by Every.
+	First, Shards, Every, Offset int32
+}
+
+// Follows reports whether the shard is on the router's map.
+func (r *Router) Follows(shard int32) bool { return r.First <= shard && shard < r.First+r.Shards }
+
+// Samples reports whether a shard on its map is in its table too.
+func (r *Router) Samples(shard int32) bool { return shard%r.Every == r.Offset }
+
+// A Stall is a time, longer than [Late], for which a process of routers was kept from running.
+type Stall struct {
+	At  Time
+	For time.Duration
 }
 
 // A Mark is a moment in the run as a whole. If several journals note one, the latest counts.
@@ -250,6 +286,12 @@ type Status struct {
 	Voter bool
 }
 
+// An Election is when a lab first heard that a server had taken office.
+type Election struct {
+	At   Time
+	Term uint64
+}
+
 // A Configuration is one that a server says it has applied. Note each the first time that each
 // process of a server reports it, and ask them all once more at the end.
 type Configuration struct {
@@ -275,6 +317,22 @@ type Usage struct {
 	// Memory is anonymous resident bytes.
 	Memory int64
 }
+
+// A Treatment is what a server got from its machine in the time For, which ended At. Note one each second.
+type Treatment struct {
+	At     Time
+	For    time.Duration
+	Server string
+	// Packets is nil if they cannot be counted.
+	Packets *Packets `json:",omitempty"`
+	// Stolen is the time that the hypervisor took from the server's cores.
+	Stolen time.Duration
+	// Queued is how long its threads, added up, were ready to run and waited for a core.
+	Queued time.Duration
+}
+
+// Packets counts those that reached a server, those that it sent, and those that were lost either way.
+type Packets struct{ In, Out, Dropped int64 }
 
 // A Skip counts what fell due and was not sent. Only the sum over all journals means anything.
 // A skipped handover counts as a Release.

@@ -74,7 +74,7 @@ func likelyValue(op, _ *Op) Value {
 // Pack writes each journal found in or below src to the directory dst, at about a ninth of its size,
 // or at far less if thin is not nil. The journals' writers must have stopped.
 func Pack(src, dst string, thin *Thinning) error {
-	parts, err := readParts([]string{src})
+	parts, err := openParts(src)
 	if err != nil {
 		return err
 	}
@@ -87,6 +87,8 @@ func Pack(src, dst string, thin *Thinning) error {
 	}
 	return each(len(parts), func(i int) error {
 		p := parts[i]
+		parts[i] = nil // So that only those being packed are in memory.
+		p.readOps()
 		slices.SortFunc(p.ops, func(a, b Op) int {
 			return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Due, b.Due))
 		})

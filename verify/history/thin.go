@@ -11,7 +11,7 @@ import (
 // A Thinning makes a record small enough to collect from many machines. It drops requests that
 // succeeded quickly and that no check needs, and leaves a histogram of their waits. What remains:
 //
-//   - every acquire, release and probe, and every request that was slow, late, merged or unsuccessful;
+//   - every acquire, release and probe, all news, and every request that was slow, late, merged or unsuccessful;
 //   - the first and last of each unbroken run of renewals, the first carrying the Attempt of the last,
 //     so that who held what when is exact;
 //   - the last write under each token, which is the one that could have got past the fence;
@@ -115,7 +115,7 @@ func (t Thinning) markNeeded(ops []Op, needed []bool, changes []NodeChange) {
 		markHeartbeats(ops, needed, changes)
 	case kind == Renew:
 		t.markRenewals(ops, needed)
-	case kind == Acquire, kind == Release, kind == Probe, t.samples(ops[0].Shard):
+	case kind == Acquire, kind == Release, kind == Probe, kind.News(), t.samples(ops[0].Shard):
 		for i := range needed {
 			needed[i] = true
 		}

@@ -98,6 +98,9 @@ func (r *run) checkComplete() (found []Violation) {
 	if n := r.absentNodes(); n > 0 {
 		lacks("the record lacks the start, the replicas or the heartbeats of %d nodes", n)
 	}
+	if n := r.setup.Routers - len(r.Routers); n > 0 {
+		lacks("the record lacks the start of %d routers", n)
+	}
 	if leases, keys := r.unread(); leases+keys > 0 {
 		lacks("%d leases and %d written keys have no final read", leases, keys)
 	}

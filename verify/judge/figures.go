@@ -22,7 +22,8 @@ type Figures struct {
 	RejoinMax  time.Duration
 	CatchupMax time.Duration
 	// MemoryMax is in bytes, and covers the whole run.
-	MemoryMax int64
+	MemoryMax                   int64
+	RouterLagMax, RouterFillMax time.Duration
 
 	// FirstGrants is how long it took, before the timed period, until every shard had been granted.
 	FirstGrants   time.Duration
@@ -36,9 +37,9 @@ type Figures struct {
 	// Unled counts the shards that are unled at any time in each UnledStep of the timed period.
 	Unled []int
 
-	// lost and unled are examples, for the reader of a failed run.
-	lost       []*history.Op
-	unledShard string
+	// These are examples, for the reader of a failed run.
+	lost                   []*history.Op
+	unledShard, lateRouter string
 }
 
 // UnledStep is the resolution of [Figures.Unled].
@@ -58,6 +59,9 @@ type Load struct {
 type Second struct {
 	Renew, Write    Waits
 	Offered, Served [history.Kinds]int64
+	// ToolLate counts the requests that the tool was late with, and ToolCores is what it used.
+	ToolLate  int64
+	ToolCores float64
 }
 
 // A Process is what one server, or one of the tool's processes, used.
@@ -67,6 +71,7 @@ type Process struct {
 	Cores         float64
 	CoresBySecond []float64
 	MemoryMax     int64
+	Machine       Machine // Only of a server.
 }
 
 // Tool says how well the tool itself kept up.
@@ -74,6 +79,8 @@ type Tool struct {
 	Issued, Late int64
 	Delay        Waits
 	Cores        float64
+	// RouterStall is the longest that routers were kept from running. So much of their lag may be the tool's.
+	RouterStall time.Duration
 }
 
 // FellBehind reports whether the tool was late often enough to void the run.
@@ -91,6 +98,9 @@ type Event struct {
 	WaitMax, RenewMax time.Duration
 	// UnledMax is the longest that a shard was unled, counted from a time in its aftermath.
 	UnledMax time.Duration
+	// Failover divides that time.
+	Failover   Failover
+	unledShard int32
 	// CalmAfter is how long after its end the last request of its aftermath ended that was slow or refused.
 	CalmAfter time.Duration
 	aftermath span
@@ -130,12 +140,18 @@ func (f *Figures) Bounds(limits history.Limits) []Bound {
 	if limits.Grants != nil {
 		bounds = append(bounds, Bound{"grants", float64(f.Grants), float64(*limits.Grants)})
 	}
+	if limits.RouterLagMaxS != nil {
+		bounds = append(bounds, Bound{"router_lag_max_s", In(time.Second, f.RouterLagMax), *limits.RouterLagMaxS})
+	}
+	if limits.RouterFillMaxS != nil {
+		bounds = append(bounds, Bound{"router_fill_max_s", In(time.Second, f.RouterFillMax), *limits.RouterFillMaxS})
+	}
 	return bounds
 }
 
 func (f *Figures) exceeded(limits history.Limits) (found []Violation) {
 	proofs := map[string][]*history.Op{"wait_max_ms": {f.Slowest}, "lost_leases": f.lost}
-	details := map[string]string{"unled_max_s": f.unledShard}
+	details := map[string]string{"unled_max_s": f.unledShard, "router_lag_max_s": f.lateRouter}
 	for _, b := range f.Bounds(limits) {
 		if !b.Holds() {
 			found = append(found, violation(Limit, proofs[b.Name], "%s is %.6g, over its limit of %g%s", b.Name, b.Value, b.Limit, details[b.Name]))
@@ -147,7 +163,8 @@ func (f *Figures) exceeded(limits history.Limits) (found []Violation) {
 // leaseFigures gathers the figures that come from each shard's holdings.
 type leaseFigures struct {
 	*run
-	replicas map[int32][]int32
+	replicas [][]int32
+	receipts [][]receipt // Of each shard, if there are routers.
 	// lapsesExcused are the excuses too long for a lease to be expected to outlast.
 	lapsesExcused spans
 
@@ -159,13 +176,15 @@ type leaseFigures struct {
 }
 
 func newLeaseFigures(r *run, events []Event) *leaseFigures {
-	l := &leaseFigures{run: r, replicas: map[int32][]int32{}, lostShard: math.MaxInt32}
+	l := &leaseFigures{run: r, replicas: make([][]int32, len(r.shards)), receipts: make([][]receipt, len(r.routers.sampling)), lostShard: math.MaxInt32}
 	l.lapsesExcused = r.excuses(max(r.setup.TTL-r.setup.RenewInterval, 0))
 	l.f.Events = events
 	l.f.Unled = make([]int, r.period.length()/UnledStep+1)
 	for _, replicas := range r.Replicas {
 		for _, shard := range replicas.Shards {
-			l.replicas[shard] = append(l.replicas[shard], replicas.Node)
+			if 0 <= shard && int(shard) < len(l.replicas) {
+				l.replicas[shard] = append(l.replicas[shard], replicas.Node)
+			}
 		}
 	}
 	return l
@@ -176,6 +195,11 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	clocked := l.clocked(unled)
 	longest := clocked.longest()
 	lost := slices.DeleteFunc(slices.Clone(holdings), func(h holding) bool { return !l.isLost(h) })
+	if len(l.receipts) > 0 {
+		for _, h := range holdings {
+			l.receipts[shard] = append(l.receipts[shard], receipt{h.token, h.from})
+		}
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -190,7 +214,9 @@ func (l *leaseFigures) add(shard int32, holdings []holding) {
 	}
 	for i := range l.f.Events {
 		e := &l.f.Events[i]
-		e.UnledMax = max(e.UnledMax, clocked.longestFrom(e.aftermath))
+		if s := clocked.longestFrom(e.aftermath); s.length() > e.UnledMax || s.length() == e.UnledMax && shard < e.unledShard {
+			e.UnledMax, e.unledShard, e.Failover = s.length(), shard, l.failover(shard, s, holdings)
+		}
 	}
 	step := 0
 	for _, s := range unled {
@@ -300,11 +326,16 @@ func (r *run) measureCluster(f *Figures) {
 	f.RejoinMax = r.rejoinMax()
 	f.LeaderChanges = r.leaderChanges()
 	f.Servers = r.processes(false, len(f.Seconds))
-	for _, p := range f.Servers {
+	f.Tool.RouterStall = r.longestStall()
+	for i, p := range f.Servers {
+		f.Servers[i].Machine = r.machine(p.Name)
 		f.MemoryMax = max(f.MemoryMax, p.MemoryMax)
 	}
 	for _, p := range r.processes(true, len(f.Seconds)) {
 		f.Tool.Cores += p.Cores
+		for i, cores := range p.CoresBySecond {
+			f.Seconds[i].ToolCores += cores
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *run) holdings(ops []*history.Op) []holding {
 			refusals = append(refusals, op)
 		}
 	}
-	slices.SortFunc(acks, func(a, b *history.Op) int { return cmp.Compare(a.Ended, b.Ended) })
+	slices.SortFunc(acks, byEnd)
 
 	var all []holding
 	latest := map[claim]int{}

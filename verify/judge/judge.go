@@ -2,7 +2,7 @@
 // the client, and takes none of their words on trust.
 //
 // [Answers] asks whether any answer was wrong: whether two nodes held a shard at once (holding.go),
-// and whether each shard's history is linearizable (shard.go). [Run] adds what workloads/SCHEMA.md
+// whether each shard's history is linearizable (shard.go), and whether routers saw it so (routers.go). [Run] adds what workloads/SCHEMA.md
 // asks of the servers (servers.go), of the timeline and of the record itself (complete.go), and
 // holds the figures (waits.go, figures.go) against the workload's limits.
 package judge
@@ -41,6 +41,7 @@ const (
 	LostWrite       Check = "lost-write"
 	Linearizability Check = "linearizability"
 	Configurations  Check = "configurations"
+	RouterView      Check = "router-view"
 )
 
 // Other failures.
@@ -113,6 +114,7 @@ func Run(record *history.Record) *Result {
 	leases := newLeaseFigures(r, res.Events)
 	wrong := r.answers(leases.add)
 	leases.report(&res.Figures)
+	r.measureRouters(&res.Figures, leases.receipts)
 	unsteady := r.measureWaits(&res.Figures)
 	r.measureCluster(&res.Figures)
 
@@ -143,8 +145,10 @@ type run struct {
 	slack   time.Duration
 	nodes   map[int32]*node
 	excused spans
-	// shards lists each shard's requests.
-	shards [][]*history.Op
+	// shards lists each shard's requests, and news its canvasses and sightings.
+	shards, news [][]*history.Op
+	routers      routers
+	elections    map[uint64]history.Time // By term.
 	// keepings lists each node's in order, under the token zero, and under each token that some of them withheld.
 	keepings map[claim][]keeping
 }
@@ -158,18 +162,38 @@ func newRun(record *history.Record) *run {
 	r.nodes = nodesOf(r.NodeChanges, r.setup.TTL)
 	r.excused = r.excuses(0)
 	r.keepings = keepingsOf(r.Ops, r.setup.TTL)
-	r.shards = make([][]*history.Op, r.setup.Shards)
+	r.elections = electionsOf(r.Elections)
+	shards := r.setup.Shards
 	for i := range r.Ops {
-		op := &r.Ops[i]
-		if op.Kind == history.Heartbeat {
-			continue
+		if op := &r.Ops[i]; op.Kind != history.Heartbeat {
+			shards = max(shards, int(op.Shard)+1)
 		}
-		for int(op.Shard) >= len(r.shards) {
-			r.shards = append(r.shards, nil)
-		}
-		r.shards[op.Shard] = append(r.shards[op.Shard], op)
 	}
+	r.shards = byShard(r.Ops, shards, func(k history.Kind) bool { return k != history.Heartbeat && !k.News() })
+	r.news = byShard(r.Ops, shards, func(k history.Kind) bool { return k == history.Canvass || k == history.Sighting })
+	r.indexRouters()
 	return r
+}
+
+// byShard lists each shard's ops of some kinds. The lists are cut from one array, since there may be millions.
+func byShard(ops []history.Op, shards int, wanted func(history.Kind) bool) [][]*history.Op {
+	counts, total := make([]int32, shards), 0
+	for i := range ops {
+		if wanted(ops[i].Kind) {
+			counts[ops[i].Shard]++
+			total++
+		}
+	}
+	lists, room := make([][]*history.Op, shards), make([]*history.Op, total)
+	for shard, n := range counts {
+		lists[shard], room = room[:0:n], room[n:]
+	}
+	for i := range ops {
+		if op := &ops[i]; wanted(op.Kind) {
+			lists[op.Shard] = append(lists[op.Shard], op)
+		}
+	}
+	return lists
 }
 
 // answers checks the configurations and every shard, and shows each shard's holdings to visit,
@@ -183,12 +207,12 @@ func (r *run) answers(visit func(shard int32, holdings []holding)) []Violation {
 			for shard := next.Add(1) - 1; int(shard) < len(r.shards); shard = next.Add(1) - 1 {
 				holdings := r.holdings(r.shards[shard])
 				visit(shard, holdings)
-				found[shard] = append(r.checkHolders(holdings), r.checkShard(shard)...)
+				found[shard] = slices.Concat(r.checkHolders(holdings), r.checkShard(shard), r.checkViews(shard, holdings))
 			}
 		})
 	}
 	workers.Wait()
-	return append(slices.Concat(found...), r.checkConfigurations()...)
+	return slices.Concat(slices.Concat(found...), r.checkConfigurations(), r.checkProgress())
 }
 
 func (r *run) mark(phase history.Phase) (at history.Time, ok bool) {

@@ -62,12 +62,12 @@ func (r *run) newShard(id int32) (*shard, *Violation) {
 	s, ops := &shard{id: id}, r.shards[id]
 	checksReads := r.KeepsMetadata(id)
 	seen := map[history.Value]bool{}
-	var doubtful []*history.Op // Acquires that may have led to a grant of which they were not told.
+	var doubtful []*history.Op
 	for _, op := range ops {
 		switch {
 		case op.Kind.Reads() && op.Outcome == history.OK:
 			seen[op.Value] = true
-		case op.Kind == history.Acquire && (op.InDoubt() || op.Attempt > op.Sent):
+		case op.Kind == history.Acquire && isDoubtful(op):
 			doubtful = append(doubtful, op)
 		}
 	}
@@ -97,6 +97,15 @@ func (r *run) newShard(id int32) (*shard, *Violation) {
 		}
 	}
 	return s, s.addGrants(doubtful, r.slack)
+}
+
+// isDoubtful reports whether an acquire may have led to a grant of which it was not told.
+func isDoubtful(op *history.Op) bool { return op.InDoubt() || op.Attempt > op.Sent }
+
+// mayHaveWon reports whether that grant may have had the token. An acquire that ended with a token had no further
+// effect, so it led to none higher.
+func mayHaveWon(doubtful *history.Op, token uint64) bool {
+	return doubtful.Outcome != history.OK || doubtful.InDoubt() || doubtful.Token > token
 }
 
 func (r *run) initialValue(shard, key int32) history.Value {

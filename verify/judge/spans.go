@@ -81,10 +81,10 @@ func (a spans) longest() (longest span) {
 }
 
 // longestFrom returns the longest that the set goes on without a break, from any time within starts.
-func (a spans) longestFrom(starts span) (longest time.Duration) {
+func (a spans) longestFrom(starts span) (longest span) {
 	for _, s := range a {
-		if from := max(s.from, starts.from); starts.has(from) {
-			longest = max(longest, s.to-from)
+		if from := max(s.from, starts.from); starts.has(from) && s.to-from > longest.length() {
+			longest = span{from, s.to}
 		}
 	}
 	return longest

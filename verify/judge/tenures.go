@@ -49,8 +49,7 @@ func (t *tenure) firstAsked(doubtful []*history.Op) (first *history.Op) {
 		consider(st.op)
 	}
 	for _, op := range doubtful {
-		// An acquire that ended with a token had no further effect, so it led to none higher.
-		if op.Outcome != history.OK || op.InDoubt() || op.Token > t.token {
+		if mayHaveWon(op, t.token) {
 			consider(op)
 		}
 	}

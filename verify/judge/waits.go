@@ -92,7 +92,7 @@ func (r *run) measureWaits(f *Figures) (found []Violation) {
 	}
 
 	for i := range r.Ops {
-		if op := &r.Ops[i]; r.period.has(op.Due) && op.Flags&history.Final == 0 && op.Kind != history.Probe {
+		if op := &r.Ops[i]; r.period.has(op.Due) && op.Flags&history.Final == 0 && op.Kind != history.Probe && !op.Kind.News() {
 			t.addOp(op)
 		}
 	}
@@ -126,6 +126,9 @@ func (t *tally) addOp(op *history.Op) {
 		t.delays.add(op.Sent-op.Due, 1)
 		if op.Sent-op.Due > history.Late {
 			t.f.Tool.Late++
+			if i, ok := t.second(op.Due); ok {
+				t.f.Seconds[i].ToolLate++
+			}
 		}
 	}
 	t.addAs(op, op.Kind, 1)

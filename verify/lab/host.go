@@ -203,6 +203,7 @@ func (h *hostCommand) conduct(ctx context.Context, t *trial, role conductor.Role
 		t.Remark("%s had %d cores, in place of server_cores.", h.Name, len(seat))
 	}
 	cfg := cluster.Config{Addresses: all, Only: h.Name, Logs: t.Logs, Seats: [][]int{seat}}
+	cfg.Packets = func(netip.AddrPort) (history.Packets, error) { return network.MachinePackets() }
 	if w.DropsServersPackets() {
 		if cfg.Firewall, err = network.NewMachineFirewall(h.Name, all); err != nil {
 			return fmt.Errorf("a cut, or a loss of packets or of power, needs root, and nftables in the kernel: %w", err)

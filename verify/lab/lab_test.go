@@ -51,6 +51,17 @@ func brief(t *testing.T, seconds int, events ...string) string {
 	return path
 }
 
+// amend changes some text in a workload.
+func amend(t *testing.T, path, old, new string) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, bytes.Replace(text, []byte(old), []byte(new), 1), 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // run runs the lab, and returns its exit code and what it said.
 func run(t *testing.T, args ...string) (int, string) {
 	cmd := process.Self(args...)
@@ -109,13 +120,7 @@ func TestSmallWorkloadHasNoWrongAnswer(t *testing.T) {
 func TestCoronersEndLeasesAndTheJudgeAgrees(t *testing.T) {
 	long(t)
 	path := brief(t, 6, "{at_s: 1, do: pause, target: [rack], for_s: 1}", "{at_s: 3, do: kill, target: [rack]}")
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = os.WriteFile(path, bytes.Replace(text, []byte("lease_ttl_s: 2"), []byte("coroners: [rack], lease_ttl_s: 60"), 1), 0o644)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	amend(t, path, "lease_ttl_s: 2", "coroners: [rack], lease_ttl_s: 60")
 	out := t.TempDir()
 	run(t, "run", path, "--out", out, "--tls")
 	record, _ := judged(t, out)
@@ -123,6 +128,21 @@ func TestCoronersEndLeasesAndTheJudgeAgrees(t *testing.T) {
 		if op.Flags&history.Final != 0 && op.Kind == history.Lookup && op.Token != 0 && 4 <= op.Holder && op.Holder <= 7 {
 			t.Errorf("a dead node still holds shard %d", op.Shard)
 		}
+	}
+}
+
+func TestRoutersFollowAFleetAndAWrongOneFailsTheRun(t *testing.T) {
+	path, out := brief(t, 3), t.TempDir()
+	amend(t, path, "seed: 1,", "seed: 1, routers: [{count: 3, share: 0.25}, {count: 2, share: 1, from_s: 1}],")
+	run(t, "run", path, "--out", out, "--tls", "--sample", "10")
+	record, result := judged(t, out)
+	requireSome(t, record, history.OK, history.Sighting, history.Progress)
+	if len(record.Routers) != 5 || result.RouterFillMax == 0 {
+		t.Fatalf("%d routers started, and filled in %v", len(record.Routers), result.RouterFillMax)
+	}
+	record.Ops[slices.IndexFunc(record.Ops, func(op history.Op) bool { return op.Kind == history.Sighting && op.Token != 0 })].Holder++
+	if spoilt := judge.Run(record); spoilt.Verdict != judge.Fail || spoilt.Violations[0].Check != judge.RouterView {
+		t.Errorf("with a wrong holder in a router's table: %s, for %v", spoilt.Verdict, spoilt.Violations)
 	}
 }
 

@@ -32,6 +32,9 @@ const (
 	linger = 200 * time.Millisecond
 
 	foundPatience = 30 * time.Second
+
+	// ownFiles is the least that a server needs besides its callers' connections.
+	ownFiles = 200
 )
 
 type runCommand struct {
@@ -59,10 +62,10 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	if err := discovery.CanDNS(); err != nil && r.Discovery == "dns" {
 		return fmt.Errorf("this machine cannot serve DNS: %w", err)
 	}
-	if (dropsPackets(w) || w.Does(workload.StallDisk) || r.Packets > 0) && !network.Isolated() {
+	if (needsFirewall(w) || w.Does(workload.StallDisk) || r.Packets > 0) && !network.Isolated() {
 		return isolate(ctx, p.args)
 	}
-	firewall, err := raiseNetwork(w)
+	servers, err := r.wire(ctx, w)
 	if err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 		return err
 	}
 	defer t.remove()
-	addresses, source, err := r.settle(ctx, t)
+	source, err := r.settle(ctx, t, servers.Addresses)
 	if err != nil {
 		return err
 	}
@@ -81,15 +84,13 @@ func (r *runCommand) Run(ctx context.Context, p *program) error {
 	if err := t.open(p.driver, setup); err != nil {
 		return err
 	}
-	record, err := t.pack(ctx, r.conduct(ctx, t, cluster.Config{Addresses: addresses, Firewall: firewall}, source))
+	record, err := t.pack(ctx, r.conduct(ctx, t, servers, source))
 	if err != nil {
 		return err
 	}
 	t.Say("judging")
 	return (&checkCommand{Records: []string{record}, Out: t.out}).Run(ctx)
 }
-
-func dropsPackets(w *workload.Workload) bool { return w.Any((*workload.Event).DropsPackets) }
 
 func aimsAtPhase(w *workload.Workload) bool {
 	return w.Any(func(e *workload.Event) bool { return e.Stage == workload.Catchup || e.Stage == workload.Joint })
@@ -103,13 +104,15 @@ func checkMachine(w *workload.Workload) error {
 	if err := disk.CanSlowSyncs(); err != nil && w.Does(workload.SlowSync) {
 		return fmt.Errorf("this machine cannot make a slow_sync: %w", err)
 	}
-	// The leader has a connection from every node, besides its files. Go raises its own limit to Max.
-	var files syscall.Rlimit
-	if need := uint64(w.Nodes) + 200; syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Max < need {
-		return fmt.Errorf("%d nodes need at least %d open files in a server, and the limit is %d; see ulimit -Hn", w.Nodes, need, files.Max)
+	// Each node and router needs one connection, and a bare majority of the servers may have to bear them all.
+	majority := w.Servers/2 + 1
+	if need := (callers(w)+majority-1)/majority + ownFiles; process.FileLimit() < need {
+		return fmt.Errorf("%d nodes and routers need at least %d open files in a server, and the limit is %d; see ulimit -Hn", callers(w), need, process.FileLimit())
 	}
 	return nil
 }
+
+func callers(w *workload.Workload) int { return w.Nodes + w.RouterCount() }
 
 // isolate runs the same command in namespaces of its own.
 func isolate(ctx context.Context, args []string) error {
@@ -127,36 +130,14 @@ func isolate(ctx context.Context, args []string) error {
 	return exitCode(inner.Wait().ExitCode())
 }
 
-func raiseNetwork(w *workload.Workload) (*network.Firewall, error) {
-	if !network.Isolated() {
-		return nil, nil
-	}
-	if err := network.RaiseLoopback(); err != nil || !dropsPackets(w) {
-		return nil, err
-	}
-	if mtu := w.MTU(); mtu != 0 {
-		if err := network.LimitPackets(mtu); err != nil {
-			return nil, err
-		}
-	}
-	firewall, err := network.NewFirewall()
-	if err != nil {
-		return nil, fmt.Errorf("a cut, or a loss of packets or of power, needs nftables in the kernel: %w", err)
-	}
-	return firewall, nil
-}
-
 // settle completes the settings: addresses, certificates and the outside source.
-func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.AddrPort, source *discovery.Source, err error) {
+func (r *runCommand) settle(ctx context.Context, t *trial, addresses []netip.AddrPort) (source *discovery.Source, err error) {
 	w, s := t.Plan.Workload, &t.Settings
-	if addresses, err = network.Servers(len(w.ServerNames())); err != nil {
-		return nil, nil, err
-	}
 	if r.Packets > 0 {
 		t.Remark("Each server's link passed %d packets a second each way.", r.Packets)
-		if err := network.Narrow(addresses, r.Packets); err != nil {
-			return nil, nil, err
-		}
+	}
+	if process.FileLimit() < callers(w)+ownFiles {
+		t.Remark("A process could open %d files, so no one server had room for all %d nodes and routers.", process.FileLimit(), callers(w))
 	}
 	for _, a := range addresses[:w.Servers] {
 		s.Voters = append(s.Voters, a.String())
@@ -167,7 +148,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 	if r.TLS {
 		s.Authority = filepath.Join(t.scratch, "authority")
 		if _, err := certs.NewAuthority(s.Authority); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	if r.Discovery == "dns" {
@@ -178,7 +159,7 @@ func (r *runCommand) settle(ctx context.Context, t *trial) (addresses []netip.Ad
 	if err == nil {
 		s.Discovery = source.Name
 	}
-	return addresses, source, err
+	return source, err
 }
 
 // conduct is the run itself. It leaves no process and no data directory behind.
@@ -207,6 +188,9 @@ func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, 
 	if err := servers.Found(founding); err != nil {
 		return err
 	}
+	borrowing, stop := context.WithCancel(ctx)
+	defer stop()
+	go nodes.Borrow(borrowing, servers.SpareCores)
 	if err := nodes.Prepare(ctx); err != nil {
 		return err
 	}

@@ -96,11 +96,11 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 	if err = errors.Join(err, os.MkdirAll(t.Logs, 0o755)); err != nil {
 		return nil, err
 	}
-	if t.scratch, err = makeScratch(scratchRoot(w, cfg.Parts, out)); err != nil {
+	if t.scratch, err = makeScratch(scratchRoot(w, f.Style, cfg.Parts, out)); err != nil {
 		return nil, err
 	}
 	t.Journals = filepath.Join(t.scratch, "journals")
-	t.Settings = system.Settings{Workload: w, Dir: t.scratch, Style: f.Style}
+	t.Settings = system.Settings{Workload: w, Districts: t.Plan.Districts, Dir: t.scratch, Style: f.Style}
 	if t.Journal, err = history.Create(t.Journals, t.Origin); err != nil {
 		return nil, errors.Join(err, t.remove())
 	}
@@ -108,12 +108,16 @@ func newTrial(f trialFlags, w *workload.Workload, c clock.Clock, cfg fleet.Confi
 }
 
 // scratchRoot prefers memory. Journals on the disk under test would slow it, and be slowed by it.
-func scratchRoot(w *workload.Workload, parts int, fallback string) string {
+func scratchRoot(w *workload.Workload, style string, parts int, fallback string) string {
 	const memory, bytesPerRequest, spare = "/dev/shm", 400, 256 << 20 // Five times a request's size, for set_load and final reads.
-	perSecond := float64(w.Shards)/w.RenewInterval.Seconds() + float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS
+	const newsPerRouter = 5                                           // A second.
+	perSecond := float64(w.Nodes)/w.HeartbeatInterval.Seconds() + w.Load.WritesPerS + w.Load.ReadsPerS + float64(w.RouterCount())*newsPerRouter
+	if style != "riding" {
+		perSecond += float64(w.Shards) / w.RenewInterval.Seconds()
+	}
 	var fs unix.Statfs_t
 	if unix.Access(memory, unix.W_OK) != nil || unix.Statfs(memory, &fs) != nil ||
-		float64(fs.Bavail)*float64(fs.Bsize) < perSecond*w.Duration.Seconds()*bytesPerRequest/float64(max(parts, 1))+spare {
+		float64(fs.Bavail)*float64(fs.Bsize) < (perSecond*w.Duration.Seconds()+float64(w.Shards))*bytesPerRequest/float64(max(parts, 1))+spare {
 		return fallback
 	}
 	return memory
@@ -147,12 +151,13 @@ func (t *trial) say(format string, args ...any) {
 func (t *trial) setup(driver system.Driver, w *workload.Workload) history.Setup {
 	setup := history.Setup{
 		Name: w.Name, System: driver.Name, Hollow: driver.Hollow, Seed: w.Seed, Nodes: w.Nodes, Shards: w.Shards, Keys: t.Plan.Keys,
-		TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration,
+		Routers: w.RouterCount(), TTL: w.LeaseTTL, RenewInterval: w.RenewInterval, Duration: w.Duration,
 		Limits: history.Limits{
 			RenewP999Ms: judge.In(time.Millisecond, w.Pass.RenewP999), WaitMaxMs: judge.In(time.Millisecond, w.Pass.WaitMax),
 			LostLeases: w.Pass.LostLeases, UnledMaxS: w.Pass.UnledMax.Seconds(), RejoinMaxS: w.Pass.RejoinMax.Seconds(),
 			CatchupMaxS: w.Pass.CatchupMax.Seconds(), MemoryMaxMB: w.Pass.MemoryMaxMB,
 			LeaderChanges: w.Pass.LeaderChanges, Grants: w.Pass.Grants,
+			RouterLagMaxS: w.Pass.RouterLagMaxS, RouterFillMaxS: w.Pass.RouterFillMaxS,
 		},
 	}
 	if t.flags.Style != "" {
@@ -169,6 +174,9 @@ func (t *trial) open(driver system.Driver, setup history.Setup) (err error) {
 	t.Note(setup)
 	t.Say("%s on %s, seed %d; output in %s", setup.Name, setup.System, setup.Seed, t.out)
 	t.System, err = driver.Open(t.Settings)
+	if _, follows := t.System.(system.Follower); err == nil && setup.Routers > 0 && !follows {
+		return fmt.Errorf("the workload has routers, and the driver for %s has none", driver.Name)
+	}
 	return err
 }
 

@@ -75,6 +75,12 @@ func headline(r *judge.Result) (figures []figure) {
 	if r.Setup.Limits.LeaderChanges == nil { // Otherwise it is among the bounds.
 		figures = append(figures, figure{"leader_changes", float64(r.LeaderChanges)})
 	}
+	if r.Setup.Routers > 0 && r.Setup.Limits.RouterLagMaxS == nil {
+		figures = append(figures, figure{"router_lag_max_s", seconds(r.RouterLagMax)})
+	}
+	if r.Setup.Routers > 0 && r.Setup.Limits.RouterFillMaxS == nil {
+		figures = append(figures, figure{"router_fill_max_s", seconds(r.RouterFillMax)})
+	}
 	return figures
 }
 
@@ -114,6 +120,9 @@ func remarks(r *judge.Result) []string {
 	}
 	if r.Tool.FellBehind() {
 		all = append(all, fmt.Sprintf("The tool fell behind, so the waits are void: it sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
+	}
+	if r.Tool.RouterStall > 0 {
+		all = append(all, fmt.Sprintf("The tool kept some routers from running for up to %v, which their lag includes.", r.Tool.RouterStall.Round(time.Millisecond)))
 	}
 	return all
 }
@@ -166,6 +175,7 @@ func document(r *judge.Result) object {
 		"tool": object{
 			"cpu_cores": finite(r.Tool.Cores), "issued": r.Tool.Issued, "late": r.Tool.Late,
 			"delay_p999_ms": finite(ms(r.Tool.Delay.P999)), "delay_max_ms": finite(ms(r.Tool.Delay.Max)),
+			"router_stall_max_ms": finite(ms(r.Tool.RouterStall)),
 		},
 	}
 	for _, f := range headline(r) {
@@ -176,13 +186,25 @@ func document(r *judge.Result) object {
 		load[kind.String()] = loadDocument(r, r.Load[kind])
 	}
 	for _, s := range r.Servers {
-		servers[s.Name] = object{"cpu_cores": finite(s.Cores), "memory_max_mb": finite(float64(s.MemoryMax) / 1e6)}
+		servers[s.Name] = serverDocument(r, s)
 	}
 	for _, e := range r.Events {
 		events = append(events, eventDocument(r, e))
 	}
 	doc["load"], doc["servers"], doc["events"], doc["seconds"] = load, servers, events, secondsDocument(r)
 	doc["unled_by_100ms"] = r.Unled
+	return doc
+}
+
+func serverDocument(r *judge.Result, s judge.Process) object {
+	doc := object{
+		"cpu_cores": finite(s.Cores), "memory_max_mb": finite(float64(s.MemoryMax) / 1e6),
+		"stolen_cores": finite(s.Machine.StolenCores), "queued_cores": finite(s.Machine.QueuedCores),
+	}
+	if p := s.Machine.Packets; p != nil {
+		doc["packets_in_per_s"], doc["packets_out_per_s"] = finite(perSecond(r, p.In)), finite(perSecond(r, p.Out))
+		doc["packets_peak_per_s"], doc["packets_dropped"] = finite(s.Machine.PeakPacketsPerS), p.Dropped
+	}
 	return doc
 }
 
@@ -193,6 +215,7 @@ func secondsDocument(r *judge.Result) []object {
 			"writes": s.Served[history.Write], "write_p99_ms": finite(ms(s.Write.P99)),
 			"writes_offered": s.Offered[history.Write], "renewals": s.Served[history.Renew],
 			"renew_p99_ms": finite(ms(s.Renew.P99)), "renew_max_ms": finite(ms(s.Renew.Max)),
+			"tool_late": s.ToolLate, "tool_cores": finite(s.ToolCores),
 		})
 	}
 	return all
@@ -214,6 +237,12 @@ func eventDocument(r *judge.Result, e judge.Event) object {
 	}
 	if e.Fired != history.Never {
 		doc["fired_s"], doc["catchup_s"] = finite(seconds(e.Fired-r.Began)), finite(seconds(e.Catchup))
+	}
+	if f := e.Failover; e.UnledMax > 0 {
+		doc["failover"] = object{
+			"election_s": finite(seconds(f.Election)), "count_s": finite(seconds(f.Count)),
+			"choice_s": finite(seconds(f.Choice)), "grant_s": finite(seconds(f.Grant)),
+		}
 	}
 	if e.Ended != history.Never {
 		doc["ended_s"], doc["calm_after_s"] = finite(seconds(e.Ended-r.Began)), finite(seconds(e.CalmAfter))

@@ -199,7 +199,7 @@ func (n *node) Release(_ context.Context, l system.Lease, due history.Time) {
 	n.forget(l)
 	op := history.Op{Kind: history.Release, Node: n.host.Number(), Shard: l.Shard, Token: l.Token, Due: due, Sent: n.host.Now()}
 	pending := n.host.Journal().Begin(op)
-	n.Do(&op)
+	n.do(&op)
 	pending.End(op)
 	if op.Outcome == history.Unknown { // To the lab it is given up, which means that it may yet take effect.
 		go n.commit(n.life, release(l))

@@ -182,7 +182,7 @@ func freeAddress(t *testing.T) netip.AddrPort {
 func (r *rig) do(t *testing.T, op history.Op) history.Value {
 	await(t, "the request never succeeded", func() bool {
 		op.Due = r.Now()
-		r.node.Do(&op)
+		r.node.(*node).do(&op)
 		return op.Outcome == history.OK
 	})
 	return op.Value

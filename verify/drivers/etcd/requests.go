@@ -94,7 +94,18 @@ func (n *node) until(due history.Time) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(n.life, due+n.plan.LeaseTTL-n.host.Now())
 }
 
-func (n *node) Do(op *history.Op) {
+func (n *node) Compose(requests ...*system.Request) (send func()) {
+	return func() {
+		for _, r := range requests {
+			go func() {
+				n.do(&r.Op)
+				r.Done()
+			}()
+		}
+	}
+}
+
+func (n *node) do(op *history.Op) {
 	ctx, cancel := n.until(op.Due)
 	defer cancel()
 	again := false

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tenure/verify/history"
 	"tenure/verify/lab/clock"
 	"tenure/verify/lab/disk"
 	"tenure/verify/lab/network"
@@ -34,6 +35,8 @@ type Config struct {
 	Seats       [][]int
 	// Firewall is nil if the workload needs none.
 	Firewall *network.Firewall
+	// Packets counts a server's packets so far. It is nil if they cannot be counted.
+	Packets func(netip.AddrPort) (history.Packets, error)
 }
 
 // A Cluster is every server that a workload names, started or not.
@@ -150,6 +153,22 @@ func (c *Cluster) seat(s *Server) []int {
 	}
 	s.seat, s.seated = slices.Index(use, slices.Min(use)), true
 	return c.cfg.Seats[s.seat]
+}
+
+// SpareCores returns those of the seats in which no server runs, or only one that has been removed.
+func (c *Cluster) SpareCores() []int {
+	newest := c.watcher.Newest()
+	members, spare := slices.Concat(newest.Voters, newest.Outgoing, newest.Learners), slices.Clone(c.cfg.Seats)
+	c.seating.Lock()
+	defer c.seating.Unlock()
+	for _, s := range c.Servers {
+		member := slices.Contains(members, s.Name)
+		if s.seated && (member || !s.joined) {
+			spare[s.seat] = nil
+		}
+		s.joined = s.joined || member
+	}
+	return slices.Concat(spare...)
 }
 
 func (c *Cluster) unseat(s *Server) {

@@ -32,8 +32,9 @@ const (
 type Server struct {
 	system.Server
 	cluster *Cluster
-	seat    int // Guarded, like seated, by cluster.seating.
+	seat    int // Guarded, like the next two, by cluster.seating.
 	seated  bool
+	joined  bool // It has been seen to be a member.
 
 	starting sync.Mutex
 	diskMu   sync.Mutex // Copying takes seconds, and must not hold up a signal.
@@ -187,6 +188,7 @@ func (s *Server) spawn(newcomer bool) error {
 	ctx, ended := context.WithCancel(context.Background())
 	s.life = &life{Process: p, end: ended, over: make(chan struct{})}
 	go s.measure(ctx, p)
+	go s.noteTreatment(ctx, p, cores)
 	go s.mourn(s.life)
 	return s.cluster.watcher.Watch(ctx, s.Name, s.Address.String())
 }

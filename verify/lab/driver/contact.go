@@ -30,9 +30,10 @@ var untilUnacknowledged = keepalive.ClientParameters{Time: time.Hour, Timeout: 3
 
 // A contact makes plain gRPC calls, without the client package's redirects and retries.
 type contact struct {
-	conn    *grpc.ClientConn
-	line    *line
-	cluster pb.ClusterServiceClient
+	conn      *grpc.ClientConn
+	line      *line
+	districts []int32
+	cluster   pb.ClusterServiceClient
 	// reported is the number of the last configuration that Describe returned, and heard that of the
 	// newest that the server has heard of.
 	reported, heard uint64
@@ -53,7 +54,7 @@ func (t *tenure) Dial(address string) (system.Contact, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &contact{conn: conn, line: l, cluster: pb.NewClusterServiceClient(conn)}, nil
+	return &contact{conn: conn, line: l, districts: t.Districts, cluster: pb.NewClusterServiceClient(conn)}, nil
 }
 
 func (c *contact) Close() { c.conn.Close() }
@@ -109,7 +110,7 @@ func (c *contact) Probe(ctx context.Context, op *history.Op) {
 		return
 	}
 	defer time.AfterFunc(knockAfter, c.line.knock).Stop()
-	answer, err := pb.NewMetaServiceClient(c.conn).Get(ctx, getRequest(op))
+	answer, err := pb.NewMetaServiceClient(c.conn).Get(ctx, getRequest(c.districts, op))
 	switch refusal := pb.RefusalOf(err); {
 	case err == nil:
 		op.Outcome, op.Value = history.OK, identify(answer.Value)
@@ -122,8 +123,8 @@ func (c *contact) Probe(ctx context.Context, op *history.Op) {
 	}
 }
 
-func getRequest(op *history.Op) *pb.GetMetaRequest {
-	return &pb.GetMetaRequest{Shard: name(shardPrefix, op.Shard), Key: name(keyPrefix, op.Key)}
+func getRequest(districts []int32, op *history.Op) *pb.GetMetaRequest {
+	return &pb.GetMetaRequest{Shard: shardName(districts, op.Shard), Key: name(keyPrefix, op.Key)}
 }
 
 func (c *contact) Reshape(ctx context.Context, voters []system.Server) (system.Change, error) {

@@ -10,12 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -144,20 +141,6 @@ func addresses(servers []system.Server) (all []string) {
 		all = append(all, s.Address.String())
 	}
 	return all
-}
-
-// The names of the lab's numbers.
-const shardPrefix, nodePrefix, keyPrefix = "shard-", "node-", "key-"
-
-func name(prefix string, n int32) string { return prefix + strconv.Itoa(int(n)) }
-
-// number undoes name. A name that the lab never gave gets a number that nothing has.
-func number(prefix, name string) int32 {
-	n, err := strconv.ParseInt(strings.TrimPrefix(name, prefix), 10, 32)
-	if err != nil {
-		return math.MaxInt32
-	}
-	return int32(n)
 }
 
 // identify names the value of a key that a read found. Nobody writes an empty one.

@@ -25,7 +25,8 @@ import (
 
 // A node is a client.Node, and the observer that records what it does.
 type node struct {
-	host system.Host
+	host      system.Host
+	districts []int32
 	// epoch is the run's time at which the client's clock read zero.
 	epoch history.Time
 
@@ -49,7 +50,7 @@ type grant struct {
 }
 
 func (t *tenure) Connect(host system.Host) (system.Node, error) {
-	n := &node{host: host, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
+	n := &node{host: host, districts: t.Districts, epoch: epoch(host), joined: make(chan struct{}), grants: map[uint64]*grant{}}
 	cfg, err := t.configure(n)
 	if err != nil {
 		return nil, err
@@ -166,7 +167,7 @@ func (n *node) Join(ctx context.Context) error {
 func (n *node) Stand(ctx context.Context, shards []int32) error {
 	candidacies := make([]client.Candidacy, len(shards))
 	for i, shard := range shards {
-		candidacies[i].Shard = name(shardPrefix, shard)
+		candidacies[i].Shard = shardName(n.districts, shard)
 	}
 	return untilAnswered(ctx, func() error { return n.client.Stand(ctx, candidacies...) })
 }
@@ -203,45 +204,61 @@ func (n *node) submit(ops ...*client.Op) {
 	open.Wait()
 }
 
-func (n *node) Do(op *history.Op) {
-	if !n.ready() {
-		return
-	}
-	for {
-		sent := &client.Op{Call: n.call(op), Shed: op.Flags&history.Shed != 0}
-		n.submit(sent)
-		if sent.Shed || !obeyHint(sent) || n.host.Now() > op.Due+n.host.Plan().LeaseTTL {
-			n.conclude(op, sent)
-			return
-		}
-	}
-}
-
-// obeyHint reports whether a call was refused for load, and if so first waits for as long as it was told to. A workload's
-// request waits across refusals, so one that may not be shed is then sent again.
-func obeyHint(sent *client.Op) bool {
-	refusal := pb.RefusalOf(sent.Err)
-	again := refusal.GetReason() == pb.Reason_OVERLOADED && !sent.Unaccounted
-	if again {
-		time.Sleep(refusal.RetryAfter.AsDuration())
-	}
-	return again
-}
-
-// ready waits for the node to have joined, for as long as a request may wait.
-func (n *node) ready() bool {
+func (n *node) Compose(requests ...*system.Request) (send func()) {
 	select {
 	case <-n.joined:
-		return n.err == nil
+		if n.err == nil {
+			return n.compose(requests...)
+		}
 	default:
-		ctx, cancel := context.WithTimeout(context.Background(), n.host.Plan().LeaseTTL)
-		defer cancel()
-		return n.Join(ctx) == nil
+	}
+	return func() { go n.sendOnceJoined(requests) }
+}
+
+func (n *node) compose(requests ...*system.Request) (send func()) {
+	ops := make([]*client.Op, len(requests))
+	for i, r := range requests {
+		ops[i] = &client.Op{Call: n.call(&r.Op), Shed: r.Flags&history.Shed != 0, Tag: r}
+	}
+	return func() { n.client.Submit(ops...) }
+}
+
+// answered ends a request, unless it was refused for load. A workload's request waits across refusals, so one that may not
+// be shed is then sent again, after as long as it was told to wait.
+func (n *node) answered(r *system.Request, sent *client.Op) {
+	end := func() {
+		n.conclude(&r.Op, sent)
+		r.Done()
+	}
+	refusal := pb.RefusalOf(sent.Err)
+	if sent.Shed || sent.Unaccounted || refusal.GetReason() != pb.Reason_OVERLOADED {
+		end()
+		return
+	}
+	time.AfterFunc(refusal.RetryAfter.AsDuration(), func() {
+		if n.host.Now() > r.Due+n.host.Plan().LeaseTTL {
+			end()
+		} else {
+			n.compose(r)()
+		}
+	})
+}
+
+// sendOnceJoined waits for the node to have joined, for as long as a request may wait.
+func (n *node) sendOnceJoined(requests []*system.Request) {
+	ctx, cancel := context.WithTimeout(context.Background(), n.host.Plan().LeaseTTL)
+	defer cancel()
+	if n.Join(ctx) == nil {
+		n.compose(requests...)()
+		return
+	}
+	for _, r := range requests {
+		r.Done()
 	}
 }
 
 func (n *node) call(op *history.Op) *pb.Call {
-	shard, self, incarnation := name(shardPrefix, op.Shard), n.client.Name(), n.client.Incarnation()
+	shard, self, incarnation := shardName(n.districts, op.Shard), n.client.Name(), n.client.Incarnation()
 	switch op.Kind {
 	case history.Write:
 		return &pb.Call{Request: &pb.Call_Put{Put: &pb.PutRequest{
@@ -249,7 +266,7 @@ func (n *node) call(op *history.Op) *pb.Call {
 			Key: name(keyPrefix, op.Key), Value: op.Value.Bytes(n.host.Plan().Size(op.Shard, op.Key)),
 		}}}
 	case history.Read:
-		return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: getRequest(op)}}
+		return &pb.Call{Request: &pb.Call_GetMeta{GetMeta: getRequest(n.districts, op)}}
 	case history.Lookup:
 		return &pb.Call{Request: &pb.Call_GetLease{GetLease: &pb.GetLeaseRequest{Shard: shard}}}
 	case history.Renew:

@@ -42,9 +42,11 @@ func (n *node) begin(sent *client.Op) history.Op {
 	return history.Op{Node: n.host.Number(), Due: n.at(sent.Due), Sent: n.at(sent.Started)}
 }
 
-// Finished records the client's own calls, and wakes whoever submitted any other.
+// Finished records the client's own calls, and tells whoever submitted any other.
 func (n *node) Finished(sent *client.Op) {
 	switch tag := sent.Tag.(type) {
+	case *system.Request:
+		n.answered(tag, sent)
 	case *sync.WaitGroup:
 		tag.Done()
 	case []history.Pending:

@@ -23,12 +23,17 @@ func (f *Fleet) Start(nodes []workload.Range) error {
 		if b.worker != nil {
 			dying = append(dying, b.worker)
 		}
-		return b.restorePower()
+		if b.dark {
+			b.worker.Signal(syscall.SIGKILL) // Without a firewall, it has only been stopped.
+		}
+		return nil
 	})
 	for _, w := range dying {
 		<-w.over
 	}
-	return errors.Join(err, f.each(nodes, func(b *block) error {
+	f.switching.Lock()
+	defer f.switching.Unlock()
+	return errors.Join(err, f.setDark(nodes, false), f.each(nodes, func(b *block) error {
 		if !b.killed {
 			return nil
 		}
@@ -36,23 +41,60 @@ func (f *Fleet) Start(nodes []workload.Range) error {
 	}))
 }
 
-func (b *block) restorePower() error {
-	powerOn := b.powerOn
-	if b.powerOn = nil; powerOn == nil {
-		return nil
+// setDark takes the power from the nodes, or gives it back.
+//
+// One rule covers every block that is dark. Each packet on the machine passes every rule, and a zone with a rule for each of
+// its blocks would go dark piecemeal.
+func (f *Fleet) setDark(nodes []workload.Range, dark bool) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var spans []network.Span
+	for _, b := range f.blocks {
+		if b.worker != nil && b.within(nodes) {
+			b.dark = dark
+		}
+		if b.dark {
+			spans = append(spans, network.Nodes(b.First, b.Last))
+		}
 	}
-	return powerOn()
+	liftEarlier := f.liftBlackout
+	f.liftBlackout = nil
+	if f.firewall != nil && len(spans) > 0 {
+		f.liftBlackout, err = f.firewall.Drop(spans, []network.Span{network.Everywhere}, false)
+	}
+	if liftEarlier != nil {
+		err = errors.Join(err, liftEarlier())
+	}
+	return err
 }
 
 // Kill kills the nodes in one of the workload's ways. Once wait returns, they can no longer act.
 func (f *Fleet) Kill(nodes []workload.Range, how string) (wait func(), err error) {
+	f.switching.Lock()
+	defer f.switching.Unlock()
 	var dying []*worker
-	err = f.each(nodes, func(b *block) error {
+	answering := map[*block]bool{} // Of those that have power, whether each can still take an order.
+	_ = f.each(nodes, func(b *block) error {
 		if b.worker != nil {
 			dying = append(dying, b.worker)
 		}
-		return f.kill(b, how)
+		if b.worker != nil && !b.dark {
+			answering[b] = !b.killed && b.pauses == 0
+		}
+		if !b.killed {
+			b.killed = true
+			f.note(b, history.Stopping)
+		}
+		return nil
 	})
+	if how == workload.Power {
+		err = f.setDark(nodes, true)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for b, answers := range answering {
+		f.kill(b, how, answers)
+	}
 	return func() {
 		for _, w := range dying {
 			<-w.silent
@@ -60,25 +102,17 @@ func (f *Fleet) Kill(nodes []workload.Range, how string) (wait func(), err error
 	}, err
 }
 
-func (f *Fleet) kill(b *block, how string) (err error) {
-	w, wasAlive := b.worker, !b.killed
-	if wasAlive {
-		b.killed = true
-		f.note(b, history.Stopping)
-	}
-	switch {
-	case w == nil || b.powerOn != nil:
+func (f *Fleet) kill(b *block, how string, answers bool) {
+	switch w := b.worker; {
 	case how == workload.Term:
 		w.Terminate()
 	case how == workload.Power && f.firewall != nil:
-		b.powerOn, err = f.firewall.Drop([]network.Span{network.Nodes(b.First, b.Last)}, []network.Span{network.Everywhere}, false)
 		w.Signal(syscall.SIGKILL)
-	case how == workload.Power && wasAlive && b.pauses == 0:
+	case how == workload.Power && answers:
 		// Its sockets must outlive it, or the kernel would answer for them with resets.
 		w.tell(orders{Halt: powerOff})
 		w.AwaitStopped(stopPatience)
 		f.fellSilent(b, w)
-		b.powerOn = func() error { w.Signal(syscall.SIGKILL); return nil }
 	case f.rig.Plan.HasCoroner(b.First):
 		// The coroners may hear of the death before we do, and the record would then show two holders. So it is
 		// stopped first, which proves nothing to them.
@@ -90,7 +124,6 @@ func (f *Fleet) kill(b *block, how string) (err error) {
 	default:
 		w.Signal(syscall.SIGKILL)
 	}
-	return err
 }
 
 // fellSilent notes, once, that a killed worker can no longer act.
@@ -136,7 +169,7 @@ func (f *Fleet) Pause(nodes []workload.Range) (resume func()) {
 }
 
 func (f *Fleet) resume(b *block) {
-	if b.pauses--; b.pauses > 0 || !b.local || b.powerOn != nil || !b.worker.Running() {
+	if b.pauses--; b.pauses > 0 || !b.local || b.dark || !b.worker.Running() {
 		return
 	}
 	b.worker.Signal(syscall.SIGCONT)

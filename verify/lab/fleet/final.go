@@ -32,12 +32,21 @@ func (f *Fleet) Finish(ctx context.Context) error {
 	defer cancel()
 	clock.Every(settling, pollEvery, func() bool { p, _ := f.progress(); return p.Open > 0 })
 
-	record, err := history.Load(f.cfg.Journals)
+	written := make([]bool, f.rig.Plan.Shards*f.rig.Plan.Keys)
+	var sent []history.Time // A request is known by the nanosecond in which it was due.
+	err := history.Scan(f.cfg.Journals, func(op history.Op) {
+		if op.Kind == history.Write {
+			written[int(op.Shard)*f.rig.Plan.Keys+int(op.Key)] = true
+		}
+		if op.Kind > history.Acquire && op.Kind < history.Probe {
+			sent = append(sent, op.Due)
+		}
+	})
 	if err != nil {
 		return err
 	}
-	f.countSkips(record.Ops)
-	reads := f.finalReads(record.Ops)
+	f.countSkips(sent)
+	reads := f.finalReads(written)
 	began := time.Now()
 	if err := f.read(ctx, reads); err != nil {
 		return err
@@ -51,15 +60,9 @@ type place struct{ shard, key int32 }
 // lease stands for a shard's lease where a key is expected.
 const lease = -1
 
-func (f *Fleet) finalReads(ops []history.Op) (reads []place) {
+func (f *Fleet) finalReads(written []bool) (reads []place) {
 	for shard := f.cfg.Part; shard < f.rig.Plan.Shards; shard += f.cfg.Parts {
 		reads = append(reads, place{int32(shard), lease})
-	}
-	written := make([]bool, f.rig.Plan.Shards*f.rig.Plan.Keys)
-	for i := range ops {
-		if op := &ops[i]; op.Kind == history.Write {
-			written[int(op.Shard)*f.rig.Plan.Keys+int(op.Key)] = true
-		}
 	}
 	for i, was := range written {
 		if was {
@@ -107,19 +110,15 @@ func (n *node) readFinal(p place) bool {
 	if p.key == lease {
 		op.Kind, op.Key = history.Lookup, 0
 	}
-	return n.do(op) == history.OK
+	outcome := make(chan history.Outcome, 1)
+	n.compose(outcome, op)(op.Due)
+	return <-outcome == history.OK
 }
 
 // countSkips holds the plan against the record. No worker can tell that a request was skipped, only
 // that it was not its own to send. Each machine answers for an even share of what fell due and takes
 // off what it sent, so one machine's count may be negative, but their sum is exact.
-func (f *Fleet) countSkips(ops []history.Op) {
-	var sent []history.Time // A request is known by the nanosecond in which it was due.
-	for i := range ops {
-		if op := &ops[i]; op.Kind != history.Heartbeat && op.Kind != history.Probe {
-			sent = append(sent, op.Due)
-		}
-	}
+func (f *Fleet) countSkips(sent []history.Time) {
 	slices.Sort(sent)
 	kinds := []history.Kind{plan.Write: history.Write, plan.Read: history.Read, plan.Lookup: history.Lookup, plan.Handover: history.Release, plan.Stale: history.Write}
 	skips, due := map[history.Skip]int{}, 0

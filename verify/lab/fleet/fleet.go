@@ -1,4 +1,4 @@
-// Package fleet runs the database nodes and their load.
+// Package fleet runs the database nodes, their load, and the routers.
 //
 // Nodes live in worker processes, which are cut along the borders of the workload's groups. So whatever
 // befalls a group befalls whole processes, by real signals. A [Fleet] starts the workers for one
@@ -7,10 +7,13 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -25,9 +28,10 @@ import (
 )
 
 const (
-	// A node has two sessions, and may be trying a dozen addresses. 250 of them stay within the 4,096
-	// open files that most systems allow, and keep a collection's pause short.
+	// A worker may have this many nodes even if the fleet has a core to spare.
 	nodesPerWorker = 250
+	// A node has two sessions, and in trouble one with each server.
+	filesPerNode = 8
 
 	pollEvery = 50 * time.Millisecond
 )
@@ -49,13 +53,26 @@ type Config struct {
 }
 
 // Share returns this machine's nodes.
-func (c Config) Share() workload.Range {
+func (c Config) Share() workload.Range { return c.shareOf(c.Settings.Workload.Nodes) }
+
+// none is a range that is within no other.
+var none = workload.Range{First: -1, Last: -2}
+
+func (c Config) shareOf(n int) workload.Range {
 	if c.Parts == 0 {
 		return workload.Range{First: 0, Last: -1}
 	}
-	n := c.Settings.Workload.Nodes
 	return workload.Range{First: n * c.Part / c.Parts, Last: n*(c.Part+1)/c.Parts - 1}
 }
+
+// perWorker is the most nodes, or routers, in one process. A large fleet has about one process for each core: with ten that
+// take turns on a core, a request costs twice as much.
+func (c Config) perWorker(nodes int) int {
+	cores := cmp.Or(len(c.Cores), runtime.NumCPU())
+	return max(nodesPerWorker, min((nodes+cores-1)/cores, process.FileLimit()/filesPerNode))
+}
+
+func (c Config) planPath() string { return filepath.Join(c.Settings.Dir, "plan") }
 
 // MeasureEvery is how often the tool notes its own use of the machine. With many machines it is seldom,
 // or those notes would be most of a thinned record.
@@ -70,30 +87,40 @@ type Fleet struct {
 	cfg      Config
 	firewall *network.Firewall // Nil if there is none.
 
+	switching sync.Mutex // Held through the steps of a kill or a start, and taken before mu.
+
 	mu     sync.Mutex
+	cores  []int // Its own, and those that it has borrowed.
 	blocks []*block
 	orders orders
 	loads  []plan.Load // Every one that has been in force.
+	// liftBlackout removes the rule that drops the packets of the blocks that are dark. It is nil if there are none.
+	liftBlackout func() error
 }
 
 // A block is a range of nodes that share their fate. It has a worker if it is on this machine.
+// Routers are in blocks that have no nodes, which no fault befalls.
 type block struct {
 	workload.Range
-	local bool
+	routers workload.Range
+	local   bool
 
 	killed       bool
 	pauses, cuts int
 	lives        int
 	worker       *worker
-	// powerOn undoes a loss of power.
-	powerOn func() error
+	dark         bool // It has lost power.
 }
 
 func (b *block) up() bool { return !b.killed && b.pauses == 0 && b.cuts == 0 }
 
+func (b *block) within(ranges []workload.Range) bool {
+	return slices.ContainsFunc(ranges, func(r workload.Range) bool { return r.Has(b.First) })
+}
+
 // New makes a fleet that has not started.
 func New(rig *system.Rig, cfg Config, firewall *network.Firewall) *Fleet {
-	f := &Fleet{rig: rig, cfg: cfg, firewall: firewall}
+	f := &Fleet{rig: rig, cfg: cfg, firewall: firewall, cores: cfg.Cores}
 	share := cfg.Share()
 	borders := []int{0, share.First, share.Last + 1, rig.Plan.Nodes}
 	for g := range maps.Values(rig.Plan.Groups) {
@@ -102,23 +129,40 @@ func New(rig *system.Rig, cfg Config, firewall *network.Firewall) *Fleet {
 	slices.Sort(borders)
 	borders = slices.Compact(borders)
 	for i, first := range borders[:len(borders)-1] {
-		n, pieces := borders[i+1]-first, 1
-		if share.Has(first) {
-			pieces = (n + nodesPerWorker - 1) / nodesPerWorker
+		whole := workload.Range{First: first, Last: borders[i+1] - 1}
+		if !share.Has(first) {
+			f.blocks = append(f.blocks, &block{Range: whole, routers: none})
+			continue
 		}
-		for p := range pieces {
-			r := workload.Range{First: first + n*p/pieces, Last: first + n*(p+1)/pieces - 1}
-			f.blocks = append(f.blocks, &block{Range: r, local: share.Has(first)})
+		for _, nodes := range divide(whole, cfg.perWorker(share.Len())) {
+			f.blocks = append(f.blocks, &block{Range: nodes, routers: none, local: true})
 		}
+	}
+	ours := cfg.shareOf(rig.Plan.RouterCount())
+	for _, routers := range divide(ours, cfg.perWorker(share.Len())) {
+		f.blocks = append(f.blocks, &block{Range: none, routers: routers, local: true})
 	}
 	return f
 }
 
-// Prepare starts the nodes, and returns when they hold their shards and have loaded the state.
+// divide cuts a range into as few even pieces as keep within a length.
+func divide(r workload.Range, most int) []workload.Range {
+	pieces := make([]workload.Range, (r.Len()+most-1)/most)
+	for i := range pieces {
+		pieces[i] = workload.Range{First: r.First + r.Len()*i/len(pieces), Last: r.First + r.Len()*(i+1)/len(pieces) - 1}
+	}
+	return pieces
+}
+
+// Prepare starts the nodes, and returns when they hold their shards and have loaded the state, and the
+// routers that start before the timed period have filled.
 func (f *Fleet) Prepare(ctx context.Context) error {
 	share := f.cfg.Share()
 	for i, shards := range f.rig.Plan.ShardsOf(share) {
 		f.rig.Note(history.Replicas{Node: int32(share.First + i), Shards: shards})
+	}
+	if err := f.rig.Plan.Save(f.cfg.planPath()); err != nil {
+		return err
 	}
 	if err := f.each(nil, f.start); err != nil {
 		return err
@@ -141,7 +185,13 @@ func (f *Fleet) Prepare(ctx context.Context) error {
 	if err := f.await(ctx, "keys loaded", func(p progress) (int, int) { return p.Loaded, shards * f.rig.Plan.Keys }); err != nil {
 		return err
 	}
-	return f.await(ctx, "nodes ready", func(p progress) (int, int) { return p.Ready, share.Len() })
+	err := f.await(ctx, "nodes ready", func(p progress) (int, int) { return p.Ready, share.Len() })
+	routers := f.cfg.shareOf(f.rig.Plan.RouterCount()).Len()
+	if err != nil || routers == 0 {
+		return err
+	}
+	f.order(func(o *orders) { o.Route = true })
+	return f.await(ctx, "routers ready", func(p progress) (int, int) { return p.Routers, routers })
 }
 
 // await returns when a count has reached its goal, and fails if it stands still for too long.
@@ -181,6 +231,23 @@ func (f *Fleet) progress() (sum progress, lost error) {
 		}
 	}
 	return sum, lost
+}
+
+// Borrow lets the workers use spare cores besides their own, as those come and go, until ctx ends. The fleet is busiest just
+// when a server has been lost.
+func (f *Fleet) Borrow(ctx context.Context, spare func() []int) {
+	clock.Every(ctx, pollEvery, func() bool {
+		cores := slices.Concat(f.cfg.Cores, spare())
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for _, b := range f.blocks {
+			if b.worker != nil && b.worker.Running() && !slices.Equal(cores, f.cores) {
+				b.worker.Confine(cores)
+			}
+		}
+		f.cores = cores
+		return true
+	})
 }
 
 // Summary says in a few words how the nodes are doing.
@@ -228,7 +295,7 @@ func (f *Fleet) each(ranges []workload.Range, apply func(*block) error) (err err
 	defer f.mu.Unlock()
 	defer f.broadcast()
 	for _, b := range f.blocks {
-		if ranges == nil || slices.ContainsFunc(ranges, func(r workload.Range) bool { return r.Has(b.First) }) {
+		if ranges == nil || b.within(ranges) {
 			err = errors.Join(err, apply(b))
 		}
 	}
@@ -236,7 +303,7 @@ func (f *Fleet) each(ranges []workload.Range, apply func(*block) error) (err err
 }
 
 func (f *Fleet) note(b *block, now history.Condition) {
-	if !b.local {
+	if !b.local || b.Len() == 0 {
 		return
 	}
 	nodes := make([]int32, b.Len())

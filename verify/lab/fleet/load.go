@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"time"
 
 	"tenure/verify/history"
 	"tenure/verify/lab/plan"
@@ -11,6 +12,9 @@ import (
 
 // maxFormers is how many dead tokens a worker keeps for stale requests: minutes of handovers.
 const maxFormers = 256
+
+// lookAhead bounds the search for a worker's next request, of which there may be none.
+const lookAhead = 20 * time.Millisecond
 
 // A former is a node that held a lease, and knows that its token is dead.
 type former struct {
@@ -24,14 +28,17 @@ func (c *crew) issueDue() history.Time {
 	if c.arrivals == nil {
 		return history.Never
 	}
-	for now := c.Now(); c.arrivals.Next.Due < c.Orders.End; {
+	now := c.Now()
+	c.issuedTo = now + 1
+	for ; c.arrivals.Next.Due < c.Orders.End; c.arrivals.Take() {
 		switch r := c.arrivals.Next; {
-		case r.Due <= now:
-			c.dispatch(c.arrivals.Take(), now)
-		case isHolders(r) && !slices.ContainsFunc(c.Plan.NodesOf(r.Shard), c.has):
-			c.arrivals.Take() // Nothing can make it ours, so it is not worth waking for.
-		default:
+		case r.Due > now+lookAhead:
 			return r.Due
+		case !c.mayBeOurs(r):
+		case r.Due > now:
+			return r.Due
+		default:
+			c.dispatch(r, now)
 		}
 	}
 	return history.Never
@@ -39,14 +46,24 @@ func (c *crew) issueDue() history.Time {
 
 func isHolders(r plan.Request) bool { return r.Kind == plan.Write || r.Kind == plan.Handover }
 
+// mayBeOurs reports whether a request is worth waking for. The answer holds until other nodes are up.
+func (c *crew) mayBeOurs(r plan.Request) bool {
+	if !isHolders(r) {
+		return c.sender(r.Who) != nil
+	}
+	shard, _ := c.arrivals.Target(r)
+	return slices.ContainsFunc(c.Plan.NodesOf(shard), c.has)
+}
+
 func (c *crew) dispatch(r plan.Request, now history.Time) {
-	op := history.Op{Shard: r.Shard, Key: r.Key, Due: r.Due}
+	op := history.Op{Due: r.Due}
+	op.Shard, op.Key = c.arrivals.Target(r)
 	if c.arrivals.Load.Shed {
 		op.Flags = history.Shed
 	}
 	var n *node
 	if isHolders(r) {
-		n, op.Token = c.holder(r.Shard, now)
+		n, op.Token = c.holder(op.Shard, now)
 	} else {
 		n = c.sender(r.Who)
 	}
@@ -64,11 +81,11 @@ func (c *crew) dispatch(r plan.Request, now history.Time) {
 		op.Kind, op.Key = history.Lookup, 0
 		n.send(op)
 	case plan.Handover:
-		if slices.ContainsFunc(c.Plan.NodesOf(r.Shard), func(other int32) bool { return other != n.number && c.up(other) }) {
-			n.handOver(system.Lease{Shard: r.Shard, Token: op.Token}, r.Due)
+		if slices.ContainsFunc(c.Plan.NodesOf(op.Shard), func(other int32) bool { return other != n.number && c.up(other) }) {
+			n.handOver(system.Lease{Shard: op.Shard, Token: op.Token}, r.Due)
 		}
 	case plan.Stale:
-		c.sendStale(r)
+		c.sendStale(r.Due, op.Key)
 	}
 }
 
@@ -81,7 +98,7 @@ func (c *crew) up(node int32) bool {
 // holder returns the shard's holder, if it is up and is one of ours.
 func (c *crew) holder(shard int32, now history.Time) (*node, uint64) {
 	for _, number := range c.Plan.NodesOf(shard) {
-		if c.has(number) && c.up(number) {
+		if c.has(number) && c.among.up {
 			n := c.nodes[int(number)-c.Nodes.First]
 			if token := n.token(shard, now); token != 0 {
 				return n, token
@@ -93,34 +110,40 @@ func (c *crew) holder(shard int32, now history.Time) (*node, uint64) {
 
 // sender picks evenly among the nodes that are up, and returns the one picked if it is ours.
 func (c *crew) sender(who float64) *node {
-	up := 0
-	for _, r := range c.Orders.Up {
-		up += r.Len()
-	}
-	i := int(who * float64(up))
-	for _, r := range c.Orders.Up {
-		if i < r.Len() {
-			if r == c.Nodes {
-				return c.nodes[i]
-			}
-			break
-		}
-		i -= r.Len()
+	if i := int(who*float64(c.among.all)) - c.among.before; c.among.up && 0 <= i && i < len(c.nodes) {
+		return c.nodes[i]
 	}
 	return nil
 }
 
+// A standing is a worker's place among the nodes that are up.
+type standing struct {
+	up          bool
+	before, all int // Nodes.
+}
+
+func standingOf(ours workload.Range, up []workload.Range) (s standing) {
+	for _, r := range up {
+		if r == ours {
+			s.up, s.before = true, s.all
+		}
+		s.all += r.Len()
+	}
+	return s
+}
+
 // sendStale has one of this worker's former holders use its dead token.
-func (c *crew) sendStale(r plan.Request) {
+func (c *crew) sendStale(due history.Time, key int32) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.formers) == 0 {
+	formers := c.formers // The lock must not be held while sending, since a driver takes it with its own held.
+	c.mu.Unlock()
+	if len(formers) == 0 {
 		return
 	}
-	f := c.formers[int(r.Due)%len(c.formers)]
-	op := history.Op{Shard: f.Shard, Token: f.Token, Due: r.Due}
+	f := formers[int(due)%len(formers)]
+	op := history.Op{Shard: f.Shard, Token: f.Token, Due: due}
 	if op.Kind = []history.Kind{history.Write, history.Renew, history.Release}[c.stales%3]; op.Kind == history.Write {
-		op.Key = r.Key
+		op.Key = key
 	}
 	c.stales++
 	f.node.send(op)

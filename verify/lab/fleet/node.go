@@ -72,9 +72,11 @@ func (n *node) Wants(shard int32) bool {
 	if !n.crew.timed.Load() {
 		return n.first(shard)
 	}
+	now := n.Now()
+	n.Journal().AddNews(now, history.Op{Kind: history.Canvass, Node: n.number, Shard: shard})
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if h := n.handed[shard]; n.Now() < h.until {
+	if h := n.handed[shard]; now < h.until {
 		n.handed[shard] = holding{token: h.token}
 		return false
 	}
@@ -201,26 +203,40 @@ func (n *node) preload(ctx context.Context, shard, first, count int32) error {
 }
 
 // send starts a request, and records it.
-func (n *node) send(op history.Op) {
-	n.crew.open.Add(1)
-	go func() {
-		defer n.crew.open.Add(-1)
-		if n.do(op) == history.Unknown {
-			n.crew.givenUp.Add(1)
+func (n *node) send(op history.Op) { n.compose(nil, op)(op.Due) }
+
+// compose gets requests ready, and returns what starts and records them once they are due. If there is a channel, it is told
+// how each has ended, and must have room.
+func (n *node) compose(outcomes chan<- history.Outcome, ops ...history.Op) (start func(due history.Time)) {
+	requests, recorded := make([]*system.Request, len(ops)), make([]history.Pending, len(ops))
+	for i, op := range ops {
+		if op.Node = n.number; op.Kind == history.Write {
+			op.Value = n.Journal().NewValue(n.number, n.Now())
 		}
-	}()
+		requests[i] = &system.Request{Op: op, Done: func() { n.ended(requests[i].Op, recorded[i], outcomes) }}
+	}
+	send := n.driver.Compose(requests...)
+	return func(due history.Time) {
+		n.crew.open.Add(int64(len(requests)))
+		now := n.Now()
+		for i, r := range requests {
+			r.Due, r.Sent = due, now
+			recorded[i] = n.Journal().Begin(r.Op)
+		}
+		send()
+	}
 }
 
-func (n *node) do(op history.Op) history.Outcome {
-	op.Node, op.Sent = n.number, n.Now()
-	if op.Kind == history.Write {
-		op.Value = n.Journal().NewValue(n.number, op.Sent)
-	}
-	pending := n.Journal().Begin(op)
-	n.driver.Do(&op)
+func (n *node) ended(op history.Op, recorded history.Pending, outcomes chan<- history.Outcome) {
 	op.Ended = n.Now()
-	pending.End(op)
-	return op.Outcome
+	recorded.End(op)
+	if op.Outcome == history.Unknown {
+		n.crew.givenUp.Add(1)
+	}
+	n.crew.open.Add(-1)
+	if outcomes != nil {
+		outcomes <- op.Outcome
+	}
 }
 
 func (n *node) handOver(l system.Lease, due history.Time) { n.release(l, due, n.Now()+shunFor) }

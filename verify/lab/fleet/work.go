@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,30 +28,36 @@ const (
 	workerThreads = 4
 	// Memory is cheaper than the delay of a collection.
 	workerGCPercent = 400
+	// A node is out of every cache each time that it runs, and huge pages save a tenth of the cost.
+	workerHugeHeap = 2 << 30
 
-	// Preloading writes a shard's keys in runs of this many, with so many runs open in a full worker, or more if they are short.
+	// Preloading writes a shard's keys in runs of this many, with so many runs open for each nodesPerWorker, or more if they are short.
 	// Nodes take turns, so that their messages are full.
 	preloadRun, preloadBytes = 64, 256 << 10
 	preloadRunsOpen          = 8
 )
 
-// A crew is the nodes of one worker process.
+// A crew is the nodes, or the routers, of one worker process.
 type crew struct {
 	*system.Rig
 	assignment
 	nodes []*node
 
-	seek, preload chan struct{} // Closed when the orders say so.
-	timed         atomic.Bool   // The timed period has been set to begin.
-	leaving       atomic.Bool
-	preloading    sync.Mutex // Held by the node whose turn it is to start runs.
-	preloadTurns  chan struct{}
+	seek, preload, routing chan struct{} // Closed when the orders say so.
+	scheduled              chan struct{} // Closed when began is set.
+	began                  history.Time
+	timed                  atomic.Bool // The timed period has been set to begin.
+	leaving                atomic.Bool
+	preloading             sync.Mutex // Held by the node whose turn it is to start runs.
+	preloadTurns           chan struct{}
 
-	joined, ready, loaded, open, givenUp atomic.Int64
+	joined, ready, routersReady, loaded, open, givenUp atomic.Int64
 
 	// These belong to the goroutine that issues the load.
 	arrivals *plan.Arrivals
 	upSince  history.Time // Nothing that fell due before it is this worker's to send.
+	issuedTo history.Time // What of the present load fell due before it has been dealt with.
+	among    standing
 	stales   int
 
 	mu      sync.Mutex
@@ -60,6 +67,7 @@ type crew struct {
 // Work is the whole life of a worker process.
 func Work(open func(system.Settings) (system.System, error)) error {
 	debug.SetGCPercent(workerGCPercent)
+	process.UseHugePages(workerHugeHeap)
 	runtime.GOMAXPROCS(min(workerThreads, runtime.GOMAXPROCS(0)))
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM)
@@ -75,13 +83,23 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	failed := make(chan error, len(c.nodes))
+	failed := make(chan error, len(c.nodes)+c.Routers.Len())
 	for _, n := range c.nodes {
 		go func() {
 			if err := n.prepare(ctx); err != nil {
 				failed <- fmt.Errorf("node %d: %w", n.number, err)
 			}
 		}()
+	}
+	for number := c.Routers.First; number <= c.Routers.Last; number++ {
+		go func() {
+			if err := c.route(ctx, number); err != nil {
+				failed <- fmt.Errorf("router %d: %w", number, err)
+			}
+		}()
+	}
+	if c.Routers.Len() > 0 {
+		go c.noteStalls(ctx)
 	}
 	go c.report(ctx)
 
@@ -103,13 +121,14 @@ func Work(open func(system.Settings) (system.System, error)) error {
 func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*crew, error) {
 	sys, err1 := open(a.Settings)
 	journal, err2 := history.Create(a.Journals, a.Origin)
-	if err := errors.Join(err1, err2); err != nil {
+	p, err3 := plan.Open(a.Settings.Workload, a.planPath())
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return nil, err
 	}
 	c := &crew{
-		Rig:        &system.Rig{System: sys, Plan: plan.New(a.Settings.Workload), Clock: a.Clock, Journal: journal},
+		Rig:        &system.Rig{System: sys, Plan: p, Clock: a.Clock, Journal: journal},
 		assignment: a,
-		seek:       make(chan struct{}), preload: make(chan struct{}),
+		seek:       make(chan struct{}), preload: make(chan struct{}), routing: make(chan struct{}), scheduled: make(chan struct{}),
 	}
 	shortness := min(max(1, preloadRun/max(1, int(c.Plan.Keys))), 8)
 	c.preloadTurns = make(chan struct{}, 1+shortness*preloadRunsOpen*a.Nodes.Len()/nodesPerWorker)
@@ -127,8 +146,9 @@ func newCrew(a assignment, open func(system.Settings) (system.System, error)) (*
 }
 
 func (c *crew) comeUp() {
-	if c.upSince = c.Now(); c.arrivals != nil {
-		c.arrivals.SkipTo(c.upSince)
+	c.upSince = c.Now()
+	if c.issuedTo = c.upSince; c.arrivals != nil {
+		c.arrivals.SkipTo(c.issuedTo)
 	}
 }
 
@@ -152,7 +172,7 @@ func (c *crew) report(ctx context.Context) {
 	clock.Every(ctx, 2*pollEvery, func() bool {
 		p := progress{
 			Joined: int(c.joined.Load()), Ready: int(c.ready.Load()), Loaded: int(c.loaded.Load()),
-			Open: int(c.open.Load()), GivenUp: int(c.givenUp.Load()),
+			Open: int(c.open.Load()), GivenUp: int(c.givenUp.Load()), Routers: int(c.routersReady.Load()),
 		}
 		for _, n := range c.nodes {
 			p.Held += int(n.holding.Load())
@@ -207,27 +227,48 @@ func (c *crew) follow(o orders) {
 	if o.Preload && !c.Orders.Preload {
 		close(c.preload)
 	}
-	if o.Load != nil && (c.arrivals == nil || c.arrivals.Load != *o.Load) {
-		c.arrivals = c.Plan.Arrivals(*o.Load)
-		c.arrivals.SkipTo(c.upSince)
-		c.timed.Store(true)
+	if o.Route && !c.Orders.Route {
+		close(c.routing)
 	}
+	if o.Load != nil && c.Orders.Load == nil {
+		c.began = o.End - c.Plan.Duration
+		c.timed.Store(true)
+		close(c.scheduled)
+	}
+	if o.Load != nil && c.Nodes.Len() > 0 && (c.arrivals == nil || c.arrivals.Load != *o.Load) {
+		c.arrivals = c.Plan.Arrivals(*o.Load)
+		c.issuedTo = c.upSince
+	}
+	if c.arrivals != nil {
+		c.arrivals.SkipTo(c.issuedTo) // What was passed over in looking ahead may be ours now.
+	}
+	c.among = standingOf(c.Nodes, o.Up)
 	c.Orders = o
 }
 
 // pause stops the process. When it resumes, each node does what the worst database would: it writes
 // with every token that it had, without a look at the clock.
+//
+// The writes are made ready beforehand. They are all due at one moment, and each real node would have a machine to itself.
 func (c *crew) pause() {
-	had := make([][]system.Lease, len(c.nodes))
-	for i, n := range c.nodes {
-		had[i] = n.leases()
+	var starts []func(due history.Time)
+	for _, n := range c.nodes {
+		var writes []history.Op
+		for _, l := range n.leases() {
+			writes = append(writes, history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token})
+		}
+		starts = append(starts, n.compose(nil, writes...))
 	}
 	process.StopSelf()
 	now := c.Now()
-	for i, n := range c.nodes {
-		for _, l := range had[i] {
-			n.send(history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token, Due: now})
-		}
-	}
 	c.comeUp()
+	var starting sync.WaitGroup
+	for some := range slices.Chunk(starts, 1+len(starts)/workerThreads) {
+		starting.Go(func() {
+			for _, start := range some {
+				start(now)
+			}
+		})
+	}
+	starting.Wait()
 }

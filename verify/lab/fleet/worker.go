@@ -24,16 +24,16 @@ const WorkerCommand = "worker"
 // It writes its progress to its standard output, and ends when its input does.
 type assignment struct {
 	Config
-	Clock  clock.Clock
-	Nodes  workload.Range
-	Orders orders
+	Clock          clock.Clock
+	Nodes, Routers workload.Range // One of them is empty.
+	Orders         orders
 }
 
 type orders struct {
-	Seek, Preload bool
-	Load          *plan.Load // Nil until the timed period has been set to begin.
-	End           history.Time
-	Up            []workload.Range
+	Seek, Preload, Route bool
+	Load                 *plan.Load // Nil until the timed period has been set to begin.
+	End                  history.Time
+	Up                   []workload.Range
 
 	// Halt, if it is set, is all that these orders say.
 	Halt halt
@@ -52,10 +52,11 @@ type progress struct {
 	Held          int // Shards.
 	Loaded        int // Keys.
 	Open, GivenUp int // Requests, apart from those that keep leases.
+	Routers       int // Those for which the timed period need not wait.
 }
 
 func (p *progress) add(q progress) {
-	*p = progress{p.Joined + q.Joined, p.Ready + q.Ready, p.Held + q.Held, p.Loaded + q.Loaded, p.Open + q.Open, p.GivenUp + q.GivenUp}
+	*p = progress{p.Joined + q.Joined, p.Ready + q.Ready, p.Held + q.Held, p.Loaded + q.Loaded, p.Open + q.Open, p.GivenUp + q.GivenUp, p.Routers + q.Routers}
 }
 
 // A worker is the Fleet's end of one life of a block.
@@ -74,8 +75,12 @@ func (f *Fleet) start(b *block) error {
 	if b.lives++; !b.local {
 		return nil
 	}
-	a := assignment{Config: f.cfg, Clock: f.rig.Clock, Nodes: b.Range, Orders: f.orders}
+	a := assignment{Config: f.cfg, Clock: f.rig.Clock, Nodes: b.Range, Routers: b.routers, Orders: f.orders}
+	a.Cores = f.cores
 	a.Origin.Name = fmt.Sprintf("nodes-%d-%d.%d", b.First, b.Last, b.lives)
+	if b.routers != none {
+		a.Origin.Name = fmt.Sprintf("routers-%d-%d", b.routers.First, b.routers.Last)
+	}
 	f.note(b, history.Started)
 	w, err := spawn(a)
 	if err != nil {

@@ -23,11 +23,13 @@ type Firewall struct {
 	prefix string // Of their names.
 	// machines is nil where all is on loopback.
 	machines []netip.AddrPort
+	meter
+	delaying bool
 }
 
 // NewFirewall checks that the kernel can drop packets for us. It works only in the lab's own
-// namespace: the machine's firewall is not ours to touch.
-func NewFirewall() (*Firewall, error) {
+// namespace: the machine's firewall is not ours to touch. It counts the servers' packets.
+func NewFirewall(servers ...netip.AddrPort) (*Firewall, error) {
 	if !Isolated() {
 		return nil, errors.New("not in a private network namespace")
 	}
@@ -37,6 +39,7 @@ func NewFirewall() (*Firewall, error) {
 		return nil, err
 	}
 	f := &Firewall{conn: conn, prefix: "fault"}
+	f.addMeter(servers)
 	lift, err := f.Drop([]Span{Nodes(0, 0)}, []Span{Nodes(0, 0)}, true)
 	if err != nil {
 		return nil, err
@@ -83,7 +86,11 @@ func (f *Firewall) impose(l loss) (lift func() error, err error) {
 	return func() error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.conn.DelTable(table)
+		if f.delaying {
+			f.conn.FlushTable(table) // The removal of any hook makes the kernel drop every packet that is being delayed.
+		} else {
+			f.conn.DelTable(table)
+		}
 		return f.conn.Flush()
 	}, nil
 }
@@ -93,9 +100,9 @@ func (f *Firewall) addLoopbackRules(table *nftables.Table, l loss) error {
 	chain := f.addChain(table, "arriving", nftables.ChainHookInput)
 	targets, err1 := f.addSet(table, "target", l.target)
 	others, err2 := f.addSet(table, "from", l.from)
-	f.addRule(chain, expr.VerdictDrop, between(others, targets), l.only)
+	f.addStatement(chain, between(others, targets), l.only, lose)
 	if !l.oneWay {
-		f.addRule(chain, expr.VerdictDrop, between(targets, others), l.only)
+		f.addStatement(chain, between(targets, others), l.only, lose)
 	}
 	return errors.Join(err1, err2)
 }
@@ -132,15 +139,24 @@ func (f *Firewall) addChain(table *nftables.Table, name string, hook *nftables.C
 }
 
 func (f *Firewall) addRule(chain *nftables.Chain, verdict expr.VerdictKind, matches ...[]expr.Any) {
-	f.conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: append(slices.Concat(matches...), &expr.Verdict{Kind: verdict})})
+	f.addStatement(chain, slices.Concat(matches...), []expr.Any{&expr.Verdict{Kind: verdict}})
+}
+
+func (f *Firewall) addStatement(chain *nftables.Chain, parts ...[]expr.Any) {
+	f.conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(parts...)})
+}
+
+const source, destination = 12, 16 // Offsets in the IPv4 header.
+
+func loadAddress(offset uint32) expr.Any {
+	return &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4}
 }
 
 // between matches the packets from one of the sources to one of the destinations.
 func between(sources, destinations *nftables.Set) []expr.Any {
-	const source, destination = 12, 16 // Offsets in the IPv4 header.
 	in := func(offset uint32, set *nftables.Set) []expr.Any {
 		return []expr.Any{
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+			loadAddress(offset),
 			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
 		}
 	}

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os/exec"
@@ -40,6 +41,24 @@ filter add dev %[1]s parent 1: protocol ip u32 match ip %[5]s %[6]v flowid 1:%[2
 		return fmt.Errorf("narrow the servers' links: %w", err)
 	}
 	return nil
+}
+
+// Overflow counts the packets that the link of one of Narrow's servers has had no room for.
+func Overflow(server int) (dropped int64, err error) {
+	var queues []struct {
+		Parent string
+		Drops  int64
+	}
+	out, err := exec.Command("tc", "-statistics", "-json", "qdisc").Output()
+	if err == nil {
+		err = json.Unmarshal(out, &queues)
+	}
+	for _, q := range queues {
+		if q.Parent == fmt.Sprintf("1:%x", server+1) {
+			dropped += q.Drops
+		}
+	}
+	return dropped, err
 }
 
 // LimitPackets makes loopback carry packets of at most mtu bytes, one by one. Its own are of 64 KB, so that to lose a

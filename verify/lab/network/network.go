@@ -1,8 +1,8 @@
 // Package network is the lab's network: loopback, on which every server and every node has an address
 // of its own, so that a fault can be keyed on addresses.
 //
-// Cuts are nftables rules in a private network namespace, and cost the traffic nothing while there
-// is none. Caps and delays need a [Shaper], a relay in user space, since not every kernel has netem.
+// Cuts and steady delays are nftables rules in a private network namespace. A slow_net needs a [Shaper],
+// a relay in user space, since not every kernel has netem.
 // The lab itself speaks from 127.0.0.1, which no cut names.
 package network
 
@@ -25,6 +25,9 @@ var nodeAddresses = netip.MustParsePrefix("127.16.0.0/12")
 
 // Node returns a node's address, one of nodeAddresses.
 func Node(n int) netip.Addr { return offset(127<<24|16<<16, n) }
+
+// Router returns a router's address, in 127.32.0.0/12.
+func Router(n int) netip.Addr { return offset(127<<24|32<<16, n) }
 
 // Nodes returns the addresses of the nodes from first to last.
 func Nodes(first, last int) Span { return Span{Node(first), Node(last)} }

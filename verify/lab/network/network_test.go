@@ -1,6 +1,8 @@
 package network
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
@@ -8,6 +10,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"tenure/verify/history"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,16 +64,9 @@ func connect(t *testing.T, from netip.Addr, to, listen netip.AddrPort) (made, ac
 }
 
 func TestFirewall(t *testing.T) {
-	if !Isolated() {
-		runIsolated(t)
+	f := isolatedFirewall(t)
+	if f == nil {
 		return
-	}
-	if err := RaiseLoopback(); err != nil {
-		t.Fatal(err)
-	}
-	f, err := NewFirewall()
-	if err != nil {
-		t.Skip("no nftables:", err)
 	}
 	for _, c := range []struct {
 		name        string
@@ -96,16 +93,9 @@ func TestFirewall(t *testing.T) {
 }
 
 func TestSomePacketsAreLost(t *testing.T) {
-	if !Isolated() {
-		runIsolated(t)
+	f := isolatedFirewall(t)
+	if f == nil {
 		return
-	}
-	if err := RaiseLoopback(); err != nil {
-		t.Fatal(err)
-	}
-	f, err := NewFirewall()
-	if err != nil {
-		t.Skip("no nftables:", err)
 	}
 	const headers, sent = 28, 2000
 	lift, err := f.DropSome([]Span{Nodes(1, 1)}, []Span{Nodes(5, 5)}, 30, 100+headers)
@@ -127,6 +117,71 @@ func TestSomePacketsAreLost(t *testing.T) {
 	}
 }
 
+func TestPacketsAndLossesAreCounted(t *testing.T) {
+	idle, server := netip.AddrPortFrom(Node(2), 1), netip.AddrPortFrom(Node(1), 1)
+	f := isolatedFirewall(t, idle, server)
+	if f == nil {
+		return
+	}
+	lift, err := f.Drop([]Span{Nodes(1, 1)}, []Span{Nodes(5, 5)}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ from, to, datagrams int }{{6, 1, 7}, {1, 6, 20}, {5, 1, 3}, {1, 5, 30}, {5, 6, 50}} {
+		passing(t, c.from, c.to, c.datagrams, 1)
+	}
+	if err := lift(); err != nil {
+		t.Fatal(err)
+	}
+	for address, want := range map[netip.AddrPort]history.Packets{idle: {}, server: {In: 7, Out: 20, Dropped: 33}} {
+		if got, err := f.Packets(address); err != nil || got != want {
+			t.Errorf("%v: got %+v and %v, want %+v", address, got, err, want)
+		}
+	}
+}
+
+func TestPacketsAreDelayedEachWayAndOutlastTheEndOfAFault(t *testing.T) {
+	f := isolatedFirewall(t)
+	if f == nil {
+		return
+	}
+	const oneWay = 200 * time.Millisecond
+	err1 := f.Delay(context.WithoutCancel(t.Context()), []Distance{{Between: [2][]Span{{Nodes(1, 1)}, {Nodes(4, 5)}}, RoundTrip: 2 * oneWay}})
+	lift, err2 := f.Drop([]Span{Nodes(8, 8)}, []Span{Everywhere}, false)
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	if !passes(t, 6, 1) || !passes(t, 4, 5) {
+		t.Error("a packet between others was held up")
+	}
+	for _, way := range [][2]int{{5, 1}, {1, 5}} {
+		sender, receiver, began := openUDP(t, way[0]), openUDP(t, way[1]), time.Now()
+		_, err := sender.WriteTo([]byte{0}, receiver.LocalAddr())
+		if err = errors.Join(err, lift(), receiver.SetReadDeadline(began.Add(20*time.Second))); err == nil {
+			_, err = receiver.Read([]byte{0})
+		}
+		if took := time.Since(began); err != nil || took < oneWay {
+			t.Errorf("from %d to %d: got %v after %v", way[0], way[1], err, took)
+		}
+	}
+}
+
+// isolatedFirewall returns nil outside a private namespace, once it has run the test inside one.
+func isolatedFirewall(t *testing.T, servers ...netip.AddrPort) *Firewall {
+	if !Isolated() {
+		runIsolated(t)
+		return nil
+	}
+	if err := RaiseLoopback(); err != nil {
+		t.Fatal(err)
+	}
+	f, err := NewFirewall(servers...)
+	if err != nil {
+		t.Skip("no nftables:", err)
+	}
+	return f
+}
+
 func runIsolated(t *testing.T) {
 	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	Isolate(cmd)
@@ -142,15 +197,7 @@ func passes(t *testing.T, from, to int) bool { return passing(t, from, to, 1, 1)
 
 // passing sends datagrams and counts those that arrive. Loopback delivers or drops each before its write returns.
 func passing(t *testing.T, from, to, datagrams, bytes int) (arrived int) {
-	open := func(node int) *net.UDPConn {
-		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(Node(node), 0)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { conn.Close() })
-		return conn
-	}
-	sender, receiver := open(from), open(to)
+	sender, receiver := openUDP(t, from), openUDP(t, to)
 	const burst = 100 // As many as the receiver's buffer is sure to hold.
 	for ; datagrams > 0; datagrams -= burst {
 		for range min(burst, datagrams) {
@@ -161,6 +208,15 @@ func passing(t *testing.T, from, to, datagrams, bytes int) (arrived int) {
 		arrived += drain(receiver)
 	}
 	return arrived
+}
+
+func openUDP(t *testing.T, node int) *net.UDPConn {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(Node(node), 0)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
 }
 
 // drain counts the datagrams that are waiting.

@@ -52,11 +52,12 @@ const (
 
 // A Request is one that falls due.
 type Request struct {
-	Due        time.Duration
-	Kind       Kind
-	Shard, Key int32
+	Due  time.Duration
+	Kind Kind
 	// Who, from 0 up to 1, picks the sender of a request that is not the holder's to send.
 	Who float64
+	// These fractions pick the shard and the key. Looking them up costs ten times as much as the rest, and is left to Target.
+	shard, key float64
 }
 
 // Arrivals are the whole fleet's requests under one load: a Poisson process. Each second of it is drawn
@@ -66,23 +67,21 @@ type Arrivals struct {
 	// Next is the first request that has not been taken. If there is none, it is never due.
 	Next Request
 
-	plan         *Plan
-	second       time.Duration // The start of the one that rng draws.
-	rng          *rand.Rand
-	kinds        weights
-	shards, keys zipf
+	plan   *Plan
+	second time.Duration // The start of the one that rng draws.
+	rng    *rand.Rand
+	kinds  weights
+	popularity
 }
 
 // Arrivals starts the requests of a load.
 func (p *Plan) Arrivals(l Load) *Arrivals {
 	rates := []float64{Write: l.WritesPerS, Read: l.ReadsPerS / 2, Lookup: l.ReadsPerS / 2, Handover: l.HandoversPerS, Stale: p.StalePerS}
-	ranks := p.random(ranking, uint64(l.Shuffle))
 	a := &Arrivals{
-		Load:   l,
-		plan:   p,
-		kinds:  weigh(len(rates), func(i int) float64 { return rates[i] }),
-		shards: newZipf(p.Shards, l.KeySkew, ranks),
-		keys:   newZipf(p.Keys, l.KeySkew, ranks),
+		Load:       l,
+		plan:       p,
+		kinds:      weigh(len(rates), func(i int) float64 { return rates[i] }),
+		popularity: p.popularity[l.Shuffle],
 	}
 	a.SkipTo(l.From)
 	return a
@@ -117,8 +116,12 @@ func (a *Arrivals) Take() Request {
 }
 
 func (a *Arrivals) draw(due time.Duration) {
-	a.Next = Request{Due: due, Kind: Kind(a.kinds.draw(a.rng.Float64())), Who: a.rng.Float64()}
-	a.Next.Shard, a.Next.Key = a.ranked(a.shards.draw(a.rng.Float64()), a.keys.draw(a.rng.Float64()))
+	a.Next = Request{Due: due, Kind: Kind(a.kinds.draw(a.rng.Float64())), Who: a.rng.Float64(), shard: a.rng.Float64(), key: a.rng.Float64()}
+}
+
+// Target returns the shard and the key that a request is for.
+func (a *Arrivals) Target(r Request) (shard, key int32) {
+	return a.ranked(a.shards.draw(r.shard), a.keys.draw(r.key))
 }
 
 // Busiest returns the key that this load writes most.

@@ -1,16 +1,14 @@
 // Package plan turns a workload's seed into every choice of a run: which nodes have which shards, how
 // long each value is, and when each request falls due.
 //
-// Every process of a fleet works out the same plan, runs through the whole fleet's requests, and sends
+// Every process of a fleet has the same plan, runs through the whole fleet's requests, and sends
 // those that fall to its own nodes. So the workload's rates and skews are offered as written, wherever
 // the leases move, and no process has to talk to another.
 package plan
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"tenure/verify/lab/workload"
@@ -25,39 +23,53 @@ const (
 	sizing
 	ranking
 	arriving
+	routing
 )
 
 // A Plan is the same wherever it is made from the same workload.
 type Plan struct {
 	*workload.Workload
 	Keys int // In each shard.
+	// Districts are the numbers of shards that routers follow, short of all, from the largest down. The shards are
+	// cut, in order, into districts of the first size, each of those into districts of the second, and so on. The last at each level may be short.
+	Districts []int32
 
-	replicas []int32 // Replicas nodes for each shard in turn.
-	sizes    weights
+	sizes weights
+
+	tables     []byte             // The memory of those below.
+	nodes      zipf               // For placing replicas.
+	replicas   []int32            // Replicas nodes for each shard in turn.
+	popularity map[int]popularity // By Load.Shuffle.
 }
+
+// A popularity says how often each shard and each key is asked for.
+type popularity struct{ shards, keys zipf }
 
 // New makes the plan for w.
 func New(w *workload.Workload) *Plan {
-	p := &Plan{Workload: w, Keys: w.KeysPerShard()}
-	p.sizes = weigh(len(w.ValueBytes), func(i int) float64 { return w.ValueBytes[i].Weight })
+	p := layOut(w, &arena{memory: make([]byte, tableBytes(w))})
 	p.place()
+	for shuffle, of := range p.popularity {
+		ranks := p.random(ranking, uint64(shuffle))
+		of.shards.fill(ranks)
+		of.keys.fill(ranks)
+	}
 	return p
 }
 
 func (p *Plan) place() {
 	rng := p.random(placing, 0)
-	nodes := newZipf(p.Nodes, p.PlacementSkew, rng)
-	for range p.Shards {
-		start := len(p.replicas)
-		for range p.Replicas {
+	p.nodes.fill(rng)
+	for replicas := range slices.Chunk(p.replicas, p.Replicas) {
+		for i := range replicas {
 			// Under a steep skew, drawing again until a new node comes up could take for ever.
-			rank := nodes.draw(rng.Float64())
-			for tries := 0; slices.Contains(p.replicas[start:], nodes.ranked[rank]); tries++ {
+			rank := p.nodes.draw(rng.Float64())
+			for tries := 0; slices.Contains(replicas[:i], p.nodes.ranked[rank]); tries++ {
 				if rank = (rank + 1) % p.Nodes; tries < 100 {
-					rank = nodes.draw(rng.Float64())
+					rank = p.nodes.draw(rng.Float64())
 				}
 			}
-			p.replicas = append(p.replicas, nodes.ranked[rank])
+			replicas[i] = p.nodes.ranked[rank]
 		}
 	}
 }
@@ -120,38 +132,4 @@ func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
-}
-
-// weights are running totals.
-type weights []float64
-
-func weigh(n int, weight func(int) float64) weights {
-	w, total := make(weights, n), 0.0
-	for i := range w {
-		total += weight(i)
-		w[i] = total
-	}
-	return w
-}
-
-func (w weights) total() float64 { return w[len(w)-1] }
-
-// draw turns an even fraction into an index that is as likely as its weight.
-func (w weights) draw(fraction float64) int {
-	x := fraction * w.total()
-	return sort.Search(len(w)-1, func(i int) bool { return w[i] > x })
-}
-
-// A zipf draws ranks. Unlike the standard library's, it takes exponents of one and below.
-type zipf struct {
-	weights
-	ranked []int32 // What has each rank.
-}
-
-func newZipf(n int, exponent float64, rng *rand.Rand) zipf {
-	z := zipf{weigh(n, func(i int) float64 { return math.Pow(float64(i+1), -exponent) }), make([]int32, n)}
-	for rank, i := range rng.Perm(n) {
-		z.ranked[rank] = int32(i)
-	}
-	return z
 }

@@ -2,6 +2,8 @@ package plan
 
 import (
 	"math"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +39,8 @@ func TestRatesAndSkewAreOffered(t *testing.T) {
 		if other := twin.Take(); other != r {
 			t.Fatalf("two processes drew %+v and %+v", r, other)
 		}
-		if kinds[r.Kind]++; r.Kind == Write && r.Shard == busiest {
+		kinds[r.Kind]++
+		if shard, _ := a.Target(r); r.Kind == Write && shard == busiest {
 			onBusiest++
 		}
 	}
@@ -72,6 +75,34 @@ func TestReplicasAreDistinctUnderAnySkew(t *testing.T) {
 	for shard := range int32(w.Shards) {
 		if nodes := slices.Sorted(slices.Values(p.NodesOf(shard))); !slices.Equal(nodes, []int32{0, 1, 2, 3, 4}) {
 			t.Fatalf("shard %d is on %v", shard, nodes)
+		}
+	}
+}
+
+func TestASavedPlanIsTheSamePlan(t *testing.T) {
+	w := mainJob(t)
+	w.Timeline = []*workload.Event{{Do: workload.SetLoad, Override: workload.Override{KeySkew: new(2.0)}}}
+	made, path := New(w), filepath.Join(t.TempDir(), "plan")
+	if err := made.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	opened, err := Open(w, path)
+	if err != nil || !reflect.DeepEqual(opened, made) {
+		t.Fatalf("the plan that was opened differs; the error is %v", err)
+	}
+	steep := opened.Arrivals(LoadUnder(w, w.Timeline)).shards.weights
+	near(t, "the busiest shard's share under the event's skew", steep[0]/steep.total(), 6/math.Pi/math.Pi)
+}
+
+func TestTheGuideChangesNoDraw(t *testing.T) {
+	z := New(mainJob(t)).popularity[0].shards
+	steps := float64(len(z.guide) - 1)
+	for step := range len(z.guide) - 1 {
+		from, to := float64(step)/steps, float64(step+1)/steps
+		for _, fraction := range []float64{from, (from + to) / 2, math.Nextafter(to, 0)} {
+			if got, want := z.draw(fraction), z.weights.draw(fraction); got != want {
+				t.Fatalf("%v drew rank %d, and not %d", fraction, got, want)
+			}
 		}
 	}
 }

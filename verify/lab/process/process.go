@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -44,7 +46,7 @@ func Start(cmd *exec.Cmd, cores []int, prepare ...func() error) (*Process, error
 		// The child inherits this thread's cores, and gets Pdeathsig when this thread ends. So the
 		// thread is kept for as long as the child, and is never used again.
 		runtime.LockOSThread()
-		err := confine(cores)
+		err := confine(0, cores)
 		for _, step := range prepare {
 			err = errors.Join(err, step())
 		}
@@ -62,7 +64,15 @@ func Start(cmd *exec.Cmd, cores []int, prepare ...func() error) (*Process, error
 	return p, nil
 }
 
-func confine(cores []int) error {
+// Confine moves the process to other cores.
+func (p *Process) Confine(cores []int) {
+	threads, _ := procfs.AllThreads(p.cmd.Process.Pid) // It may have ended, as may any thread.
+	for _, thread := range threads {
+		_ = confine(thread.PID, cores)
+	}
+}
+
+func confine(thread int, cores []int) error {
 	if len(cores) == 0 {
 		return nil
 	}
@@ -70,7 +80,7 @@ func confine(cores []int) error {
 	for _, c := range cores {
 		set.Set(c)
 	}
-	return unix.SchedSetaffinity(0, &set)
+	return unix.SchedSetaffinity(thread, &set)
 }
 
 // Exited is closed when the process has ended.
@@ -185,4 +195,11 @@ func readStat(path string) ([][]byte, error) {
 		return nil, fmt.Errorf("%s is cut short", path)
 	}
 	return fields, nil
+}
+
+// FileLimit is the hard limit on open files, to which a Go program raises its own.
+func FileLimit() int {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail with these arguments.
+	return int(min(files.Max, math.MaxInt32))
 }

@@ -14,6 +14,13 @@ type Lease struct {
 	Token uint64
 }
 
+// A Request is one of the workload's requests.
+type Request struct {
+	history.Op
+	// Done is for the driver to call when it has filled in the answer, or has given up. It does not block.
+	Done func()
+}
+
 // A Node is one life of one database node. Its methods are called concurrently.
 //
 // It keeps its leases as the system's own client would. It sends heartbeats and renewals when the plan
@@ -27,10 +34,11 @@ type Node interface {
 	// Release gives up a lease, in a request that fell due at the given time, and waits for the answer.
 	Release(ctx context.Context, l Lease, due history.Time)
 
-	// Do sends a Write, Read or Lookup, or a Renew or Release with a dead token, and fills in op's answer.
-	// The lab records it. A token is passed on as given, since fencing is the system's job. The request
-	// is tried until it has a final answer or a ttl has passed, or only once if it is marked Shed.
-	Do(op *history.Op)
+	// Compose gets requests ready, and returns what sends them. Neither waits for the network. Each is a Write, Read or
+	// Lookup, or a Renew or Release with a dead token, and the lab records it. A token is passed on as given, since fencing
+	// is the system's job. A request is tried until it has a final answer or a ttl has passed since it was due, or only once
+	// if it is marked Shed. Due and Sent are filled in just before send is called.
+	Compose(...*Request) (send func())
 	// Preload writes the first values of n keys, in whatever way is fastest. It is not recorded.
 	Preload(ctx context.Context, l Lease, first, n int32) error
 

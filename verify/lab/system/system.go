@@ -32,6 +32,8 @@ type Driver struct {
 // Settings are what every process of a run is told.
 type Settings struct {
 	Workload *workload.Workload
+	// Districts are the plan's. Shards must be named so that a router can follow any one of them.
+	Districts []int32
 	// Dir is shared by the run's processes on one machine, and removed at the end.
 	Dir string
 	// Program is the server's program, if the user named one.

@@ -200,6 +200,7 @@ func (w *Watcher) hearOf(leader string, term uint64) {
 			w.rig.Say("%s leads in term %d", leader, term)
 		}
 		w.leader, w.term = leader, term
+		w.rig.Note(history.Election{At: w.rig.Now(), Term: term})
 		w.reigns = append(w.reigns, reign{leader, w.rig.Now()})
 	}
 }

@@ -103,11 +103,13 @@ func (v value) duration(least, most time.Duration) time.Duration {
 	return time.Duration(math.Round(v.number(float64(least)/unit, float64(most)/unit) * unit))
 }
 
+func (v value) isList() bool { return v.given() && v.node.Kind == yaml.SequenceNode }
+
 func (v value) list() (items []value) {
 	if !v.given() {
 		return nil
 	}
-	if v.node.Kind != yaml.SequenceNode {
+	if !v.isList() {
 		v.must("be a list")
 		return nil
 	}
@@ -187,6 +189,13 @@ func (f *fields) optional(name string) value {
 	v := f.left[i].value
 	f.left = slices.Delete(f.left, i, i+1)
 	return v
+}
+
+func (f *fields) numberIfGiven(name string, most float64) *float64 {
+	if v := f.optional(name); v.given() {
+		return new(v.number(0, most))
+	}
+	return nil
 }
 
 func (f *fields) required(name string) value {

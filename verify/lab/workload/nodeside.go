@@ -74,6 +74,9 @@ func (w *Workload) nodeWords(target []string) (groups []string) {
 // CheckApart refuses what cannot be played when each server, and each part of the fleet, has a machine of
 // its own.
 func (w *Workload) CheckApart() error {
+	if len(w.Delays) > 0 {
+		return &Error{w.Delays[0].Line, "the lab makes delays only on one machine; leave them out, and put the machines that far apart"}
+	}
 	for _, e := range w.Timeline {
 		someNodes := slices.ContainsFunc(w.nodeWords(e.From), func(word string) bool { return word != AllNodes })
 		if len(e.From) > 0 && (len(w.nodeWords(e.Target)) > 0 || someNodes) {

@@ -18,11 +18,12 @@ const (
 	// MinValueBytes leaves room for the id that makes a value unique.
 	MinValueBytes = 8
 
-	maxNodes  = 1 << 20 // Each has an address of its own in 127.16.0.0/12.
-	maxShards = 1 << 26 // 500 times Harrowgate; beyond it the lab's own tables do not fit in memory.
-	maxRate   = 1e8
-	maxSkew   = 100
-	forever   = 100 * 365 * 24 * time.Hour
+	maxNodes   = 1 << 20 // Each has an address of its own in 127.16.0.0/12.
+	maxRouters = 1 << 20 // And each of these in 127.32.0.0/12.
+	maxShards  = 1 << 26 // 500 times Harrowgate; beyond it the lab's own tables do not fit in memory.
+	maxRate    = 1e8
+	maxSkew    = 100
+	forever    = 100 * 365 * 24 * time.Hour
 
 	defaultPeriod = 100 * time.Millisecond // That of a container's CPU quota.
 )
@@ -67,7 +68,7 @@ func parseWorkload(v value) *Workload {
 	f := v.fields()
 	replicas, renewInterval := f.required("replicas"), f.required("renew_interval_s")
 	groups, sizes, timeline, pass := f.optional("groups"), f.required("value_bytes"), f.required("timeline"), f.required("pass")
-	coroners := f.optional("coroners")
+	coroners, routers, delays := f.optional("coroners"), f.optional("routers"), f.optional("delays")
 	w := &Workload{
 		Name:              f.required("name").text(),
 		Seed:              parseSeed(f.required("seed")),
@@ -100,8 +101,48 @@ func parseWorkload(v value) *Workload {
 		w.Timeline = append(w.Timeline, parseEvent(i, item))
 	}
 	w.Coroners = parseCoroners(coroners, w)
+	w.Routers = parseRouters(routers, w)
+	w.Delays = parseDelays(delays, w)
 	w.Pass = parseLimits(pass)
 	return w
+}
+
+func parseRouters(v value, w *Workload) (all []Routers) {
+	room := maxRouters
+	for _, item := range v.list() {
+		f := item.fields()
+		r := Routers{Count: f.required("count").integer(0, room), Share: f.required("share").number(1.0/maxShards, 1)}
+		if from := f.optional("from_s"); from.given() {
+			r.From = new(from.duration(0, w.Duration))
+		}
+		f.end("an entry of routers")
+		all, room = append(all, r), room-r.Count
+	}
+	return all
+}
+
+func parseDelays(v value, w *Workload) (all []Delay) {
+	for _, item := range v.list() {
+		f := item.fields()
+		between := f.required("between")
+		d := Delay{Line: item.node.Line, RoundTrip: f.required("round_trip_ms").duration(0, time.Minute)}
+		if f.end("an entry of delays"); !between.given() {
+			continue
+		}
+		const shape = "[[A, ...], [B, ...]]"
+		one, other := between.pair(shape)
+		if !one.isList() || !other.isList() {
+			between.must("have the form %s", shape)
+		}
+		d.Between = [2][]string{parseTarget(one), parseTarget(other)}
+		for _, word := range slices.Concat(d.Between[:]...) {
+			if _, nodes := w.NodesNamed(word); !nodes && word != AllServers && !slices.Contains(w.ServerNames(), word) {
+				between.must("list servers and groups, and %q is neither", word)
+			}
+		}
+		all = append(all, d)
+	}
+	return all
 }
 
 func parseCoroners(v value, w *Workload) (ranges []Range) {
@@ -182,6 +223,9 @@ func parseLimits(v value) Limits {
 
 		LeaderChanges: count("leader_changes"),
 		Grants:        count("grants"),
+
+		RouterLagMaxS:  f.numberIfGiven("router_lag_max_s", forever.Seconds()),
+		RouterFillMaxS: f.numberIfGiven("router_fill_max_s", forever.Seconds()),
 	}
 }
 
@@ -264,17 +308,11 @@ func parseTarget(v value) []string {
 }
 
 func parseOverride(f *fields) Override {
-	number := func(name string, most float64) *float64 {
-		if v := f.optional(name); v.given() {
-			return new(v.number(0, most))
-		}
-		return nil
-	}
 	return Override{
-		WritesPerS:    number("writes_per_s", maxRate),
-		ReadsPerS:     number("reads_per_s", maxRate),
-		HandoversPerS: number("handovers_per_s", maxRate),
-		KeySkew:       number("key_skew", maxSkew),
+		WritesPerS:    f.numberIfGiven("writes_per_s", maxRate),
+		ReadsPerS:     f.numberIfGiven("reads_per_s", maxRate),
+		HandoversPerS: f.numberIfGiven("handovers_per_s", maxRate),
+		KeySkew:       f.numberIfGiven("key_skew", maxSkew),
 		Shed:          f.optional("shed").flag(),
 	}
 }

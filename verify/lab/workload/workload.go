@@ -38,8 +38,33 @@ type Workload struct {
 	StalePerS    float64
 	DiscoveryLag time.Duration
 
+	Routers []Routers
+	Delays  []Delay
+
 	Timeline []*Event
 	Pass     Limits
+}
+
+// Routers are so many watchers, each of which follows that share of the shards.
+type Routers struct {
+	Count int
+	Share float64
+	From  *time.Duration // Nil if they start before the timed period.
+}
+
+// RouterCount is how many routers there are in all.
+func (w *Workload) RouterCount() (n int) {
+	for _, r := range w.Routers {
+		n += r.Count
+	}
+	return n
+}
+
+// A Delay is the distance between two lists of servers and groups.
+type Delay struct {
+	Line      int
+	Between   [2][]string
+	RoundTrip time.Duration
 }
 
 // A Range is the nodes from First to Last, both included.
@@ -78,7 +103,8 @@ type Limits struct {
 	CatchupMax  time.Duration
 	MemoryMaxMB float64
 	// These are nil if the workload sets no such limit.
-	LeaderChanges, Grants *int
+	LeaderChanges, Grants         *int
+	RouterLagMaxS, RouterFillMaxS *float64
 }
 
 // An Action is what an event does.

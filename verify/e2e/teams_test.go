@@ -4,9 +4,11 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -126,6 +128,14 @@ func TestATeamWorksWithinItsPrefix(t *testing.T) {
 	if seen := watch.stdout.String(); strings.Contains(seen, "web") || strings.Contains(seen, "billing") {
 		t.Errorf("the watch shows:\n%s", seen)
 	}
+
+	conn := must(client.Dial(client.Cluster{Servers: addresses(c.servers), Certs: reader}))
+	defer conn.Close()
+	router, err := conn.Router(within(t, patience), "")
+	check(t, err)
+	defer router.Close()
+	routes, _ := router.Routes()
+	equal(t, slices.Sorted(maps.Keys(routes)), []string{"kv/1", "kv/3"})
 }
 
 func TestANarrowedCertificateKeepsOnlyANodeThatIsWithinIt(t *testing.T) {

@@ -12,7 +12,7 @@ YIELD ?= nice -n 19
 GO_TEST := go test -timeout 40m -vet=off
 
 .PHONY: build drivers test-drivers bench failover test test-all sim hostile squeeze powercut mutants race acceptance lint generate tools audit scenarios known
-.PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python
+.PHONY: test-simulated test-timed race-simulated race-timed mutants-simulated mutants-timed packages compiled lint-python release-check
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -99,6 +99,10 @@ mutants:
 mutants-simulated mutants-timed: mutants-%:
 	go run ./verify/mutants -only $*
 
+# What a release must pass beside .ci/run, as root on 32 cores. STAGES="mutants_timed main_job" runs only those of .ci/release.
+release-check:
+	.ci/release $(STAGES)
+
 # An independent check of every promise, in two and a half minutes. It needs user namespaces, and root
 # if ip or nft is missing.
 SEED ?= 1
@@ -129,7 +133,7 @@ acceptance: tools
 
 # All that .ci/run needs.
 packages:
-	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) gcc libc6-dev)
+	$(call need,$(ACCEPTANCE_PACKAGES) $(AUDIT_PACKAGES) $(PYTHON_PACKAGES) btrfs-progs gcc libc6-dev)
 
 # Every Python file must be annotated throughout, and so must the client in writing-a-node.md, which the tests import as `page`.
 PYTHON_PACKAGES := mypy protobuf-compiler protobuf-compiler-grpc libprotobuf-dev

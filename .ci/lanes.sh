@@ -19,7 +19,7 @@ start() {
 	export -f "lane_$name"
 	set -m # A process group of its own, for the trap.
 	(
-		TIMEFORMAT="took %0R s, and $name used %0U + %0S s of CPU"
+		TIMEFORMAT="took %0R s, and %0U + %0S s of CPU"
 		{
 			time memory=$memory GOTMPDIR=$memory taskset -c "${own// /,}" "${@:4}" \
 				unshare --net --ipc --pid --mount-proc --kill-child bash -euo pipefail -c "

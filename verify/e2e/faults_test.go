@@ -121,7 +121,7 @@ func TestWithNoMajorityEveryCallIsRefusedInTimeWithAHint(t *testing.T) {
 
 func TestADeadNodesShardIsFreedOnTime(t *testing.T) {
 	const ttl = 3 * time.Second
-	c := newCluster(t).founded()
+	c := newCluster(t).steady().founded() // A new leader would rightly start the ttl again.
 	rival := c.join(client.Config{Name: "rival"})
 	node, lease := c.holder("n", ttl)
 	mayActUntil := lease.Deadline()

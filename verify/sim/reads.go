@@ -72,6 +72,23 @@ func (r *run) steer() {
 	} else if r.Chance(0.3) {
 		call = r.revocation()
 	}
+	r.sendAnywhere(call)
+	if r.Chance(0.3) {
+		r.sendAnywhere(r.ban())
+	}
+}
+
+// ban has two operators cut off and pardon each other, and look at the list. No simulated server goes by it.
+func (r *run) ban() *pb.Call {
+	if r.Chance(0.4) {
+		return pb.CallOf(&pb.BansRequest{})
+	}
+	call := pb.CallOf(&pb.BanRequest{Role: "operator", Name: pick(r, "ann", "bob"), BeforeUnix: pick[int64](r, 0, 2), Undo: r.Chance(0.3)})
+	call.Certificate = &pb.Certificate{Role: "operator", Name: pick(r, "ann", "bob"), NotBeforeUnix: pick[int64](r, 1, 2)}
+	return call
+}
+
+func (r *run) sendAnywhere(call *pb.Call) {
 	if s := r.Server(pick(r, r.Config().Servers...).Name); r.Chance(0.3) {
 		s.Call(call, func(*pb.Answer) {})
 	} else {

@@ -105,6 +105,8 @@ func (s *Spec) commitCall(call *pb.Call, granted, noRoom bool) {
 		o = s.write(p, r.Delete, r.Delete.IfRevision, nil, false)
 	case *pb.Call_Move:
 		o = s.move(r.Move)
+	case *pb.Call_Ban:
+		o = s.ban(r.Ban, call.Certificate)
 	case *pb.Call_Drain:
 		o = s.drain(r.Drain)
 	default:

@@ -24,6 +24,7 @@ type state struct {
 	movedAt    map[string]uint64  // By shard: its last move, or when it came into use.
 	unfit      map[candidacy]bool // It has every candidacy.
 	values     map[key]value
+	bans       bans // Replaced, and never changed.
 }
 
 // A process is one incarnation of a node.
@@ -63,11 +64,11 @@ type value struct {
 }
 
 func emptyState(revision uint64) state {
-	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}}
+	return state{revision, 0, map[string]node{}, map[string]held{}, map[string]string{}, map[string]string{}, map[string]uint64{}, map[candidacy]bool{}, map[key]value{}, bans{}}
 }
 
 func (s *state) clone() state {
-	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values)}
+	return state{s.revision, s.forgotten, maps.Clone(s.nodes), maps.Clone(s.leases), maps.Clone(s.successors), maps.Clone(s.leftBy), maps.Clone(s.movedAt), maps.Clone(s.unfit), maps.Clone(s.values), s.bans}
 }
 
 func actor(call *pb.Call) process {
@@ -149,6 +150,8 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return proto.Equal(a.GetListLeases(), s.listLeases(r.ListLeases))
 	case *pb.Call_ListMeta:
 		return proto.Equal(a.GetListMeta(), s.listMeta(r.ListMeta))
+	case *pb.Call_Bans:
+		return s.bans.areListed(a.GetBans())
 	case *pb.Call_ListNodes:
 		return proto.Equal(withoutLiveness(a.GetListNodes()), s.listNodes(r.ListNodes))
 	case *pb.Call_Status:

@@ -1,0 +1,47 @@
+package spec
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// bans has, for each "ROLE NAME", the time from which its certificates are good again.
+type bans map[string]int64
+
+func (b bans) shutOut(c *pb.Certificate) bool {
+	until, banned := b[c.GetRole()+" "+c.GetName()]
+	return banned && c.NotBeforeUnix < until
+}
+
+func until(beforeUnix int64) int64 {
+	if beforeUnix == 0 {
+		return math.MaxInt64
+	}
+	return beforeUnix
+}
+
+func (s *Spec) ban(r *pb.BanRequest, by *pb.Certificate) outcome {
+	after := maps.Clone(s.latest().bans)
+	after[r.Role+" "+r.Name] = until(r.BeforeUnix)
+	if r.Undo {
+		delete(after, r.Role+" "+r.Name)
+	}
+	switch {
+	case s.latest().bans.shutOut(by):
+		return refusedAs(pb.Reason_UNAUTHENTICATED)
+	case after.shutOut(by):
+		return refusedAs(pb.Reason_INVALID)
+	case r.Undo && len(after) == len(s.latest().bans):
+		return refusedAs(pb.Reason_NOT_FOUND)
+	}
+	s.latest().bans = after
+	return outcome{true, succeeded}
+}
+
+func (b bans) areListed(list *pb.BansResponse) bool {
+	wrong := func(listed *pb.Ban) bool { return b[listed.Role+" "+listed.Name] != until(listed.BeforeUnix) }
+	return list != nil && len(list.Bans) == len(b) && !slices.ContainsFunc(list.Bans, wrong)
+}

@@ -19,7 +19,17 @@ type Candidacy struct {
 	Priority int32
 	// Unfit means that the node must not be chosen for now.
 	Unfit bool
+	// MaxLag, if set, keeps the shard from any replica whose [Config.Position] is more than this behind the last that is known. The shard stays
+	// unled instead, until a replica is near enough or an operator moves it. If candidates differ, the least applies to all.
+	//
+	// It gains a bound on the writes that a failover loses. It is off because the shard may then stay unled. Turn it on if losing writes is
+	// worse than waiting. See journal/choosing.md.
+	MaxLag *uint64
 }
+
+// ErrNoPosition is what a [Config.Position] returns to say that the node can lead the shard, and that its replicas cannot lag.
+// It is then never kept waiting for another candidate that might be further ahead.
+var ErrNoPosition = errors.New("the replica has no position")
 
 // Stand adds candidacies, or replaces those for the same shards. Whenever one of the shards is
 // vacant, the cluster asks its candidates for their [Config.Position], and the lease of the best
@@ -34,6 +44,13 @@ func (n *Node) Stand(ctx context.Context, candidacies ...Candidacy) error {
 	all := make([]*pb.Candidacy, len(candidacies))
 	for i, c := range candidacies {
 		all[i] = &pb.Candidacy{Shard: c.Shard, Priority: c.Priority, Unfit: c.Unfit}
+		if c.MaxLag == nil {
+			continue
+		}
+		if n.cfg.Position == nil {
+			return errors.New("a Candidacy with a MaxLag needs Config.Position, by which the lag is measured")
+		}
+		all[i].MaxLag = new(*c.MaxLag)
 	}
 	return n.changeCandidacies(ctx, all, nil)
 }
@@ -104,7 +121,11 @@ func (n *Node) bid(shard string) {
 		defer cancel()
 		inTime := context.AfterFunc(ctx, func() { n.step(func(Instant) { n.core.Bid(shard, 0, false) }) })
 		position, err := n.cfg.Position(ctx, shard)
-		if inTime() {
+		switch {
+		case !inTime():
+		case errors.Is(err, ErrNoPosition):
+			n.step(func(Instant) { n.core.Offer(shard) })
+		default:
 			n.step(func(Instant) { n.core.Bid(shard, position, err == nil) })
 		}
 	}()

@@ -49,7 +49,8 @@ type Config struct {
 	OnOverrun func(*Lease)
 	// Position reports how far the node's replica of a vacant shard has got; the furthest candidate
 	// is chosen. It is called for many shards at once, each on its own goroutine. An error, or no
-	// result before ctx ends, declines the shard this time. Nil means that every position is zero.
+	// result before ctx ends, declines the shard this time. Nil is like returning [ErrNoPosition], which ranks as zero.
+	// If a shard has a [Candidacy.MaxLag], it is also called about once a second while this node holds that shard.
 	//
 	// It gains the choice of the furthest replica, which was not measured. It is off because only the program knows a position. Turn it on if
 	// replicas can lag. See journal/placement.md.

@@ -159,7 +159,25 @@ func (l *Lease) Yield() <-chan struct{} {
 // Lease, before or after a lapse, that one ends too, and has its margin before the token goes. If ctx
 // ends, or the cluster refuses the release or gives no answer, the node goes on trying, and the error matches [ErrOutcomeUnknown].
 // However often it is called, it returns nil only once the token is dead.
+//
+// Unless the node was asked to yield, the cluster takes a candidate's release for a failure to lead, and slows down a shard that has one
+// after another. A program that gives shards up for other reasons says so with [Lease.ReleaseAs].
 func (l *Lease) Release(ctx context.Context) error {
+	return l.ReleaseAs(ctx, pb.ReleaseRequest_WHY_UNSPECIFIED)
+}
+
+// A ReleaseReason bears on the choice of a shard's next holder.
+type ReleaseReason = pb.ReleaseRequest_Why
+
+const (
+	// Planned means that nothing has failed, so the release is not held against the node or the shard.
+	Planned = pb.ReleaseRequest_PLANNED
+	// ReplicaDown means that the replica has stopped. If its [Config.Position] then fails, another is chosen at once, and not after 2 s.
+	ReplicaDown = pb.ReleaseRequest_REPLICA_DOWN
+)
+
+// ReleaseAs is [Lease.Release] with a reason.
+func (l *Lease) ReleaseAs(ctx context.Context, why ReleaseReason) error {
 	n := l.node
 	var stopping []*Lease
 	l.released.Store(true)
@@ -170,13 +188,13 @@ func (l *Lease) Release(ctx context.Context) error {
 	}
 	n.mu.Unlock()
 	if len(stopping) == 0 {
-		return n.release(ctx, l.token)
+		return n.release(ctx, l.token, why)
 	}
 
 	released := make(chan error, 1)
 	go func() {
 		_ = n.awaitStopped(context.Background(), stopping) // Only its context can make it fail.
-		released <- n.release(context.Background(), l.token)
+		released <- n.release(context.Background(), l.token, why)
 	}()
 	select {
 	case err := <-released:
@@ -186,8 +204,8 @@ func (l *Lease) Release(ctx context.Context) error {
 	}
 }
 
-func (n *Node) release(ctx context.Context, token holder.Token) error {
-	_, err := n.run(ctx, func(now Instant) *Op { return n.core.Release(now, token) })
+func (n *Node) release(ctx context.Context, token holder.Token, why ReleaseReason) error {
+	_, err := n.run(ctx, func(now Instant) *Op { return n.core.ReleaseAs(now, token, why) })
 	switch {
 	case err == nil, errors.Is(err, ErrStaleToken): // An earlier copy released it, or it had expired. It is gone either way.
 		return nil

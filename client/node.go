@@ -235,7 +235,7 @@ func (n *Node) releaseSingly(ctx context.Context) {
 				return
 			}
 			if n.awaitStopped(ctx, stopping) == nil {
-				_ = n.release(ctx, token) // It goes on by itself.
+				_ = n.release(ctx, token, Planned) // It goes on by itself.
 			}
 		}()
 	}

@@ -120,6 +120,9 @@ func statusSummary(s *pb.StatusResponse) string {
 	if !s.TotalsWithheld {
 		summary += fmt.Sprintf("%s, %s, %s\n", count(s.Nodes, "node"), count(s.Leases, "lease"), count(s.Unled, "unled shard"))
 	}
+	for _, unled := range s.SomeUnled {
+		summary += fmt.Sprintf("%s is unled: %s\n", unled.Shard, unled.Why)
+	}
 	if saturated := s.Granting.GetSaturated().AsDuration(); saturated >= time.Second {
 		summary += fmt.Sprintf("filling slowly: the leader has been granting as fast as it can for %v, at %s a second\n",
 			saturated.Round(time.Second), count(s.Granting.Rate, "shard"))

@@ -36,7 +36,10 @@ type holdCommand struct {
 	// promotion of the furthest replica, which was not measured. Turn it on if replicas can lag. See journal/placement.md and
 	// journal/hold.md.
 	Position string `placeholder:"COMMAND" help:"Prints how far the replica has got, within a second. The furthest is promoted."`
-	Promote  string `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
+	// MaxLag gains a bound on the writes that a failover loses. It is off because the shard may then stay unled, and only whoever knows the
+	// database knows what a position measures. Turn it on if losing writes is worse than waiting. See journal/choosing.md.
+	MaxLag  *uint64 `placeholder:"N" help:"Promote no replica whose --position is more than this behind the last one known. --position is then also run each second while leading."`
+	Promote string  `required:"" placeholder:"COMMAND" help:"Makes the database lead $$TENURE_SHARD under $$TENURE_TOKEN."`
 	// Check gains a failover from a database that runs and cannot lead: PostgreSQL's commits resumed after 11 to 15 s, with a ttl of 2 s.
 	// Turn it on if the database can be asked. See journal/bug-pg-primary-cannot-commit.md.
 	Check string `placeholder:"COMMAND" help:"Run twice a second while it leads, and must fail if it has become a follower. Three failures in a row give the shard up."`
@@ -75,6 +78,8 @@ func (c *holdCommand) Validate() error {
 		return errors.New("nothing would stop the database if tenure hold and its watchdog both died. " +
 			"Give --pids COMMAND, which prints the ids of its processes for the kernel to kill, " +
 			"or --fenced if the database itself refuses a leader whose $TENURE_TOKEN is stale")
+	case c.MaxLag != nil && c.Position == "":
+		return errors.New("--max-lag needs --position, by which the lag is measured")
 	case c.Pids != "" && runtime.GOOS != "linux":
 		return errors.New("--pids needs Linux")
 	}
@@ -100,7 +105,7 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 		},
 	}
 	for _, shard := range c.Shards {
-		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority})
+		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority, MaxLag: c.MaxLag})
 	}
 	return sidecar.Run(ctx, o)
 }

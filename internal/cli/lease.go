@@ -26,11 +26,36 @@ type leaseGet struct {
 }
 
 func (c *leaseGet) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard})
+	lease, err := o.Leases.Get(ctx, &pb.GetLeaseRequest{Shard: c.Shard, Explain: true})
 	if err != nil {
 		return err
 	}
-	return p.print(lease, leaseTable(lease))
+	lines := []any{leaseTable(lease)}
+	if len(lease.Candidates) > 0 {
+		lines = append(lines, "", candidateTable(lease.Candidates))
+	}
+	if lease.MaxLag != nil {
+		lines = append(lines, fmt.Sprintf("\nThe last known position is %d, and max_lag is %d.", lease.KnownPosition, *lease.MaxLag))
+	}
+	if lease.WhyUnled != "" {
+		lines = append(lines, "\nUnled: "+lease.WhyUnled+".")
+	}
+	return p.print(lease, lines...)
+}
+
+func candidateTable(candidates []*pb.Lease_Candidate) *table {
+	t := newTable("CANDIDATE", "STATE", "POSITION", "FAILURES")
+	for _, c := range candidates {
+		state, position := "silent", ""
+		if c.Live {
+			state = "live"
+		}
+		if c.Position != nil {
+			position = fmt.Sprint(*c.Position)
+		}
+		t.add(c.Node, state, position, c.Failures)
+	}
+	return t
 }
 
 type prefixFlag struct {

@@ -3,7 +3,6 @@ package sidecar
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -137,9 +136,9 @@ func (db database) monitor(ctx context.Context, lease *client.Lease) error {
 	cmd := db.shell(db.Monitor)
 	cmd.ExtraFiles = []*os.File{theirs}
 	if err := db.run(ctx, "monitor", cmd, killHook); err != nil {
-		return fmt.Errorf("the monitor hook: %w", err)
+		return fmt.Errorf("%w: %w", errMonitor, err)
 	}
-	return errors.New("the monitor hook has ended")
+	return errMonitor
 }
 
 // startMonitor returns a context that ends with the hook or with the lease. kill returns once the hook has been killed,

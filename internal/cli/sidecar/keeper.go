@@ -10,18 +10,14 @@ import (
 	"time"
 
 	"tenure/client"
-	"tenure/internal/core/mono"
 )
-
-// A database that has failed declines its shard for this long, so that failure does not spin.
-const restTime = time.Second
 
 // A keeper makes the database lead one shard while it has the lease, and at no other time.
 type keeper struct {
 	db   database
 	node *client.Node // Set before it stands.
-	// unfitUntil is a client.Instant before which a canvass is declined.
-	unfitUntil atomic.Int64
+	// busy means that a lease is being seen through. The database then has a position to give only while it is serving.
+	busy, serving atomic.Bool
 
 	// alone means that no earlier `tenure hold` is steering the database, and that its strays are known.
 	alone atomic.Bool
@@ -130,21 +126,25 @@ func (k *keeper) outwaitObstacle(lease *client.Lease) {
 }
 
 func (k *keeper) position(ctx context.Context) (uint64, error) {
-	if client.Now() < client.Instant(k.unfitUntil.Load()) {
-		return 0, errors.New("unfit for now")
+	if k.busy.Load() && !k.serving.Load() {
+		return 0, errors.New("the database is being promoted or demoted")
 	}
 	if err := k.obstacle(); err != nil {
 		k.db.log().Warn("declining", "because", err)
 		return 0, err
 	}
 	position, err := k.db.position(ctx)
-	if err != nil {
+	switch {
+	case err == nil && k.db.Position == "":
+		return 0, client.ErrNoPosition
+	case err == nil:
+	case k.serving.Load():
+		k.db.log().Warn("--max-lag is measured from an older position", "because", err)
+	default:
 		k.db.log().Warn("declining", "because", err)
 	}
 	return position, err
 }
-
-func (k *keeper) declineUntil(t client.Instant) { k.unfitUntil.Store(int64(t)) }
 
 // Why a lease is given up while it is still held.
 var (
@@ -153,13 +153,13 @@ var (
 	errWatchdog = errors.New("the watchdog has ended, or is stopping the database")
 	errStray    = errors.New("an abandoned demotion has stirred, and may have taken effect")
 	errBusy     = errors.New("the demote or stop hook is late")
+	errMonitor  = errors.New("the monitor hook has ended")
 )
 
 // lead sees one lease through. It does not return, or release, while a promotion of ours may be in effect.
 func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	db := k.db.under(lease.Token())
-	granted := client.Now()
-	k.declineUntil(mono.Never)
+	k.busy.Store(true)
 	why := errBusy
 	if k.awaitTurn() {
 		k.outwaitObstacle(lease)
@@ -176,16 +176,21 @@ func (k *keeper) lead(ctx context.Context, lease *client.Lease) {
 	lapsed := lease.Err() != nil && errors.Is(why, lease.Err())
 	release := !lapsed && !k.inDoubt() // A lease that has only lapsed may resume, and be promoted again.
 	db.log().Info("not leading", "because", why)
-	if !release {
-		k.declineUntil(0)
-		return
+	k.busy.Store(false)
+	if release {
+		_ = lease.ReleaseAs(context.Background(), releaseReason(why)) // It goes on by itself.
 	}
-	restFrom := client.Now()
-	if errors.Is(why, errYield) {
-		restFrom = granted // It has not failed, and may be the furthest if its successor does. But a drain that nobody takes must not spin.
+}
+
+// releaseReason leaves most failures unexplained, since they may pass in a moment. The cluster paces the next tries.
+func releaseReason(why error) (reason client.ReleaseReason) {
+	switch {
+	case errors.Is(why, errYield), errors.Is(why, errLeaving):
+		return client.Planned
+	case errors.Is(why, errMonitor):
+		return client.ReplicaDown
 	}
-	k.declineUntil(restFrom.Add(restTime))
-	_ = lease.Release(context.Background()) // It goes on by itself.
+	return reason
 }
 
 // awaitTurn waits for as long as a demotion may take. One that takes longer may never end, and nobody would lead
@@ -257,7 +262,9 @@ func (k *keeper) reign(ctx context.Context, db database, lease *client.Lease) er
 		withdrawing.Go(func() { k.withdrawWhenSettled(settling, lease, promoter) })
 		monitored, killMonitor := db.startMonitor(lease)
 		defer killMonitor() // Only after the demotion, since the hook may have tied the database's life to its own.
+		k.serving.Store(true)
 		why = serve(ctx, monitored, db, lease, dog, stirred)
+		k.serving.Store(false)
 		enough()
 		withdrawing.Wait()
 	}

@@ -160,8 +160,13 @@ func (n *Node) Acquire(now mono.Instant, shard string) *Op {
 // when the token is dead, which a refusal as STALE_TOKEN also shows: at once, if that is known. While
 // a release of the token is under way, the Op is that very one.
 func (n *Node) Release(now mono.Instant, token Token) *Op {
+	return n.ReleaseAs(now, token, pb.ReleaseRequest_WHY_UNSPECIFIED)
+}
+
+// ReleaseAs is Release with a reason.
+func (n *Node) ReleaseAs(now mono.Instant, token Token, why pb.ReleaseRequest_Why) *Op {
 	if l, ok := n.leases.Find(token); ok {
-		return n.grants.Release(now, l)
+		return n.grants.ReleaseAs(now, l, why)
 	}
 	if n.state != ended {
 		if op := n.grants.ReleaseAgain(now, token); op != nil {
@@ -186,6 +191,9 @@ func (n *Node) Stand(now mono.Instant, candidacies []*pb.Candidacy, withdraw []s
 
 // Bid answers Effects.Canvass with the node's position in a shard, or declines if !ok.
 func (n *Node) Bid(shard string, position uint64, ok bool) { n.candidacy.Bid(shard, position, ok) }
+
+// Offer answers Effects.Canvass for a node that can lead the shard, and keeps no position in it.
+func (n *Node) Offer(shard string) { n.candidacy.Offer(shard) }
 
 // Submit starts a call whose answer means nothing to the Node: a read, a write, or anything else
 // that the caller wants sent as it is. A write is given its request id.

@@ -25,7 +25,7 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Call:
 		return t.applyCall(now, k.Call)
 	case *wire.Command_Expire:
-		t.expire(k.Expire)
+		t.expire(now, k.Expire)
 	case *wire.Command_Suspect:
 		t.suspect(now, k.Suspect)
 	case *wire.Command_Revoke:
@@ -35,7 +35,9 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 	case *wire.Command_Warn:
 		t.warn(k.Warn)
 	case *wire.Command_Clear:
-		t.clear(k.Clear)
+		t.clear(now, k.Clear)
+	case *wire.Command_Reached:
+		t.reached(k.Reached)
 	case *wire.Command_Evict:
 		t.evict(now, k.Evict)
 	case *wire.Command_RaiseRevision:
@@ -68,7 +70,7 @@ func (t *Table) applyCall(now mono.Instant, c *pb.Call) *pb.Answer {
 	case *pb.Call_Drain:
 		refusal = t.drain(r.Drain)
 	case *pb.Call_Release:
-		refusal = t.release(r.Release)
+		refusal = t.release(now, r.Release)
 	case *pb.Call_Stand:
 		refusal = t.stand(r.Stand)
 	case *pb.Call_Move:

@@ -28,6 +28,9 @@ func (s *Shard) Candidate(n NodeID) *Candidate {
 	return nil
 }
 
+// ByName orders candidates in the same way on every server.
+func (t *Table) ByName(a, b Candidate) int { return cmp.Compare(t.name(a.Node), t.name(b.Node)) }
+
 func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 	n, refusal := t.Current(r.Node, r.Incarnation)
 	switch {
@@ -42,6 +45,9 @@ func (t *Table) stand(r *pb.StandRequest) *pb.Refusal {
 		return refusal
 	}
 	t.editNode(n).LastStand = max(n.LastStand, r.RequestId)
+	if len(r.Candidacies) < pb.MaxShards { // Otherwise more may follow.
+		delete(t.returns.restarting, n.ID)
+	}
 	for _, name := range r.Withdrawn {
 		if id := t.ShardNamed(name); t.Shard(id).Candidate(n.ID) != nil {
 			t.withdraw(n, id)
@@ -68,6 +74,11 @@ func (t *Table) enter(n *Node, id ShardID, c *pb.Candidacy) int32 {
 	candidate := s.Candidate(n.ID)
 	candidate.Priority = c.Priority
 	candidate.Unfit = c.Unfit
+	candidate.bounded = c.MaxLag != nil
+	delete(t.bounds.maxLags, candidacy{id, n.ID})
+	if candidate.bounded {
+		t.bounds.maxLags[candidacy{id, n.ID}] = *c.MaxLag
+	}
 	return candidate.slot
 }
 
@@ -87,6 +98,8 @@ func (t *Table) withdraw(n *Node, id ShardID) {
 
 	s.Candidates = slices.DeleteFunc(s.Candidates, func(c Candidate) bool { return c.Node == n.ID })
 	t.candidacies--
+	delete(t.bounds.maxLags, candidacy{id, n.ID})
+	s.Continuous = s.Continuous && s.LastHolder != n.ID
 	t.desert(id, n.ID)
 	if s.Successor == n.ID {
 		t.editShard(id).Successor = 0
@@ -118,6 +131,9 @@ func (t *Table) takePages() (records []*wire.CandidacyPage) {
 		for i, id := range shards {
 			c := t.Shard(id).Candidate(n.ID)
 			record.Candidacies[i] = &pb.Candidacy{Shard: t.Shard(id).Name, Priority: c.Priority, Unfit: c.Unfit}
+			if c.bounded {
+				record.Candidacies[i].MaxLag = new(t.bounds.maxLags[candidacy{id, n.ID}])
+			}
 		}
 		records = append(records, record)
 	}

@@ -23,5 +23,9 @@ func (c *Clock) Read(now mono.Instant) mono.Instant {
 	return c.reading.Add(min(now.Sub(c.servedAt), maxCredit))
 }
 
-// Served notes that the cluster is serving.
-func (c *Clock) Served(now mono.Instant) { c.reading, c.servedAt = c.Read(now), now }
+// Served notes that the cluster is serving, and returns for how long the Clock had stopped.
+func (c *Clock) Served(now mono.Instant) Absence {
+	stopped := max(0, now.Sub(c.servedAt)-maxCredit)
+	c.reading, c.servedAt = c.Read(now), now
+	return Absence{c.reading, stopped}
+}

@@ -80,8 +80,11 @@ func (t *Table) warn(m *wire.Warn) {
 	}
 }
 
-func (t *Table) clear(m *wire.Clear) {
+func (t *Table) clear(now mono.Instant, m *wire.Clear) {
 	if n := t.NodeNamed(m.Node); n != nil {
+		if n.suspected() {
+			t.noteReturn(now, n)
+		}
 		t.editNode(n).Warned = false
 		n.SuspectRemainingNs = 0
 		t.survey(n)
@@ -96,11 +99,12 @@ func (t *Table) suspect(now mono.Instant, m *wire.Suspect) {
 		return
 	}
 	t.startCountdown(now, n, time.Duration(m.RemainingNs))
+	t.noteMissed(now, n)
 	t.editNode(n).SuspectRemainingNs = max(m.RemainingNs, 1)
 	t.survey(n)
 }
 
-func (t *Table) expire(m *wire.Expire) {
+func (t *Table) expire(now mono.Instant, m *wire.Expire) {
 	t.prefetchLeases(m.Tokens)
 	t.changes.Holders = slices.Grow(t.changes.Holders, len(m.Tokens))
 	for i, token := range m.Tokens {
@@ -108,7 +112,7 @@ func (t *Table) expire(m *wire.Expire) {
 			t.revision++ // A watcher may resume between any two changes.
 		}
 		if id := t.tokens.shard(Token(token)); id != 0 {
-			t.vacate(id, 0)
+			t.vacate(now, id, Lost)
 		}
 	}
 }

@@ -21,6 +21,9 @@ import (
 // dead reports whether the log has given the node up, and every lease of it has ended.
 func (n *Node) dead() bool { return !n.expected() && len(n.Held) == 0 }
 
+// claims counts what keeps shards in the table for a node, apart from its leases.
+func (n *Node) claims() int { return len(n.Stands) + len(n.left) + len(n.knows) }
+
 // A Forgetting is the end of all that is stored of a node.
 type Forgetting struct {
 	Revision uint64
@@ -36,6 +39,7 @@ func (t *Table) evict(now mono.Instant, m *wire.Evict) {
 			continue
 		}
 		t.endIncarnation(now, n)
+		t.bequeath(n)
 		if m.Forget {
 			t.forget(n, record)
 		}
@@ -118,7 +122,7 @@ func (o *Office) EvictOldest(now mono.Instant, forget bool) bool {
 	}
 	var all victims
 	for _, n := range o.NodesFrom("") {
-		if (forget || len(n.Stands)+len(n.left) > 0) && o.evictable(n) {
+		if (forget || n.claims() > 0) && o.evictable(n) {
 			all.consider(n)
 		}
 	}
@@ -139,7 +143,7 @@ func (o *Office) proposeEvict(all victims, forget bool) bool {
 	}
 	m, stands := &wire.Evict{Forget: forget}, 0
 	for i, n := range all {
-		stands += len(n.Stands) + len(n.left)
+		stands += n.claims()
 		if i > 0 && (stands > maxEvictedStands || n.Drained != all[0].Drained) {
 			break
 		}

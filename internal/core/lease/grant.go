@@ -77,6 +77,7 @@ func (t *Table) grant(now mono.Instant, id ShardID, n *Node, r *pb.AcquireReques
 	s.ttl = r.Ttl.AsDuration()
 	s.address = n.Address
 	s.request = r.RequestId
+	t.overrule(id, s.Successor == n.ID)
 	s.Successor = 0
 	s.extend(now)
 	t.enrol(n, s)
@@ -112,37 +113,45 @@ func (s *Shard) wonBy(n *Node, r *pb.AcceptRequest) bool {
 	return s.heldBy(n) && s.request == r.RequestId && s.ttl == r.Ttl.AsDuration()
 }
 
-func (t *Table) release(r *pb.ReleaseRequest) *pb.Refusal {
+func (t *Table) release(now mono.Instant, r *pb.ReleaseRequest) *pb.Refusal {
 	if refusal := t.Fence(r); refusal != nil {
 		return refusal
 	}
 	id := t.ShardNamed(r.Shard)
 	holder, leaves := t.nodes[t.Shard(id).Holder], t.leaves(t.Shard(id))
-	t.vacate(id, holder.ID)
+	t.vacate(now, id, t.Shard(id).endingOf(r))
 	if leaves {
 		t.markLeft(id, holder)
 	}
 	return nil
 }
 
-func (t *Table) vacate(id ShardID, releaser NodeID) {
+func (t *Table) vacate(now mono.Instant, id ShardID, how Ending) {
 	if t.changes.Vacated == nil {
-		t.changes.Vacated = map[ShardID]NodeID{}
+		t.changes.Vacated = map[ShardID]Token{}
 	}
 	s := t.editShard(id)
 	n := t.nodes[s.Holder]
-	if s.revoked {
-		releaser = n.ID // It too should come last in the choice of a successor.
-	}
-	if releaser == 0 && !t.former() {
+	if how == Lost && !s.revoked && !t.former() {
 		s.Successor = 0 // The holder has died, and so has finished nothing for that node. Another may be further ahead.
 	}
-	t.changes.Vacated[id] = releaser
+	switch {
+	case s.late:
+		how = TooLate
+	case s.revoked:
+		how = Ousted
+	}
+	t.changes.Vacated[id] = s.Token
+	continuous := s.grantedTo(n)
 	if s.grantedTo(n) && s.request > n.SpentAcquire {
 		// Otherwise a late copy of the acquire would be granted again, to a node that no longer wants it.
 		t.editNode(n).SpentAcquire = s.request
 	}
 	t.drop(id)
+	s.LastHolder = n.ID
+	s.Ending = how
+	s.Continuous = continuous
+	s.ownDeadline = now
 	t.announce(s)
 }
 

@@ -77,6 +77,9 @@ func (t *Table) register(now mono.Instant, r *pb.RegisterRequest, within pb.Pref
 	if begun := n.begunBy(r); begun != 0 {
 		return begun
 	}
+	if n.Incarnation != 0 {
+		t.noteRestart(now, n)
+	}
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
 
@@ -116,7 +119,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 	slices.SortFunc(released, func(a, b ShardID) int { return cmp.Compare(t.Shard(a).Name, t.Shard(b).Name) })
 	for _, id := range released {
 		t.revision++ // A watcher may resume between any two changes.
-		t.vacate(id, 0)
+		t.vacate(now, id, Lost)
 	}
 	return nil
 }
@@ -125,6 +128,7 @@ func (t *Table) deregister(now mono.Instant, r *pb.DeregisterRequest) *pb.Refusa
 func (t *Table) endIncarnation(now mono.Instant, n *Node) {
 	t.startCountdown(now, n, mono.AtLeast(pb.MaxTTL))
 	t.withdrawAll(n)
+	t.noteMissed(now, n)
 	t.editNode(n).Deregistered = true
 	n.usable = 0
 	t.survey(n)

@@ -33,6 +33,7 @@ type Office struct {
 	dying     map[process]int // By incarnation, since a proof of death may come when its successor is leading.
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
 	draining  map[string]int  // Drains, which hold up grants.
+	reaching  int             // Positions.
 	lifting   bool
 	backlog   backlog
 	lateness  lateness
@@ -63,6 +64,10 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.draining = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
+	if t.NodeCount() > 0 && now.Sub(0) <= 2*maxCredit {
+		// We have followed no leader since we started, so the cluster may have been down for any time.
+		t.NoteOutage(Absence{now, oneReturn})
+	}
 	for _, n := range t.Nodes() {
 		if !n.suspected() {
 			n.kept = now // Our predecessor may have renewed its leases a moment ago, and so may our Interim.
@@ -129,6 +134,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		for _, node := range cmd.GetEvict().Nodes {
 			add(o.changing, node, by)
 		}
+	case cmd.GetReached() != nil:
+		o.reaching += by * len(cmd.GetReached().Shards)
 	case cmd.GetWarn() != nil:
 		add(o.warning, cmd.GetWarn().Node, by)
 	case cmd.GetClear() != nil:
@@ -186,6 +193,7 @@ func (o *Office) hear(now mono.Instant, node string, incarnation uint64) (*Node,
 	if refusal != nil {
 		return nil, refusal
 	}
+	o.noteReturn(now, n)
 	n.heard = now
 	if n.suspected() {
 		// Other servers are counting down its leases. They must stop before we promise more time.

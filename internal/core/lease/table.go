@@ -66,6 +66,7 @@ type Node struct {
 	usable   int      // How many those are.
 	revoked  tokenSet // Those of Held that are.
 	left     map[ShardID]bool
+	knows    map[ShardID]bool // The shards whose known position it gave.
 	dirty    bool
 
 	// The rest is not replicated.
@@ -74,15 +75,20 @@ type Node struct {
 	paidAt  mono.Instant // When it will have paid for its costly calls.
 	horizon horizon
 	visit   visit
+
+	Absence     Absence      // Its last.
+	missedSince mono.Instant // When it was last heard, if the log has given it up.
 }
 
-// A Shard is in the Table while it has a holder or a candidate, or has been left (left.go). Other packages only read it.
+// A Shard is in the Table while it has a holder or a candidate, has been left (left.go) or has a known position (known.go).
+// Other packages only read it.
 type Shard struct {
 	Name       string
 	Token      Token // Zero while vacant.
 	Holder     NodeID
 	Successor  NodeID
 	LeftBy     NodeID
+	LastHolder NodeID // While vacant. Like Ending and Continuous, it is not replicated.
 	Candidates []Candidate
 
 	incarnation Incarnation
@@ -92,11 +98,17 @@ type Shard struct {
 	movedAt     uint64
 	revoked     bool
 	deserted    bool  // A candidate has withdrawn while the holder was drained.
+	known       bool  // It has a known position.
+	late        bool  // It was revoked for its holder's lateness. Not replicated.
 	slot        int32 // Its place in the holder's Held.
 	dirty       bool  // Its record has changed...
 	touched     bool  // ...or at least its candidates have.
 
+	Ending     Ending
+	Continuous bool // The last holder has stood for it ever since, as one process.
+
 	// Not replicated. It is the whole deadline of an unrenewable lease, on every server. See Table.deadline.
+	// While the shard is vacant, it is when the last lease ended.
 	ownDeadline mono.Instant
 }
 
@@ -105,7 +117,8 @@ type Candidate struct {
 	Priority int32
 	Unfit    bool
 
-	slot int32 // The shard's place in the node's Stands.
+	bounded bool  // It asks for a max_lag.
+	slot    int32 // The shard's place in the node's Stands.
 }
 
 // A Table is the replicated state of nodes and shards. Between commands:
@@ -121,7 +134,9 @@ type Table struct {
 
 	nodeIndex
 	shardIndex
-	tokens liveTokens
+	tokens  liveTokens
+	bounds  bounds
+	returns returns // Not replicated.
 
 	candidacies int
 	revoked     int // Of the leases.
@@ -146,10 +161,9 @@ type Changes struct {
 	Remains []*wire.Forgotten
 	// Every change of holder, in order.
 	Holders []HolderChange
-	// The shards that have changed in any way. Of those, the ones that lost a holder, and who it was if
-	// it released or was revoked.
+	// The shards that have changed in any way. Of those, the ones that lost a holder, and the token that ended.
 	Touched []ShardID
-	Vacated map[ShardID]NodeID
+	Vacated map[ShardID]Token
 }
 
 // A HolderChange is a grant, or with no Token the end of a lease. It is flat, and its strings are the table's
@@ -174,6 +188,8 @@ func NewTable(head *wire.Head) *Table {
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
+		bounds:     bounds{map[candidacy]uint64{}, map[ShardID]lastKnown{}},
+		returns:    returns{restarting: map[NodeID]bool{}},
 		limits:     limits{maxNodes, maxShards, maxCandidacies, maxShare},
 		rules:      wire.Rules,
 	}
@@ -185,6 +201,12 @@ func (t *Table) LoadShard(record *wire.Shard) bool {
 	s := t.Shard(id)
 	s.Successor = t.nodeIDs[record.Successor]
 	s.movedAt = record.MovedAt
+	if k := record.Known; k != nil {
+		if t.NodeNamed(k.Node) == nil {
+			return false
+		}
+		t.setKnown(id, lastKnown{k.Position, k.MaxLag, t.nodeIDs[k.Node], k.Overruled})
+	}
 	if record.LeftBy != "" {
 		n := t.NodeNamed(record.LeftBy)
 		if n == nil || record.Token != 0 {
@@ -226,7 +248,7 @@ func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 
 // Lease describes a shard to a caller.
 func (t *Table) Lease(shard string) *pb.Lease {
-	record := t.record(t.Shard(t.ShardNamed(shard)))
+	record := t.record(t.ShardNamed(shard))
 	record.Name = shard
 	return Describe(record)
 }
@@ -282,7 +304,12 @@ func (t *Table) Fence(c Claim) *pb.Refusal {
 	return nil
 }
 
-func (s *Shard) unused() bool { return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 }
+func (s *Shard) unused() bool {
+	return s.Token == 0 && len(s.Candidates) == 0 && s.LeftBy == 0 && !s.known
+}
+
+// Revoked reports whether the shard's lease is being waited out.
+func (s *Shard) Revoked() bool { return s.revoked }
 
 // heldBy reports whether the node's current incarnation may use the lease.
 func (s *Shard) heldBy(n *Node) bool { return s.grantedTo(n) && !s.revoked }
@@ -305,7 +332,7 @@ func (t *Table) TakeChanges() Changes {
 			c.Removed = append(c.Removed, s.Name)
 			t.removeShard(id)
 		case s.dirty:
-			c.Shards = append(c.Shards, t.record(s))
+			c.Shards = append(c.Shards, t.record(id))
 		}
 		s.dirty = false
 		s.touched = false
@@ -317,10 +344,11 @@ func (t *Table) TakeChanges() Changes {
 	return c
 }
 
-func (t *Table) record(s *Shard) *wire.Shard {
+func (t *Table) record(id ShardID) *wire.Shard {
+	s := t.Shard(id)
 	return &wire.Shard{
 		Name: s.Name, Token: uint64(s.Token), Holder: t.name(s.Holder), Incarnation: uint64(s.incarnation),
 		TtlNs: int64(s.ttl), Address: s.address, RequestId: s.request, Successor: t.name(s.Successor), Revoked: s.revoked,
-		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy),
+		MovedAt: s.movedAt, Deserted: s.deserted, LeftBy: t.name(s.LeftBy), Known: t.knownRecord(id),
 	}
 }

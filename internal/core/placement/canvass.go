@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -21,14 +20,16 @@ const (
 // A vacancy is idle until it has a candidate who could be given it, then gathers the others, and then has
 // bids. At most one of those is invited.
 type vacancy struct {
-	name     string
-	shard    lease.ShardID
-	releaser lease.NodeID
-	since    uint64 // A revision by which the last holder had gone.
+	name  string
+	shard lease.ShardID
+	since uint64 // A revision by which the last holder had gone.
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
-	// Some canvass of it has come to nothing, so its drained candidates are asked too.
+	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
 	spurned bool
+	// Why its last canvass led to no invitation, and the bids in that one. They are kept only to be shown.
+	obstacle obstacle
+	lastBids []bid
 	// The queue that it is in, if it has no bids. A wait there that has another until is an old one.
 	in    *queue[wait]
 	until mono.Instant
@@ -38,9 +39,10 @@ type vacancy struct {
 
 // A bid is one candidate's part in one canvass.
 type bid struct {
-	position uint64
-	node     lease.NodeID
-	stage    stage
+	position   uint64
+	node       lease.NodeID
+	stage      stage
+	positioned bool // It has given a position. A node that keeps none cannot be behind, so nobody is waited for on its account.
 	question
 }
 
@@ -132,8 +134,13 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 	for i, answer := range bids {
 		names[i] = answer.Shard
 	}
-	for i, v := range c.bidFor(c.office.ShardsNamed(names), n.ID) {
+	var reached []*pb.BidRequest_Bid
+	ids := c.office.ShardsNamed(names)
+	for i, v := range c.bidFor(ids, n.ID) {
 		answer := bids[i]
+		if c.takeProbeAnswer(ids[i], n.ID, answer) {
+			reached = append(reached, answer)
+		}
 		b := v.bid(n.ID)
 		if b == nil || !v.wants(b, answer) {
 			continue
@@ -144,12 +151,17 @@ func (c *Chooser) Bid(now mono.Instant, n *lease.Node, bids []*pb.BidRequest_Bid
 			c.enter(now, v, b, out)
 		} else {
 			b.position = answer.Position
+			b.positioned = answer.CanvassedAt != 0
 			c.enter(now, v, b, offered)
+			if bound := c.office.Bound(v.shard); bound.Set && b.position > bound.Position {
+				reached = append(reached, answer)
+			}
 		}
 		if answer.Decline || !v.has(asked) {
 			c.canvass(now, v)
 		}
 	}
+	c.office.Reached(n, reached)
 }
 
 // wants reports whether an answer is of use, and is not to an earlier vacancy. The shard may have been led and written to
@@ -199,7 +211,12 @@ func (c *Chooser) Permits(now mono.Instant, shard lease.ShardID, node lease.Node
 	if s.LeftBy == node && v != nil && v.spurned && !v.has(offered) && !v.has(invited) {
 		return true // It is never canvassed, so it has to ask.
 	}
-	return v != nil && v.ignored || !c.hasOther(now, s)
+	if c.office.Bound(shard).Position > 0 {
+		return false // Only a bid shows that a node is near enough.
+	}
+	// A fit candidate that asks while none is live is just coming back, and must not win by being the first.
+	returns := s.Candidate(node) != nil && !s.Candidate(node).Unfit
+	return v != nil && v.ignored || !c.hasOther(now, s) && !returns
 }
 
 // Invites reports whether an invitation that the node was sent for the shard still stands.
@@ -229,13 +246,8 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	}
 	switch {
 	case v.has(asked):
-	case v.has(offered):
-		c.enter(now, v, c.best(v, s), invited)
 	case len(v.bids) > 0:
-		v.ignored = !v.has(out)
-		v.spurned = true
-		c.dismiss(v)
-		v.waitIn(&c.idle, now.Add(retryAfter))
+		c.conclude(now, v, s)
 	default:
 		v.waitIn(&c.idle, now)
 	}
@@ -255,34 +267,60 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate 
 	return b
 }
 
-func (c *Chooser) best(v *vacancy, s *lease.Shard) (best *bid) {
-	for i := range v.bids {
-		if b := &v.bids[i]; b.stage == offered && (best == nil || c.compare(v, s, b, best) > 0) {
-			best = b
-		}
+// conclude ends a canvass in which nobody is left to answer, with an invitation or with a wait for the next.
+func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
+	var room [len(v.room)]offer
+	t := c.trouble(v.shard)
+	offers := c.offers(room[:0], v, s, t)
+	t.giveATurn(now, offers)
+	best := choose(offers, c.office.Bound(v.shard))
+	mayBeBehind := best != nil && v.bid(best.node).positioned
+	switch {
+	case len(offers) == 0:
+		v.obstacle = noOffers
+		v.ignored = !v.has(out)
+		v.spurned = true
+	case best == nil:
+		v.obstacle = lagging
+		v.spurned = true
+	case mayBeBehind && c.awaitsRecovery(now, s, t, offers):
+		v.obstacle = recovering
+	case mayBeBehind && c.awaitsReturn(now, s, offers):
+		v.obstacle = returning
+	case now < t.by(best.node).pausedUntil():
+		v.obstacle = pausing
+	default:
+		v.obstacle = noObstacle
+		c.enter(now, v, v.bid(best.node), invited)
+		return
 	}
-	return best
+	v.lastBids = append(v.lastBids[:0], v.bids...)
+	c.dismiss(v)
+	v.waitIn(&c.idle, now.Add(retryAfter))
 }
 
-// compare ranks bids: anyone before a drained node, and before the node that has just given the shard up, then the furthest
-// ahead, then by priority, then the least loaded.
-func (c *Chooser) compare(v *vacancy, s *lease.Shard, a, b *bid) int {
-	load := func(n lease.NodeID) int { return len(c.office.Node(n).Held) + c.node(n).invited }
-	switch aDrained, bDrained := c.office.Node(a.node).Drained, c.office.Node(b.node).Drained; {
-	case aDrained && !bDrained:
-		return -1
-	case bDrained && !aDrained:
-		return +1
-	case a.node == v.releaser:
-		return -1
-	case b.node == v.releaser:
-		return +1
+// offers appends what the rule of choice needs to know of each bid that stands.
+func (c *Chooser) offers(offers []offer, v *vacancy, s *lease.Shard, t *trouble) []offer {
+	for _, b := range v.bids {
+		if b.stage != offered {
+			continue
+		}
+		n, failed := c.office.Node(b.node), t.by(b.node)
+		o := offer{
+			node: b.node, position: b.position, failures: failed.count, heldLast: b.node == s.LastHolder && s.Ending != lease.Lost,
+			priority: s.Candidate(b.node).Priority, load: len(n.Held) + c.node(b.node).invited,
+		}
+		switch {
+		case failed.spent():
+			o.standing = spent
+		case n.Drained:
+			o.standing = drained
+		case o.heldLast && s.Ending == lease.Ousted:
+			o.standing = ousted
+		}
+		offers = append(offers, o)
 	}
-	return cmp.Or(
-		cmp.Compare(a.position, b.position),
-		cmp.Compare(s.Candidate(a.node).Priority, s.Candidate(b.node).Priority),
-		cmp.Compare(load(b.node), load(a.node)),
-	)
+	return offers
 }
 
 func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {

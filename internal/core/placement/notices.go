@@ -25,6 +25,7 @@ type node struct {
 	// What it is to be told in its turn. The bid says what there is to ask about a shard, if anything still is.
 	due      []lease.ShardID
 	yield    []uint64
+	probe    []string
 	queued   bool
 	queuedAt mono.Instant
 
@@ -34,6 +35,7 @@ type node struct {
 
 	recheck, retell, drain walk
 	drainAt                mono.Instant // When it may next be asked to drain.
+	losses                 losses
 }
 
 // A question is the asking of a bid that is awaited. It is due, or the window has its notice, or both.
@@ -82,11 +84,11 @@ func (c *Chooser) giveTurns(now mono.Instant, send func(lease.NodeID, *pb.Notice
 	for budget := 2 * sliceSize; budget > 0 && c.turns.len() > 0 && c.window.hasRoom(c.office.Backlog()); {
 		n := c.turns.pop()
 		n.queued = false
-		budget -= 1 + min(len(n.due), maxNamed)
+		budget -= 1 + min(len(n.due), maxNamed) + min(len(n.probe), maxNamed)
 		if message := c.takeTurn(now, n); message != nil {
 			send(n.id, message)
 		}
-		if len(n.due)+len(n.yield) > 0 {
+		if len(n.due)+len(n.yield)+len(n.probe) > 0 {
 			c.awaitTurn(now, n)
 		}
 	}
@@ -112,7 +114,8 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		}
 	}
 	asks := len(message.Canvass)+len(message.Invite) > 0
-	if asks {
+	message.Canvass = append(message.Canvass, takeSome(&n.probe)...) // They are paced by the clock, and take no room in the window.
+	if asks || len(message.Canvass) > 0 {
 		message.Revision = c.office.Revision()
 	}
 	reachable := c.reachable(n.id)
@@ -123,7 +126,7 @@ func (c *Chooser) takeTurn(now mono.Instant, n *node) *pb.Notice {
 		n.asked = sent.id
 		c.window.add(sent)
 	}
-	if !reachable || !asks && len(message.Yield) == 0 {
+	if !reachable || !asks && len(message.Yield)+len(message.Canvass) == 0 {
 		return nil
 	}
 	return message

@@ -5,16 +5,20 @@
 // the best (canvass.go). The invitation carries no token: the node answers with an accept or an acquire, or
 // the invitation passes on.
 //
+// The best is the furthest ahead, within any max_lag (choice.go, probes.go). The choice is put off for a few seconds if a
+// candidate that may be further is coming back (returning.go), and a candidate that keeps failing is passed over (failures.go).
+//
 // A message costs far more than a shard's place in one, so it is nodes that queue, and not shards. In its turn
 // a node is told all that has gathered for it (notices.go), and turns are given out as fast as earlier
 // notices are answered (window.go). More vacancies therefore make longer notices, which are cheaper for each
 // shard, and never a longer wait for an answer.
 //
-// Nothing here is logged and nothing here can make two holders, so a new leader simply starts again. No call
+// Nothing here can make two holders, and only the positions for a max_lag are logged, so a new leader starts again. No call
 // does work that grows with the table. Every instant is a reading of the lease.Clock.
 package placement
 
 import (
+	"slices"
 	"time"
 
 	pb "tenure/api/tenure/v1"
@@ -59,6 +63,8 @@ type Chooser struct {
 	moves  queue[wait]
 
 	respites map[lease.ShardID]respite
+	troubles troubles
+	probes   probes
 }
 
 // A wait is a shard's place in a queue.
@@ -72,21 +78,28 @@ func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bo
 	return &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
 		moving: map[lease.ShardID]bool{}, respites: map[lease.ShardID]respite{},
+		troubles: troubles{of: map[lease.ShardID]*trouble{}, restless: map[lease.ShardID]bool{}},
+		probes:   probes{unanswered: map[lease.ShardID]bool{}},
 	}
 }
 
 // Changed takes note of applied commands.
 func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 	for _, id := range changes.Touched {
-		releaser, vacated := changes.Vacated[id]
-		c.review(now, id, vacated, releaser)
+		ended, vacated := changes.Vacated[id]
+		c.review(now, id, vacated, ended)
 	}
 }
 
 // review catches up with a change to a shard. One that has just lost its holder has its candidates
-// already, and need not gather them.
-func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, releaser lease.NodeID) {
+// already, and need not gather them. The token that has ended is zero if that was before this term.
+func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended lease.Token) {
 	s := c.office.Shard(id)
+	if vacated && vacant(s) && c.failed(now, id, ended) {
+		c.noteFailure(now, id, ended)
+	}
+	c.noteReign(now, id)
+	c.noteBound(now, id, c.vacancies.at(id) != nil)
 	if v := c.vacancies.at(id); v != nil && (!vacant(s) || vacated) {
 		c.dismiss(v)
 		c.vacancies.remove(id)
@@ -104,8 +117,9 @@ func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, relea
 	}
 	v := c.vacancies.at(id)
 	if v == nil {
-		v = &vacancy{name: s.Name, shard: id, releaser: releaser, since: c.office.Revision()}
+		v = &vacancy{name: s.Name, shard: id, since: c.office.Revision()}
 		v.bids = v.room[:0]
+		v.spurned = slices.ContainsFunc(c.trouble(id).all(), failures.spent)
 		c.vacancies.add(v)
 	}
 	v.ignored = false // It may have a new candidate.
@@ -124,6 +138,8 @@ func (c *Chooser) Tick(now mono.Instant) {
 	c.repeat(now)
 	c.wakeIdle(now)
 	c.repeatMoves(now)
+	c.repeatProbes(now)
+	c.reviewTroubles(now)
 	c.watchNodes(now)
 }
 

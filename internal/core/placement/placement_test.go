@@ -262,7 +262,7 @@ func TestTheDeadTheUnfitAndTheDrainedAreNotWaitedFor(t *testing.T) {
 			disqualify(f)
 			f.release("a")
 			f.expect("n1 canvass a", "n2 canvass a")
-			f.bid("a", 9, 5)
+			f.bid("a", 5, 5)
 			f.expect("n2 invite a") // And not n1, which has just given it up.
 		})
 	}
@@ -276,7 +276,7 @@ func TestACanvassStopsWaitingForANodeThatFallsSilent(t *testing.T) {
 	f.expect("n1 canvass a", "n2 canvass a", "n3 canvass a")
 	f.bid("a", 9, 5)
 	f.run(20 * tick)
-	f.expect("n2 invite a")
+	f.expect("n1 invite a")
 }
 
 func TestAShardWithNoLiveCandidateGoesToWhoeverAsks(t *testing.T) {

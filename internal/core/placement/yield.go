@@ -26,8 +26,7 @@ func (c *Chooser) noteMove(now mono.Instant, id lease.ShardID) {
 }
 
 func (c *Chooser) repeatMoves(now mono.Instant) {
-	for budget := sliceSize; budget > 0 && c.moves.len() > 0 && now >= c.moves.first().until; budget-- {
-		id := c.moves.pop().shard
+	for id := range due(&c.moves, now, sliceSize) {
 		delete(c.moving, id)
 		c.noteMove(now, id)
 	}

@@ -139,7 +139,7 @@ func (n *node) position(_ context.Context, shard string) (uint64, error) {
 	if !n.host.Wants(number(shardPrefix, shard)) {
 		return 0, errUnwanted
 	}
-	return 0, nil
+	return 0, client.ErrNoPosition
 }
 
 func (n *node) onLease(l *client.Lease) {
@@ -188,7 +188,7 @@ func (n *node) Release(ctx context.Context, l system.Lease, due history.Time) {
 		n.mu.Lock()
 		g.releaseDue = due
 		n.mu.Unlock()
-		_ = untilAnswered(ctx, func() error { return handle.Release(ctx) }) // The observer records how it went.
+		_ = untilAnswered(ctx, func() error { return handle.ReleaseAs(ctx, client.Planned) }) // The observer records how it went.
 	case <-ctx.Done():
 	}
 }

@@ -140,7 +140,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		}
 		return reason == pb.Reason_STALE_TOKEN
 	case *pb.Call_GetLease:
-		return proto.Equal(a.GetLease(), s.describe(r.GetLease.Shard))
+		return proto.Equal(withoutExplanation(a.GetLease()), s.describe(r.GetLease.Shard))
 	case *pb.Call_GetMeta:
 		if v, found := s.values[key{r.GetMeta.Shard, r.GetMeta.Key}]; found {
 			return string(a.GetGetMeta().GetValue()) == v.bytes && a.GetGetMeta().GetRevision() == v.revision
@@ -337,6 +337,14 @@ func (s *state) listNodes(r *pb.ListNodesRequest) *pb.ListNodesResponse {
 		list.Nodes = append(list.Nodes, listed)
 	}
 	return list
+}
+
+// withoutExplanation leaves out the leader's opinion of a shard.
+func withoutExplanation(l *pb.Lease) *pb.Lease {
+	if l = proto.CloneOf(l); l != nil {
+		l.Candidates, l.WhyUnled, l.MaxLag, l.KnownPosition = nil, "", nil, 0
+	}
+	return l
 }
 
 // withoutLiveness leaves out the leader's opinion.

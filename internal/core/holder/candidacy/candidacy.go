@@ -123,7 +123,7 @@ func (c *Candidate) Canvassed(shards []string, revision uint64) (wanted []string
 		case !c.fit[shard]:
 			c.decline(shard, revision)
 		case !c.positions:
-			c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, CanvassedAt: revision}
+			c.Offer(shard)
 		case !finding:
 			c.canvassed[shard] = revision
 			wanted = append(wanted, shard)
@@ -160,6 +160,14 @@ func (c *Candidate) TakeInvitations(yield func(shard string) bool) {
 func (c *Candidate) Bid(shard string, position uint64, ok bool) {
 	c.bids[shard] = &pb.BidRequest_Bid{Shard: shard, Position: position, Decline: !ok || !c.fit[shard], CanvassedAt: c.canvassed[shard]}
 	delete(c.canvassed, shard)
+}
+
+// Offer is Bid for a node that keeps no position. It says so by leaving out the date.
+func (c *Candidate) Offer(shard string) {
+	c.Bid(shard, 0, true)
+	if bid := c.bids[shard]; !bid.Decline {
+		bid.CanvassedAt = 0
+	}
 }
 
 func (c *Candidate) decline(shard string, revision uint64) {

@@ -288,9 +288,15 @@ func (b *Broker) asking(shard string) bool {
 	return a != nil && calls.PurposeOf(a.call) == calls.ToAcquire
 }
 
-// Release gives a token back, however long that takes. If it is refused, heartbeats find the lease as an orphan.
+// Release gives back a token for a reason of the node's own, which is no failure of its replica's.
 func (b *Broker) Release(now mono.Instant, l leases.Lease) *calls.Op {
+	return b.ReleaseAs(now, l, pb.ReleaseRequest_PLANNED)
+}
+
+// ReleaseAs gives a token back, however long that takes. If it is refused, heartbeats find the lease as an orphan.
+func (b *Broker) ReleaseAs(now mono.Instant, l leases.Lease, why pb.ReleaseRequest_Why) *calls.Op {
 	release := b.book.Surrender(now, l)
+	release.Why = why
 	release.Node = b.calls.Node()
 	release.Incarnation = uint64(b.calls.Incarnation())
 	op := calls.NewOp(calls.ToRelease, &pb.Call{Request: &pb.Call_Release{Release: release}})
@@ -306,7 +312,7 @@ func (b *Broker) ReleaseAgain(now mono.Instant, token leases.Token) *calls.Op {
 	if last == nil || !last.Done() {
 		return last
 	}
-	return b.Release(now, leases.Lease{Shard: last.Call.GetRelease().Shard, Token: token})
+	return b.ReleaseAs(now, leases.Lease{Shard: last.Call.GetRelease().Shard, Token: token}, last.Call.GetRelease().Why)
 }
 
 // Unconfirmed counts the tokens that have been surrendered, and are not known to be dead. Any strays count as one.

@@ -69,7 +69,7 @@ func New(env *effects.Env, memory *state.Memory) *Applier {
 func (a *Applier) LeaseTime() mono.Instant { return a.clock.Read(a.env.Now) }
 
 // Served notes a sign that the cluster is serving, which keeps that clock going.
-func (a *Applier) Served() { a.clock.Served(a.env.Now) }
+func (a *Applier) Served() { a.Leases.NoteOutage(a.clock.Served(a.env.Now)) }
 
 // BeginFlush renews the allowance of work.
 func (a *Applier) BeginFlush() { a.appliedBytes = 0 }

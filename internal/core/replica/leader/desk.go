@@ -274,7 +274,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Revoke:
 		d.revoke(c, req.Revoke)
 	case *pb.Call_GetLease:
-		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.office.Lease(req.GetLease.Shard)}})
+		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Lease{Lease: d.chooser.Explain(d.now(), req.GetLease)}})
 	case *pb.Call_Check:
 		d.check(c, req.Check)
 	case *pb.Call_Confirm:

@@ -22,7 +22,9 @@ func (d *desk) aboutCluster(c *requests.Call) *pb.Answer {
 		return &pb.Answer{Response: &pb.Answer_History{History: history}}
 	}
 	status := d.status()
-	if !c.Within().All() {
+	if c.Within().All() {
+		status.SomeUnled = d.chooser.SomeUnled(d.now())
+	} else {
 		status = withoutTotals(status)
 	}
 	return &pb.Answer{Response: &pb.Answer_Status{Status: status}}

@@ -1,0 +1,119 @@
+package lease
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+)
+
+// To choose a holder, a leader needs to know how the last lease ended, and which nodes have just come back. Every server notes
+// that as it applies the log, so an election loses none of it. It is not stored, and none of it bears on safety.
+
+// An Ending is how a vacant shard's last lease ended.
+type Ending uint8
+
+const (
+	Unknown     Ending = iota // It has had none, or this server has restarted since.
+	Lost                      // It ran out, or its holder was proven dead.
+	TooLate                   // It was revoked because its holder's answers came too late.
+	Released                  // With no reason given.
+	ReplicaDown               // It was released because the replica had stopped.
+	HandedOver                // It was released by plan, or for a move.
+	Ousted                    // An operator revoked it.
+)
+
+func (s *Shard) endingOf(r *pb.ReleaseRequest) Ending {
+	switch {
+	case r.Why == pb.ReleaseRequest_REPLICA_DOWN:
+		return ReplicaDown
+	case r.Why == pb.ReleaseRequest_PLANNED, s.Successor != 0:
+		return HandedOver
+	}
+	return Released
+}
+
+// VacatedAt is when the last lease of a vacant shard ended, if its Ending is known.
+func (s *Shard) VacatedAt() mono.Instant { return s.ownDeadline }
+
+// An Absence is a time in which a node could not be heard, and that is over.
+type Absence struct {
+	Ended  mono.Instant
+	Length time.Duration // By the true clock, since a Clock stands still while the servers are away.
+}
+
+// A fleet that has been away is all back within about this long, so absences that end within it are one event.
+const oneReturn = 10 * time.Second
+
+// followedBy keeps a stumble just after a long absence from hiding it.
+func (a Absence) followedBy(next Absence) Absence {
+	if next.Length == 0 || next.Length < a.Length && next.Ended.Sub(a.Ended) < oneReturn {
+		return a
+	}
+	return next
+}
+
+// returns is what is known of the whole fleet's absences.
+type returns struct {
+	outage Absence      // The servers' last.
+	latest mono.Instant // When a node last came back, or the servers did.
+	// The nodes that have registered again, and have yet to stand again, and when the last of them registered.
+	restarting  map[NodeID]bool
+	restartedAt mono.Instant
+}
+
+// NoteOutage takes a time in which the cluster did not serve.
+func (t *Table) NoteOutage(a Absence) {
+	t.returns.outage = t.returns.outage.followedBy(a)
+	t.returns.latest = max(t.returns.latest, t.returns.outage.Ended)
+}
+
+// Outage is the last time in which no node could be heard, because the servers were away.
+func (t *Table) Outage() Absence { return t.returns.outage }
+
+// LatestReturn is when any absence last ended.
+func (t *Table) LatestReturn() mono.Instant { return t.returns.latest }
+
+// Restarting reports whether some node may be about to stand again, for shards that the table no longer knows of.
+func (t *Table) Restarting(now mono.Instant) bool {
+	return len(t.returns.restarting) > 0 && now.Sub(t.returns.restartedAt) < oneReturn
+}
+
+// LastHeard is when the node last gave a sign of life, or else about when this leader took office.
+func (n *Node) LastHeard() mono.Instant {
+	if n.expected() {
+		return n.heard
+	}
+	return n.missedSince
+}
+
+// noteMissed takes a node that the log is about to give up on.
+func (t *Table) noteMissed(now mono.Instant, n *Node) {
+	switch {
+	case !n.expected():
+	case t.office != nil:
+		n.missedSince = n.heard
+	default:
+		n.missedSince = now.Add(-n.patience())
+	}
+}
+
+// noteReturn takes a sign of life, before that has changed the node.
+func (t *Table) noteReturn(now mono.Instant, n *Node) {
+	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.office != nil || !n.expected()) {
+		n.Absence = n.Absence.followedBy(Absence{now, length})
+		t.returns.latest = now
+	}
+}
+
+// noteRestart takes a registration that is about to withdraw a node's candidacies.
+func (t *Table) noteRestart(now mono.Instant, n *Node) {
+	t.noteReturn(now, n)
+	if !t.Restarting(now) {
+		clear(t.returns.restarting) // They do not mean to stand.
+	}
+	if len(n.Stands) > 0 {
+		t.returns.restarting[n.ID] = true
+		t.returns.restartedAt = now
+	}
+}

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// An obstacle is why a vacancy's last canvass ended with no invitation.
+type obstacle uint8
+
+const (
+	noObstacle obstacle = iota
+	noOffers
+	returning
+	recovering
+	pausing
+	lagging
+)
+
+// Explain describes a shard. If it counts as unled, or in any case if asked, it adds the candidates and what keeps it from being led.
+func (c *Chooser) Explain(now mono.Instant, r *pb.GetLeaseRequest) *pb.Lease {
+	id := c.office.ShardNamed(r.Shard)
+	s, l, why := c.office.Shard(id), c.office.Lease(r.Shard), c.whyUnled(now, id)
+	if !r.Explain && (why == "" || len(s.Candidates) == 0) {
+		return l
+	}
+	l.WhyUnled = why
+	if bound := c.office.Bound(id); bound.Set {
+		l.MaxLag = &bound.MaxLag
+		l.KnownPosition = bound.Position
+	}
+	for _, candidate := range slices.SortedFunc(slices.Values(s.Candidates), c.office.ByName) {
+		n := c.office.Node(candidate.Node)
+		position := c.vacancies.at(id).position(n.ID)
+		if n.ID == s.Holder && l.KnownPosition != 0 {
+			position = new(l.KnownPosition)
+		}
+		l.Candidates = append(l.Candidates, &pb.Lease_Candidate{
+			Node: n.Name, Live: c.office.Live(now, n), Position: position, Failures: uint32(c.trouble(id).by(n.ID).count),
+		})
+	}
+	return l
+}
+
+// position returns what the node has bid in the present canvass or the last, or nil.
+func (v *vacancy) position(n lease.NodeID) *uint64 {
+	if b := v.bid(n); b != nil && b.positioned {
+		return new(b.position)
+	}
+	for i := 0; v != nil && i < len(v.lastBids); i++ {
+		if b := v.lastBids[i]; b.node == n && b.positioned {
+			return &b.position
+		}
+	}
+	return nil
+}
+
+// SomeUnled names a few of the shards that are vacant or restless.
+func (c *Chooser) SomeUnled(now mono.Instant) (some []*pb.StatusResponse_Unled) {
+	const few = 5
+	ids := c.vacancies.first(few)
+	if len(c.troubles.restless) <= sliceSize { // More would take too long to sort.
+		ids = append(ids, slices.Sorted(maps.Keys(c.troubles.restless))...)
+	}
+	for _, id := range ids[:min(len(ids), few)] {
+		some = append(some, &pb.StatusResponse_Unled{Shard: c.office.Shard(id).Name, Why: c.whyUnled(now, id)})
+	}
+	return some
+}
+
+func (c *Chooser) whyUnled(now mono.Instant, id lease.ShardID) string {
+	s := c.office.Shard(id)
+	switch holder := c.office.Node(s.Holder); {
+	case s.Token == 0:
+		return c.whyVacant(now, id)
+	case s.Revoked():
+		return "its lease has been revoked, and is being waited out"
+	case c.office.Late(now, holder):
+		return holder.Name + " gets its answers too late to lead"
+	case c.troubles.restless[id]:
+		return c.trouble(id).String()
+	}
+	return ""
+}
+
+// whyVacant gives the lasting reason before the passing one, since a canvass that fails is begun again and again.
+func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
+	switch s, v, t := c.office.Shard(id), c.vacancies.at(id), c.trouble(id); {
+	case len(s.Candidates) == 0:
+		return "no node stands for it"
+	case v == nil:
+		return "the leader is new, and has yet to look at it"
+	case c.office.Embargoed():
+		return "the cluster was restored, and grants nothing until every earlier lease has run out"
+	case !c.hasOther(now, s):
+		return "every candidate is silent, late or unfit"
+	case v.obstacle == lagging:
+		bound := c.office.Bound(id)
+		return fmt.Sprintf("every candidate that answers is more than max_lag (%d) behind position %d; "+
+			"bring back one that is nearer, or accept the loss with `tenure lease move`", bound.MaxLag, bound.Position)
+	case v.obstacle == returning:
+		return "its candidates are coming back from an absence, and it waits a few seconds for one that may be further ahead"
+	case v.obstacle == noOffers && v.ignored:
+		return "its candidates are live, but do not answer when they are offered it"
+	case v.obstacle == noOffers:
+		return "the candidates that answer decline it"
+	case t != nil && (v.obstacle == pausing || t.total >= restlessAfter):
+		return t.String()
+	case v.obstacle == recovering:
+		return "its last holder has just failed, and is given a moment to recover, since it may be the furthest ahead"
+	case v.has(invited):
+		return "a candidate has been invited, and has yet to accept"
+	}
+	return "its candidates are being asked how far they have got"
+}
+
+func (t *trouble) String() string {
+	return fmt.Sprintf("it keeps changing hands: its holders have given it up or lost it %d times in a row; see their logs", t.total)
+}

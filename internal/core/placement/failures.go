@@ -1,0 +1,205 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// A lease that ends though nobody asked for that is a failure of its holder's. The furthest candidate is tried again after
+// one, ever more slowly, because any other would lose writes. But once it has had its tries, the others have theirs.
+//
+// The leader cannot see whether a promotion succeeded, so it goes by how long each lease lasted.
+
+const (
+	// A candidate that has just failed, and declines, is asked again for this long.
+	recoveryTime = 2 * time.Second
+	// A candidate is invited again at once after its first failure, and then after pauses that double between these. The
+	// longest is short, since it delays a shard's only candidate when that has been mended.
+	minPause, maxPause = 500 * time.Millisecond, 2 * time.Second
+
+	// A failure is one strike, or two if the lease is known to have been shorter than briefReign. A candidate has had its tries
+	// when it has maxStrikes, over at least minTrial. That takes three to five failures, or six that come at once.
+	briefReign = 10 * time.Second
+	maxStrikes = 5
+	minTrial   = 5 * time.Second
+	// When all have had their tries the furthest goes on trying, and each of the others has a turn this often.
+	turnEvery = 30 * time.Second
+
+	// After so many failures a shard counts as unled, until a lease has lasted for twice the last one and minSettling.
+	restlessAfter = 3
+	minSettling   = 3 * time.Second
+
+	// A shard's failures are forgotten when it has not changed hands for this long: three times the default for a promotion under `tenure hold`.
+	forgetAfter = 3 * time.Minute
+	// Each troubled shard is looked at this often.
+	troubleEvery = 500 * time.Millisecond
+)
+
+// troubles has a record for each shard that has lately had a failure, and for no other.
+type troubles struct {
+	of       map[lease.ShardID]*trouble
+	rounds   queue[wait] // Each of those, once.
+	restless map[lease.ShardID]bool
+}
+
+type trouble struct {
+	name      string // The shard's id may be given to another.
+	failures  []failures
+	total     int
+	token     lease.Token  // The last that was seen to be granted...
+	changedAt mono.Instant // ...and when that was, or when it ended.
+	lastReign time.Duration
+}
+
+// failures are those of one candidate with one shard.
+type failures struct {
+	node           lease.NodeID
+	count, strikes int
+	first, last    mono.Instant
+	mayPass        bool // The last was a release that gave no reason.
+}
+
+// trouble returns the shard's record, or nil.
+func (c *Chooser) trouble(id lease.ShardID) *trouble {
+	if t := c.troubles.of[id]; t != nil && t.name == c.office.Shard(id).Name {
+		return t
+	}
+	return nil
+}
+
+func (t *trouble) all() []failures {
+	if t == nil {
+		return nil
+	}
+	return t.failures
+}
+
+func (t *trouble) by(n lease.NodeID) failures {
+	if i := slices.IndexFunc(t.all(), func(f failures) bool { return f.node == n }); i >= 0 {
+		return t.failures[i]
+	}
+	return failures{node: n}
+}
+
+func (f failures) spent() bool { return f.strikes >= maxStrikes && f.last.Sub(f.first) >= minTrial }
+
+// pausedUntil is when the candidate may be invited again.
+func (f failures) pausedUntil() mono.Instant {
+	if f.count < 2 {
+		return 0
+	}
+	return f.last.Add(min(minPause<<min(f.count-2, 8), maxPause))
+}
+
+// awaitsRecovery reports whether a candidate that has just failed, and has made no offer, may be about to make one.
+func (c *Chooser) awaitsRecovery(now mono.Instant, s *lease.Shard, t *trouble, offers []offer) bool {
+	return slices.ContainsFunc(t.all(), func(f failures) bool {
+		return f.mayPass && !f.spent() && now.Sub(f.last) < recoveryTime && !offeredBy(offers, f.node) && c.eligible(now, s, s.Candidate(f.node))
+	})
+}
+
+// giveATurn marks as overdue the spent offer that has gone untried for longest, if that is long enough. Its fault may have passed.
+func (t *trouble) giveATurn(now mono.Instant, offers []offer) {
+	var oldest *offer
+	for i := range offers {
+		if o := &offers[i]; o.standing == spent && (oldest == nil || t.by(o.node).last < t.by(oldest.node).last) {
+			oldest = o
+		}
+	}
+	if oldest != nil && now.Sub(t.by(oldest.node).last) >= turnEvery {
+		oldest.standing = overdue
+	}
+}
+
+// failed reports whether a vacant shard's last lease, which had the token, ended in a failure that is worth a record.
+func (c *Chooser) failed(now mono.Instant, id lease.ShardID, token lease.Token) bool {
+	switch s := c.office.Shard(id); {
+	case s.Candidate(s.LastHolder) == nil:
+		return false
+	case s.Ending == lease.Lost: // If every candidate is silent, the fault is not the holder's.
+		return c.node(s.LastHolder).losses.repeated(now, token, c.office.Revision()) && c.hasOther(now, s)
+	case s.Ending == lease.Released:
+		askedToYield := c.office.Node(s.LastHolder).Drained && now >= c.respites[id].until && c.takers(now, s) > 0
+		return !askedToYield
+	default:
+		return s.Ending == lease.ReplicaDown || s.Ending == lease.TooLate
+	}
+}
+
+// losses are the times that a node has lost leases by dying or falling silent. The first is no shard's trouble, or a lost zone
+// would leave a record for each of its shards. But a node that dies of each promotion must not be chosen for ever.
+type losses struct {
+	at               mono.Instant
+	latest, previous uint64 // The revisions at which they began. The previous is zero unless it was recent.
+}
+
+// repeated takes the loss of a lease, and reports whether that was granted after another recent loss.
+func (l *losses) repeated(now mono.Instant, token lease.Token, revision uint64) bool {
+	if uint64(token) > l.latest {
+		l.previous = 0
+		if now.Sub(l.at) < forgetAfter {
+			l.previous = l.latest
+		}
+		l.at = now
+		l.latest = revision
+	}
+	return l.previous != 0 && uint64(token) > l.previous
+}
+
+// noteFailure takes a vacant shard whose last lease had the token.
+func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.Token) {
+	s, t := c.office.Shard(id), c.trouble(id)
+	if t == nil {
+		if c.troubles.of[id] == nil {
+			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
+		}
+		t = &trouble{name: s.Name, changedAt: now.Add(-briefReign)}
+		c.troubles.of[id] = t
+	} else if t.token != token {
+		t.changedAt = now // It was granted and ended in one step.
+	}
+	t.total++
+	t.lastReign = now.Sub(t.changedAt)
+	t.changedAt = now
+
+	f := t.by(s.LastHolder)
+	if f.count == 0 {
+		f.first = s.VacatedAt()
+	}
+	f.count++
+	f.strikes++
+	if t.lastReign < briefReign {
+		f.strikes++
+	}
+	f.last = s.VacatedAt()
+	f.mayPass = s.Ending == lease.Released
+	t.failures = append(slices.DeleteFunc(t.failures, func(old failures) bool { return old.node == f.node }), f)
+}
+
+// noteReign keeps the count of restless shards true for one that has changed, or has had time to settle.
+func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
+	s, t := c.office.Shard(id), c.trouble(id)
+	if t != nil && s.Token > t.token {
+		t.token = s.Token
+		t.changedAt = now
+	}
+	if t != nil && s.Token != 0 && t.total >= restlessAfter && now.Sub(t.changedAt) < 2*t.lastReign+minSettling {
+		c.troubles.restless[id] = true
+	} else {
+		delete(c.troubles.restless, id)
+	}
+}
+
+func (c *Chooser) reviewTroubles(now mono.Instant) {
+	for id := range due(&c.troubles.rounds, now, sliceSize/8) {
+		if now.Sub(c.troubles.of[id].changedAt) < forgetAfter {
+			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
+		} else {
+			delete(c.troubles.of, id)
+		}
+		c.noteReign(now, id)
+	}
+}

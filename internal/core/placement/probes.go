@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// A max_lag is measured from the last known position, and a holder that has died cannot give that. So while such a shard is
+// led its holder is probed: it is canvassed as if the shard were vacant, and its answer is logged.
+
+const (
+	probeEvery = time.Second
+	// That is 25,000 a second. With more such shards than that, each is probed less often.
+	probesPerTick = 128
+)
+
+// probes has the shards that are led and have a max_lag, and no other.
+type probes struct {
+	unanswered map[lease.ShardID]bool // It has each of those. A holder cannot fill the log with answers that nobody asked for.
+	rounds     queue[wait]            // Each of them, once.
+}
+
+// noteBound takes a shard that has changed, and probes it if it has just come to need that, or has a new holder.
+func (c *Chooser) noteBound(now mono.Instant, id lease.ShardID, granted bool) {
+	if s := c.office.Shard(id); s.Token == 0 || !s.Bounded() {
+		return
+	}
+	_, listed := c.probes.unanswered[id]
+	if !listed {
+		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+	}
+	if !listed || granted {
+		c.probe(now, id)
+	}
+}
+
+func (c *Chooser) repeatProbes(now mono.Instant) {
+	for id := range due(&c.probes.rounds, now, probesPerTick) {
+		if s := c.office.Shard(id); s.Token == 0 || !s.Bounded() {
+			delete(c.probes.unanswered, id)
+			continue
+		}
+		c.probes.rounds.push(wait{id, now.Add(probeEvery)})
+		c.probe(now, id)
+	}
+}
+
+// probe gives up if the holder's turn is so slow in coming that probes are piling up.
+func (c *Chooser) probe(now mono.Instant, id lease.ShardID) {
+	c.probes.unanswered[id] = true
+	s := c.office.Shard(id)
+	if n := c.node(s.Holder); len(n.probe) < len(c.office.Node(n.id).Held) {
+		n.probe = append(n.probe, s.Name)
+		c.awaitTurn(now, n)
+	}
+}
+
+// takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
+func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
+	if s := c.office.Shard(id); !c.probes.unanswered[id] || s.Holder != n || answer.Decline || answer.CanvassedAt < uint64(s.Token) {
+		return false
+	}
+	c.probes.unanswered[id] = false
+	return true
+}

@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"tenure/internal/core/lease"
+	"tenure/internal/core/mono"
+)
+
+// Nodes that were cut off together come back seconds apart, and the first back may be the furthest behind. So a choice among
+// candidates that have all just come back waits for those that have not. When a zone is lost, the candidates that are left have
+// not been away, so nobody is waited for.
+
+const (
+	// The wait goes on while nodes of any shard keep coming back this close together. A node's dials are up to 2.2 s apart, and
+	// a whole fleet's handshakes take a server 2 to 3 s.
+	returnGap = 5 * time.Second
+	// It ends this long after the candidates themselves came back, and sooner after a short absence, which scatters nodes less.
+	maxReturnWait = 10 * time.Second
+	// A leader takes office, and so seems to hear every node, within this long of the end of an outage.
+	officeSlack = 500 * time.Millisecond
+	// A node that was already silent this long before an outage was not silenced by it.
+	outageSlack = 3 * time.Second
+)
+
+// awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
+func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
+	if now.Sub(c.office.LatestReturn()) >= returnGap {
+		return false
+	}
+	allBackBy, allWereAway := mono.Instant(0), true
+	for _, o := range offers {
+		if o.node == s.LastHolder && s.Continuous {
+			return false // The process that took the last writes is here.
+		}
+		absence := c.office.Node(o.node).Absence
+		allBackBy = max(allBackBy, absence.Ended)
+		allWereAway = allWereAway && justOver(now, absence)
+	}
+	outage := c.office.Outage()
+	if !allWereAway && !justOver(now, outage) {
+		return false
+	}
+	return allWereAway && c.office.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {
+		n := c.office.Node(candidate.Node)
+		switch heard := n.LastHeard(); {
+		case candidate.Unfit, n.Drained, offeredBy(offers, n.ID):
+			return false
+		case allWereAway && heard <= allBackBy:
+			return true
+		case justOver(now, n.Absence) && now.Sub(n.Absence.Ended) < recoveryTime:
+			return true // It is back, and has yet to find its position.
+		default:
+			return justOver(now, outage) && outage.Ended.Add(-outageSlack) <= heard && heard <= outage.Ended.Add(officeSlack)
+		}
+	})
+}
+
+func justOver(now mono.Instant, a lease.Absence) bool {
+	return now.Sub(a.Ended) < min(2*a.Length, maxReturnWait)
+}
+
+func offeredBy(offers []offer, n lease.NodeID) bool {
+	return slices.ContainsFunc(offers, func(o offer) bool { return o.node == n })
+}

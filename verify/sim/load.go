@@ -96,15 +96,7 @@ func (r *run) startNode(i int) {
 	}
 	n := r.StartNode(cfg, r.drift())
 	r.fleet[i], r.stands[i] = n, r.candidacies()
-	var stand func()
-	stand = func() {
-		if n.Incarnation() != 0 {
-			n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.stands[i], nil) })
-		} else if n.Up() {
-			r.After(100*ms, stand)
-		}
-	}
-	stand()
+	n.OnceRegistered(func() { n.Do(func(h *holder.Node, now mono.Instant) { h.Stand(now, r.stands[i], nil) }) })
 }
 
 func (r *run) candidacies() (candidacies []*pb.Candidacy) {

@@ -57,6 +57,9 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 		again, err = play(seed, crowded, trace, verbose)
 		tally.Evicted += again.Evicted
 	}
+	if err == nil && seed%10 == 9 {
+		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
+	}
 	if v, twice := map[uint64]variant{3: forgetful, 8: lagging}[seed%10]; err == nil && twice {
 		var again Tally
 		again, err = play(seed, v, trace, verbose)

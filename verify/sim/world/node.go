@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/holder"
@@ -31,6 +32,7 @@ type Node struct {
 	incarnation uint64
 	open        []*holder.Op
 	acting      []Tenure
+	replica     *Replica // Without one it bids at random, and never fails.
 }
 
 // StartNode starts a process whose clock is off by drift parts per million. An earlier one of the same
@@ -50,6 +52,15 @@ func (n *Node) Up() bool { return n.holder != nil }
 
 // Incarnation is zero until the node has registered.
 func (n *Node) Incarnation() uint64 { return n.incarnation }
+
+// OnceRegistered does something soon after the node has registered, unless it ends first.
+func (n *Node) OnceRegistered(do func()) {
+	if n.Incarnation() != 0 {
+		do()
+	} else if n.Up() {
+		n.w.After(100*time.Millisecond, func() { n.OnceRegistered(do) })
+	}
+}
 
 // Known is the configuration that the node would hand to its next process.
 func (n *Node) Known() *pb.Configuration { return n.known }
@@ -102,7 +113,7 @@ func (n *Node) flush() {
 	}
 	n.transmit(fx)
 	for _, shard := range fx.Canvass {
-		n.soon(func(h *holder.Node, _ mono.Instant) { h.Bid(shard, n.w.Rand.Uint64N(3), true) })
+		n.soon(func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) })
 	}
 	if fx.Save != nil {
 		n.known = fx.Save
@@ -116,6 +127,14 @@ func (n *Node) flush() {
 		n.holder = nil
 	} else if n.wakeAt <= n.Clock() || fx.Wake < n.wakeAt {
 		n.wake(fx.Wake)
+	}
+}
+
+func (n *Node) bid(h *holder.Node, shard string) {
+	if n.replica == nil {
+		h.Bid(shard, n.w.Rand.Uint64N(3), true)
+	} else {
+		h.Bid(shard, n.replica.Position, n.replica.willing())
 	}
 }
 
@@ -201,6 +220,9 @@ func (n *Node) act(event holder.LeaseEvent) {
 	if event.Change == holder.Yield {
 		n.soon(func(h *holder.Node, now mono.Instant) { h.Release(now, holder.Token(event.Token)) })
 		return
+	}
+	if event.Change == holder.Granted && n.replica != nil {
+		n.replica.promote(event.Token)
 	}
 	n.acting = slices.DeleteFunc(n.acting, func(t Tenure) bool { return t.Token == event.Token })
 	if event.Change == holder.Granted || event.Change == holder.Renewed || event.Change == holder.Resumed {

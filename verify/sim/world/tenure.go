@@ -28,6 +28,7 @@ type tenures struct {
 	granted   map[uint64]grant   // Every token so far.
 	actors    map[string][]*Node // All that have ever acted on each shard.
 	lastToken uint64
+	databases []*Database
 }
 
 type grant struct {
@@ -65,6 +66,7 @@ func (w *World) changeHolder(lease *pb.Lease, at *Server) {
 		w.Violate(risingTokens, "token %d of %s follows token %d", lease.Token, lease.Shard, w.lastToken)
 	}
 	w.lastToken, w.granted[lease.Token] = lease.Token, grant{lease.Shard, lease.Holder, w.now}
+	w.checkChoice(lease, at)
 	if w.OnGrant != nil {
 		w.OnGrant(lease, at)
 	}

@@ -20,6 +20,7 @@
 //	callers.go   callers that are not holders, and the spec that checks every answer
 //	ledger.go    the promises about the log and the configurations, checked at every step
 //	tenure.go    the promises about leases, likewise
+//	choice.go    and those about which replica is chosen
 //	rollback.go  when a disk that has forgotten is excused, and for what
 //	record.go    what callers sent and got back, for package judge
 //

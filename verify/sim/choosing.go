@@ -147,6 +147,7 @@ func (t *trial) takeServersAway() {
 
 // loseZone takes the primary and perhaps the next replica. The others must not wait for them.
 func (t *trial) loseZone() {
+	t.InOrder = true // Otherwise relays lose calls, which takes time of its own.
 	for _, r := range t.db.Replicas[:1+t.Rand.IntN(2)] {
 		r.Gone = true
 		r.Kill()

@@ -26,7 +26,9 @@ type vacancy struct {
 	// Its last canvass came to nothing because every candidate ignored it, and none has answered since.
 	ignored bool
 	// Some canvass of it has come to nothing, or a candidate has had its tries, so its drained candidates are asked too.
-	spurned bool
+	spurned    bool
+	askedTwice bool         // A canvass has been repeated for a candidate that did not answer.
+	begunAt    mono.Instant // The present canvass. What it has found out is as of then.
 	// Why its last canvass led to no invitation, and the bids in that one. They are kept only to be shown.
 	obstacle obstacle
 	lastBids []bid
@@ -235,6 +237,9 @@ func (c *Chooser) canvass(now mono.Instant, v *vacancy) {
 	if v.has(invited) {
 		return
 	}
+	if len(v.bids) == 0 {
+		v.begunAt = now
+	}
 	// An operator's choice needs no canvass: the holder has finished its work for that very node, or the operator has
 	// revoked it. A lease that ends in any other way takes its move with it.
 	if b := c.bidOf(now, v, s, s.Candidate(s.Heir()), invited); b != nil && b.running() {
@@ -283,10 +288,12 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	case best == nil:
 		v.obstacle = lagging
 		v.spurned = true
-	case mayBeBehind && c.awaitsRecovery(now, s, t, offers):
+	case mayBeBehind && c.awaitsRecovery(v.begunAt, s, t, offers):
 		v.obstacle = recovering
-	case mayBeBehind && c.awaitsReturn(now, s, offers):
+	case mayBeBehind && c.awaitsReturn(v.begunAt, s, offers):
 		v.obstacle = returning
+	case mayBeBehind && !v.askedTwice && c.mayHaveLostAnswer(now, v, best):
+		v.askedTwice = true
 	case now < t.by(best.node).pausedUntil():
 		v.obstacle = pausing
 	default:
@@ -297,6 +304,14 @@ func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
 	v.lastBids = append(v.lastBids[:0], v.bids...)
 	c.dismiss(v)
 	v.waitIn(&c.idle, now.Add(retryAfter))
+}
+
+// mayHaveLostAnswer reports whether a candidate that may be ahead of the best is live, and yet has not answered. A node has one bid
+// or accept open at a time, so one that a relay has lost silences it for longer than a canvass lasts.
+func (c *Chooser) mayHaveLostAnswer(now mono.Instant, v *vacancy, best *offer) bool {
+	return slices.ContainsFunc(v.bids, func(b bid) bool {
+		return (b.stage == unheard || b.stage == passedOver && b.position > best.position) && c.office.Live(now, c.office.Node(b.node))
+	})
 }
 
 // offers appends what the rule of choice needs to know of each bid that stands.

@@ -233,7 +233,7 @@ func TestOpenInvitationsCountAsLoad(t *testing.T) {
 
 func TestAnInvitationPassesOn(t *testing.T) {
 	f := canvassed(t)
-	f.bid("a", 9, 8, 7)
+	f.bid("a", 9, 8, 8)
 	f.expect("n1 invite a")
 	f.decline("n1", "a")
 	f.expect("n2 invite a")
@@ -309,7 +309,7 @@ func TestANodeOnANewSessionIsToldAgainAtOnce(t *testing.T) {
 
 func TestANodeThatKeepsChangingSessionsCostsLittleAndIsPassedOver(t *testing.T) {
 	f := canvassed(t)
-	f.bid("a", 9, 8, 7)
+	f.bid("a", 9, 9, 7)
 	for !slices.Contains(f.told, "n2 invite a") {
 		if len(f.told) > 2*timesTold {
 			t.Fatalf("the notices are %v, and n2 is still not invited", f.told)

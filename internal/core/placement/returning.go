@@ -58,7 +58,7 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 }
 
 func justOver(now mono.Instant, a lease.Absence) bool {
-	return now.Sub(a.Ended) < min(2*a.Length, maxReturnWait)
+	return a.Length > 0 && now.Sub(a.Ended) < min(2*a.Length, maxReturnWait)
 }
 
 func offeredBy(offers []offer, n lease.NodeID) bool {

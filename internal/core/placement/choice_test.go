@@ -1,0 +1,209 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/wire"
+)
+
+func TestTheRuleOfChoice(t *testing.T) {
+	within := func(lag, of uint64) lease.Bound { return lease.Bound{Set: true, MaxLag: lag, Position: of} }
+	for name, c := range map[string]struct {
+		winner, loser offer
+		bound         lease.Bound
+	}{
+		"position before failures":        {offer{position: 2, failures: 4, heldLast: true}, offer{position: 1, priority: 9}, lease.Bound{}},
+		"failures before priority":        {offer{failures: 1}, offer{failures: 2, priority: 9}, lease.Bound{}},
+		"the last holder after its equal": {offer{}, offer{heldLast: true, priority: 9}, lease.Bound{}},
+		"an operator has revoked it":      {offer{}, offer{position: 9, standing: ousted}, lease.Bound{}},
+		"an operator has drained it":      {offer{}, offer{position: 9, standing: drained}, lease.Bound{}},
+		"it has had its tries":            {offer{standing: drained}, offer{position: 9, standing: spent}, lease.Bound{}},
+		"just within max_lag":             {offer{position: 4}, offer{position: 9, standing: spent}, within(5, 0)},
+		"max_lag before tries":            {offer{position: 9, standing: spent}, offer{position: 3}, within(5, 0)},
+		"max_lag before a drain":          {offer{position: 9, standing: drained}, offer{position: 8}, within(0, 0)},
+	} {
+		for _, offers := range [][]offer{{c.winner, c.loser}, {c.loser, c.winner}} {
+			if got := choose(offers, c.bound); got == nil || *got != c.winner {
+				t.Errorf("%s: chose %+v of %+v", name, got, offers)
+			}
+		}
+	}
+	if got := choose([]offer{{position: 4}}, within(5, 10)); got != nil {
+		t.Errorf("chose %+v, which is 6 behind", got)
+	}
+}
+
+// commit applies these commands, and those that the Chooser has proposed.
+func (f *fleet) commit(commands ...*wire.Command) (count int) {
+	for _, cmd := range commands {
+		f.office.Propose(cmd)
+	}
+	for _, cmd := range f.office.TakeProposals() {
+		f.office.Apply(f.now, cmd)
+		count++
+	}
+	f.chooser.Changed(f.now, f.office.TakeChanges())
+	return count
+}
+
+// fill has the nodes bid these positions for "a" until one is invited, and grants it to that one.
+func (f *fleet) fill(positions ...uint64) (holder string) {
+	f.t.Helper()
+	for end := f.now.Add(3 * time.Second); f.now < end; f.run(tick) {
+		f.bid("a", positions...)
+		f.commit()
+		for _, n := range f.office.Nodes() {
+			if f.chooser.Invites(f.office.ShardNamed("a"), n.ID) {
+				f.acquire(n.Name, "a")
+				return n.Name
+			}
+		}
+	}
+	return ""
+}
+
+func (f *fleet) explain() *pb.Lease {
+	return f.chooser.Explain(f.now, &pb.GetLeaseRequest{Shard: "a", Explain: true})
+}
+
+func (f *fleet) releaseAs(why pb.ReleaseRequest_Why) {
+	l := f.explain()
+	f.apply(pb.CallOf(&pb.ReleaseRequest{Shard: "a", Token: l.Token, Node: l.Holder, Incarnation: f.incarnation(l.Holder), Why: why}))
+}
+
+func (f *fleet) expire() {
+	f.commit(&wire.Command{Kind: &wire.Command_Expire{Expire: &wire.Expire{Node: f.explain().Holder, Tokens: []uint64{f.explain().Token}}}})
+}
+
+func TestAHolderThatSaysWhyItReleasedIsNotWaitedFor(t *testing.T) {
+	for why := range pb.ReleaseRequest_Why(len(pb.ReleaseRequest_Why_name)) {
+		f := held(t)
+		f.releaseAs(why)
+		f.decline("n1", "a")
+		f.bid("a", 0, 5, 4)
+		if f.permits("a", "n2") == (why == pb.ReleaseRequest_WHY_UNSPECIFIED) {
+			t.Errorf("after %v: %v", why, f.explain())
+		}
+	}
+}
+
+func TestPlannedReleasesAndALostNodeLeaveNoRecord(t *testing.T) {
+	f := held(t)
+	for range 10 {
+		f.releaseAs(pb.ReleaseRequest_PLANNED)
+		f.fill(1, 1, 1)
+	}
+	f.expire()
+	if f.fill(1, 1, 1); f.now != 0 || len(f.chooser.troubles.of) != 0 {
+		t.Errorf("it took %v, and left %v", f.now.Sub(0), f.explain())
+	}
+}
+
+func TestFailuresAreForgottenOnceAHolderLasts(t *testing.T) {
+	f := held(t)
+	f.release("a")
+	f.fill(1, 1, 1)
+	if f.explain().Candidates[0].Failures != 1 {
+		t.Errorf("the failure is not shown: %v", f.explain())
+	}
+	if f.run(forgetAfter + troubleEvery); len(f.chooser.troubles.of)+f.chooser.troubles.rounds.len() != 0 {
+		t.Errorf("it is remembered: %v", f.explain())
+	}
+}
+
+func TestANodeThatDiesOfEachPromotionHasItsTries(t *testing.T) {
+	f := held(t)
+	tries := 0
+	for holder := "n1"; holder == "n1" && tries < 10; tries++ {
+		f.run(3 * time.Second)
+		f.expire()
+		holder = f.fill(9, 5, 1)
+	}
+	if tries != 4 || f.explain().Holder != "n2" {
+		t.Errorf("after %d tries: %v", tries, f.explain())
+	}
+}
+
+func TestADrainedHolderGetsBackAShardThatTheOthersKeepFailing(t *testing.T) {
+	f := held(t)
+	f.apply(pb.CallOf(&pb.DrainRequest{Node: "n1"}))
+	for holder := ""; holder != "n1"; holder = f.fill(9, 9, 9) {
+		if f.now.Sub(0) > 20*time.Second {
+			t.Fatal(f.explain())
+		}
+		f.release("a")
+	}
+	f.takeNotices()
+	f.told = nil
+	f.run(minRespite - tick)
+	f.expect()
+}
+
+func TestALiveCandidateThatMayBeAheadIsCanvassedTwice(t *testing.T) {
+	f := canvassed(t)
+	f.bid("a", 5, 4)
+	f.run((timesTold + 1) * repeatEvery)
+	if slices.Contains(f.told, "n1 invite a") {
+		t.Error("one lost bid has n3 passed over")
+	}
+	if f.fill(5, 4) != "n1" {
+		t.Errorf("n3 is waited for without end: %v", f.explain())
+	}
+}
+
+func TestACandidateThatComesBackCannotTakeTheShardByAsking(t *testing.T) {
+	f := canvassed(t)
+	f.silent = []string{"n1", "n2", "n3"}
+	if f.run(2 * time.Second); f.permits("a", "n3") {
+		t.Error("the first to come back wins")
+	}
+}
+
+// bounded is a fleet in which n1 holds "a" at position 100, and only n3 asks for a max_lag, of 10.
+func bounded(t *testing.T) *fleet {
+	f := held(t)
+	f.stand(&pb.Candidacy{Shard: "a", MaxLag: new(uint64(10))}, "n3")
+	f.expect("n1 canvass a")
+	f.bid("a", 100)
+	f.commit()
+	return f
+}
+
+func TestOnlyTheHoldersAnswerToAProbeIsLoggedAndOnlyIfItIsHigher(t *testing.T) {
+	f := bounded(t)
+	f.bid("a", 101) // Nobody has asked.
+	f.run(probeEvery)
+	f.bid("a", 99, 500, 500)
+	if f.commit() != 0 || f.explain().KnownPosition != 100 {
+		t.Error(f.explain())
+	}
+}
+
+func TestAMaxLagKeepsTheShardFromWhoeverAsks(t *testing.T) {
+	f := bounded(t)
+	f.apply(pb.CallOf(&pb.RegisterRequest{Node: "stranger"}))
+	f.expire()
+	if f.fill(89, 89, 0) != "" || !strings.Contains(f.explain().WhyUnled, "max_lag") || f.explain().Candidates[1].GetPosition() != 89 {
+		t.Error(f.explain())
+	}
+	f.silent = []string{"n1", "n2", "n3"}
+	if f.run(2 * time.Second); f.permits("a", "stranger") {
+		t.Error("a node with no position may have it")
+	}
+}
+
+func TestAMaxLagEndsOnceNoCandidateOfALedShardAsksForIt(t *testing.T) {
+	f := bounded(t)
+	f.stand(&pb.Candidacy{Shard: "a"}, "n3")
+	f.run(probeEvery)
+	f.bid("a", 100)
+	f.commit()
+	if f.run(probeEvery); f.explain().MaxLag != nil || f.chooser.probes.rounds.len() != 0 {
+		t.Error(f.explain())
+	}
+}

@@ -60,7 +60,12 @@ func (c *Chooser) probe(now mono.Instant, id lease.ShardID) {
 
 // takeProbeAnswer reports whether a bid is the first answer to a probe of its node's present lease.
 func (c *Chooser) takeProbeAnswer(id lease.ShardID, n lease.NodeID, answer *pb.BidRequest_Bid) bool {
-	if s := c.office.Shard(id); !c.probes.unanswered[id] || s.Holder != n || answer.Decline || answer.CanvassedAt < uint64(s.Token) {
+	if !c.probes.unanswered[id] {
+		return false
+	}
+	s := c.office.Shard(id)
+	outdated := answer.CanvassedAt != 0 && answer.CanvassedAt < uint64(s.Token)
+	if s.Holder != n || answer.Decline || outdated {
 		return false
 	}
 	c.probes.unanswered[id] = false

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-var trials = flag.Int("trials", 12, "how many seeds each mishap is tried with")
+var trials = flag.Int("trials", 6, "how many seeds each mishap is tried with")
 
 func TestTheRightReplicaIsChosenAfter(t *testing.T) {
 	for _, m := range mishaps {

@@ -97,12 +97,12 @@ func (t *trial) link(r *world.Replica, change func(from, to *world.Machine)) {
 	}
 }
 
-// bringBack has each replica return within two seconds. Sometimes the primary never does.
+// bringBack has each replica return within two seconds, or less under a short ttl. Sometimes the primary never does.
 func (t *trial) bringBack(back func(*world.Replica)) {
 	t.db.Replicas[0].Gone = t.Chance(0.3)
 	for _, r := range t.db.Replicas {
 		if !r.Gone {
-			t.After(t.between(0, 2*time.Second), func() { back(r) })
+			t.After(t.between(0, min(t.ttl*2/3, 2*time.Second)), func() { back(r) })
 		}
 	}
 	t.requirePrimary(2*time.Second + returnTime)

@@ -13,9 +13,11 @@ import (
 // not been away, so nobody is waited for.
 
 const (
-	// The wait goes on while nodes of any shard keep coming back this close together. A node's dials are up to 2.2 s apart, and
-	// a whole fleet's handshakes take a server 2 to 3 s.
-	returnGap = 5 * time.Second
+	// The wait goes on while nodes of any shard keep coming back within returnGap of each other, or within redialTime and five
+	// heartbeats if that is less, as it is under a short ttl. A whole fleet's handshakes take a server 2 to 3 s.
+	returnGap = 4500 * time.Millisecond
+	// A node's dials are about this far apart at most.
+	redialTime = 2 * time.Second
 	// It ends this long after the candidates themselves came back, and sooner after a short absence, which scatters nodes less.
 	maxReturnWait = 10 * time.Second
 	// A leader takes office, and so seems to hear every node, within this long of the end of an outage.
@@ -26,7 +28,8 @@ const (
 
 // awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
 func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
-	if now.Sub(c.office.LatestReturn()) >= returnGap {
+	quietFor := now.Sub(c.office.LatestReturn())
+	if quietFor >= returnGap {
 		return false
 	}
 	allBackBy, allWereAway := mono.Instant(0), true
@@ -34,9 +37,12 @@ func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer)
 		if o.node == s.LastHolder && s.Continuous {
 			return false // The process that took the last writes is here.
 		}
-		absence := c.office.Node(o.node).Absence
-		allBackBy = max(allBackBy, absence.Ended)
-		allWereAway = allWereAway && justOver(now, absence)
+		n := c.office.Node(o.node)
+		if quietFor >= redialTime+5*n.Interval() {
+			return false
+		}
+		allBackBy = max(allBackBy, n.Absence.Ended)
+		allWereAway = allWereAway && justOver(now, n.Absence)
 	}
 	outage := c.office.Outage()
 	if !allWereAway && !justOver(now, outage) {

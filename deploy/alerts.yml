@@ -25,7 +25,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards have candidates and no holder."
+          summary: "{{ $value }} shards have candidates and no holder, or keep changing hands. `tenure cluster status` says why."
 
       - alert: TenureNoFailureTolerated
         expr: max by (job) (tenure_failures_tolerated) == 0

@@ -30,6 +30,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [proof-of-death](proof-of-death.md) | the kernel's proof ends a dead process's leases at once | stands; its default is superseded by safe-defaults |  |
 | [failover](failover.md) | the default ttl stays at 10 s, and where a short failover's time goes | stands |  |
 | [placement](placement.md) | ask for positions when a shard falls vacant | stands |  |
+| [choosing](choosing.md) | the leader waits for candidates that are coming back, gives each its tries, and probes holders for a `max_lag` | stands |  |
 | [mass-grants](mass-grants.md) | grant many shards in one call | stands; its timeouts are superseded by pacing |  |
 | [pacing](pacing.md) | granting is paced by what it finishes | stands | unpaced granting, `ad15999` |
 | [quicker-grants](quicker-grants.md) | a storm overlaps its cache misses, and a change of session is not a lost notice | stands |  |
@@ -306,6 +307,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [pg-wal-link](bug-pg-wal-link.md) | with `pg_wal` on another disk, a rewind that was cut short stranded the node | fixed |
 | [pg-outgrown-standby](bug-pg-outgrown-standby.md) | a standby paused for good when its primary had a higher `max_connections` | fixed |
 | [final-stop-waits](bug-final-stop-waits.md) | under `--stop-is-final`, a process that the promote hook had left delayed a failover by a minute | fixed |
+| [first-node-back-wins](bug-first-node-back-wins.md) | after the fleet was cut off, shards went to whichever replica came back first | fixed |
+| [far-behind-is-promoted](bug-far-behind-is-promoted.md) | a hiccup of the primary promoted a replica that was far behind | fixed |
+| [failing-nodes-take-turns](bug-failing-nodes-take-turns.md) | two broken replicas passed a shard back and forth | fixed |
+| [granted-again-at-once](bug-granted-again-at-once.md) | a failed promotion was granted again with no pause | fixed |
 | [rest-after-a-move](bug-rest-after-a-move.md) | for a second after a move `hold` declined, so a replica that was behind could win | fixed |
 | [watchdog-ends-its-siblings](bug-watchdog-ends-its-siblings.md) | when a `hold` of several shards was killed, the lease of one that was being promoted ran out, which could make two primaries | fixed |
 | [leftovers-outlive-the-fuse](bug-leftovers-outlive-the-fuse.md) | with `hold` and its watchdog gone, what a promote hook had left made a second primary in spite of `--pids` | fixed |

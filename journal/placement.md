@@ -25,7 +25,7 @@ successor and skips the canvass.
 - A shard's first candidate waits 150 ms for the others. Otherwise whichever node starts first takes all its shards.
 - Open invitations count as load. Otherwise a thousand shards that fall vacant together all see the same idle node.
 - A node that has just released a shard ranks last for it, whatever its position. It is usually the furthest ahead,
-  and would get the shard straight back.
+  and would get the shard straight back. That lost writes, and [choosing.md](choosing.md) replaces it.
 - A node that is not invited is refused (`RESERVED`) while the shard has a live candidate, or the choice would
   mean nothing.
 - A fleet's worth of vacancies at once needed a design of its own: [mass-grants.md](mass-grants.md), and then [pacing.md](pacing.md).

@@ -172,9 +172,10 @@ func (n *Node) silent(now mono.Instant) bool { return now > n.silentAfter() }
 // own could make it seem, or each stall would have the whole fleet suspected.
 func (n *Node) silentAfter() mono.Instant { return n.heard.Add(n.patience()) }
 
-func (n *Node) patience() time.Duration { return n.interval() + max(n.interval(), maxCredit) }
+func (n *Node) patience() time.Duration { return n.Interval() + max(n.Interval(), maxCredit) }
 
-func (n *Node) interval() time.Duration {
+// Interval is the time between the node's heartbeats.
+func (n *Node) Interval() time.Duration {
 	return cmp.Or(time.Duration(n.HeartbeatIntervalNs), usualHeartbeat)
 }
 

@@ -64,7 +64,7 @@ func (o *Office) Silences(now mono.Instant) (silences []*wire.Silence, crowd *wi
 	crowdSince := mono.Never
 	for _, u := range o.unheard {
 		switch n, silence := o.Node(u.id), now.Sub(u.silentSince); {
-		case silence > n.interval():
+		case silence > n.Interval():
 			silences = withSilence(silences, n, silence)
 		case silence > usualHeartbeat:
 			seldom = withSilence(seldom, n, silence)

@@ -1,0 +1,57 @@
+# Choosing a holder
+
+## The problem
+
+Four bugs had one root: the canvass knew only who answered at that instant, and who had released last. They are [first-node-back-wins](bug-first-node-back-wins.md),
+[far-behind-is-promoted](bug-far-behind-is-promoted.md), [failing-nodes-take-turns](bug-failing-nodes-take-turns.md) and [granted-again-at-once](bug-granted-again-at-once.md).
+The cures had to work for nodes that were already built, so they are all in the leader. They could keep no state for a shard that is led and well, and could cost a lost zone nothing.
+[The manual](../docs/operate/choosing.md) has the rules as built. Of the options below, only the chosen ones were built. The others lost by argument.
+
+## When to wait for candidates that are missing
+
+| option | verdict |
+|---|---|
+| Gather for 3 s instead of 150 ms | Every new shard pays, and a lease that expires while the fleet is half back is not gathered at all. |
+| Wait while a large share of the fleet is silent | A lost zone is a third or a half of the fleet. One team's three nodes behind a firewall are no share at all. |
+| **Wait if every candidate that answers has itself just come back** | Chosen. A zone's survivors have not been away. It needs two instants for each node, and works at any size. |
+
+The wait is at most twice the absence, because a zone that takes the leader with it makes some survivors miss a heartbeat or two. Every server notes absences as it applies suspicions, so an election
+loses nothing. The lease clock stands still while the servers are away, so that case needed the clock to say how long it had stopped.
+
+A fleet that restarts has a second gap: a registration withdraws the node's candidacies, so until it stands again nothing shows that it is missing. The table keeps the set of such nodes.
+
+A node that keeps no position cannot be behind, and should not wait. Taking position zero for that would have let an empty replica win, the worst case of all. Such a node leaves its bid undated instead, as the contract already allowed.
+
+## Failures
+
+The leader cannot see a promotion, only a lease that ends. So a release is a failure unless it was asked for or says that it was planned. Counting only short leases was the first idea, but two promotions that each hang
+for a minute would still take turns. Long leases count half instead. A node's first death is not recorded for any shard, or a lost zone would leave a record for each.
+
+The first sketch benched a failing node for a doubling time. On paper, two slow failers each outlast the other's bench, and the third is never tried. So a node that has had its tries stays last while the record lasts.
+The pause stops doubling at 2 s: a longer one would only delay a sole candidate that has been mended.
+
+`hold` used to rest for a second after a failure. That went, since the leader now paces every kind of node.
+
+## `max_lag`
+
+| how the last position is known | verdict |
+|---|---|
+| From bids only | A primary that dies never bids, and that is the case that matters. |
+| The holder reports it, in a new call or in heartbeats | New work in every client, and nothing if only the replicas set the bound. |
+| **The leader canvasses the holder each second, and logs the answer** | Chosen. Clients needed only a field, and an idle shard costs the log nothing. |
+
+The position only rises, or each of a run of failovers could lose another `max_lag`. An operator's move lets the next answer lower it. It outlives the candidacies, or stopping every node and starting the laggard would get round it.
+
+## What went wrong on the way
+
+- The known position was dropped at each vacancy, because `drop` rebuilds the shard from a list of fields. The simulator's first seed found it.
+- **A live node was passed over for one lost bid.** A node has one bid open at a time, and a relay that loses it answers after 1.5 s, while a canvass gives up after 1.2 s. That is older than this work, and the new checks found it in
+  seeds 38 of `hiccup` and 182 of `fleet-restarts`. Such a node is now canvassed a second time. The waits are also judged as of the canvass's start, since a decline may be a second old by its end.
+- A flat 5 s after the last return broke the simulator's bound of a ttl and 3 s, in seed 128. The wait now shrinks with the heartbeat interval.
+
+## What it costs, and what is left
+
+- A releaser that then declines, and gives no reason, delays its successor by 2 s. `hold` gives a reason when its monitor hook ends.
+- After a mass absence, a shard whose last holder is really dead waits 4.5 to 10 s longer.
+- Failures are forgotten at an election, and after three minutes. Promotions that each hang for longer than that can still take turns.
+- Nodes that all stop in good order have withdrawn, so without a `max_lag` the first to start again wins.

@@ -57,7 +57,7 @@ var (
 	ErrQuotaExceeded error = pb.Refuse(pb.Reason_QUOTA_EXCEEDED, "the cluster has no room")
 	// ErrOverloaded means that the cluster, or the node itself, has too much to do.
 	ErrOverloaded error = pb.Refuse(pb.Reason_OVERLOADED, "overloaded")
-	// ErrRevisionGone means that the leader no longer has the changes after that revision: it is old, or
+	// ErrRevisionGone means that the server no longer has the changes after that revision: it is old, or
 	// the leader has been restarted since. Watch again from zero.
 	ErrRevisionGone error = pb.Refuse(pb.Reason_REVISION_GONE, "the revision is gone")
 	// ErrInvalid means that the request is wrong in itself.

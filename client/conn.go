@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	leaderGrace = 300 * time.Millisecond
 	// Without a hint, the backoff between attempts doubles between these, less up to half.
 	minBackoff, maxBackoff = 25 * time.Millisecond, time.Second
+	// The largest that gRPC would choose. To choose, it would send a ping after each message of a watch, which the server must answer.
+	streamWindow = 16 << 20
 )
 
 // A Conn carries unary calls to the cluster's leader, wherever that is. It is for operators and
@@ -55,6 +58,9 @@ type Conn struct {
 	used     bool              // A call has found the cluster.
 	told     bool              // The id was given or on file, and is not just that of the first server to answer.
 	settled  bool              // The last search found a member, and no leader.
+
+	leaderName string       // Of the last that any server has named.
+	taste      maphash.Seed // See sources.
 }
 
 var _ grpc.ClientConnInterface = (*Conn)(nil)
@@ -67,6 +73,7 @@ func Dial(cluster Cluster) (*Conn, error) {
 	}
 	c := &Conn{cluster: cluster, file: file, channels: map[string]*grpc.ClientConn{}, heard: map[string]time.Time{}, id: cluster.ID, config: known}
 	c.overdue = mailbox.NewBell()
+	c.taste = maphash.MakeSeed()
 	if known != nil {
 		c.id = known.ClusterId
 	}
@@ -101,6 +108,7 @@ func (c *Conn) Server(address string) (grpc.ClientConnInterface, error) {
 	}
 	if c.channels[address] == nil {
 		channel, err := c.cluster.channel(address, grpc.WithContextDialer(c.cluster.connect),
+			grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(streamWindow),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: minBackoff, Multiplier: 2, Jitter: 0.3, MaxDelay: maxBackoff},
 				MinConnectTimeout: 2 * timing.ClientAttempt,

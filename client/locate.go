@@ -326,6 +326,9 @@ func (c *Conn) weigh(address string, d *pb.Description) sighting {
 	}
 	c.cluster.prepare(c.config)
 	c.term = max(c.term, d.Term)
+	if d.Term == c.term && d.Leader != "" {
+		c.leaderName = d.Leader
+	}
 	return sighting{member: true, leads: d.Leader == d.Server.GetName() && d.Term == c.term}
 }
 

@@ -3,78 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
-	"maps"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	pb "tenure/api/tenure/v1"
+	"tenure/internal/routes"
 )
-
-// watchSilence is four of the messages that even a quiet watch is sent twice a second.
-const watchSilence = 2 * time.Second
-
-var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silent")
-
-// Watch hands every change of holder among the shards with the prefix to each, in order and once,
-// through changes of leader and of servers. If after is zero, the first message has the whole list
-// of holders; otherwise the changes begin after that revision. Every message has a revision, and
-// some have nothing else.
-//
-// It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
-func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
-	w := &watch{prefix: prefix, after: after, each: each}
-	return c.persist(ctx, w.follow, ErrSupplanted)
-}
-
-type watch struct {
-	prefix string
-	after  uint64
-	each   func(*pb.WatchResponse) error
-}
-
-// follow reads one stream to its end.
-func (w *watch) follow(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(watchSilence, func() { cancel(errWatchSilent) })
-	defer silence.Stop()
-	defer func() {
-		if again && context.Cause(ctx) == errWatchSilent {
-			err = errWatchSilent
-		}
-	}()
-
-	stream, err := pb.NewLeaseServiceClient(server).Watch(ctx, &pb.WatchRequest{Prefix: w.prefix, AfterRevision: w.after})
-	if err != nil {
-		return passing(err), err
-	}
-	var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
-	for {
-		message, err := stream.Recv()
-		if err == io.EOF {
-			err = status.Error(codes.Unavailable, "the server ended the watch")
-		}
-		if err != nil {
-			return passing(err), err
-		}
-		silence.Stop()
-		opening = append(opening, message.Holders...)
-		if message.Revision != 0 {
-			message.Holders = opening
-			opening = nil
-			w.after = message.Revision
-			if err := w.each(message); err != nil {
-				return false, err
-			}
-		}
-		silence.Reset(watchSilence)
-	}
-}
 
 // A Router is a table of who holds each shard, which keeps itself current. It trails the cluster
 // by a moment, and by more during an outage, so a node must still check that it holds the shard
@@ -82,9 +15,10 @@ func (w *watch) follow(ctx context.Context, server grpc.ClientConnInterface) (ag
 type Router struct {
 	stop    context.CancelCauseFunc
 	stopped chan struct{}
+	filling *routes.Table // The old table serves until this one is whole. Only run touches it.
 
 	mu       sync.RWMutex
-	routes   map[string]Route
+	table    *routes.Table
 	revision uint64
 	heard    time.Time
 	changed  chan struct{} // Closed and replaced at each change.
@@ -95,7 +29,7 @@ type Router struct {
 func (c *Conn) Router(ctx context.Context, prefix string) (*Router, error) {
 	life, stop := context.WithCancelCause(context.Background())
 	filled := make(chan struct{})
-	r := &Router{stop: stop, stopped: make(chan struct{}), changed: filled}
+	r := &Router{stop: stop, stopped: make(chan struct{}), table: &routes.Table{}, heard: time.Now(), changed: filled}
 	go r.run(life, c, prefix)
 	select {
 	case <-filled:
@@ -110,18 +44,11 @@ func (c *Conn) Router(ctx context.Context, prefix string) (*Router, error) {
 
 func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 	defer close(r.stopped)
-	err := ErrRevisionGone
-	for errors.Is(err, ErrRevisionGone) || errors.Is(err, ErrSupplanted) && ctx.Err() == nil {
-		opening := true
-		err = c.Watch(ctx, prefix, 0, func(message *pb.WatchResponse) error {
-			r.apply(message, opening)
-			opening = false
-			return nil
-		})
-		if errors.Is(err, ErrSupplanted) { // It goes on looking, since the cluster may only have moved.
-			r.forget(err)
-			pause(ctx, maxBackoff)
-		}
+	err := c.Follow(ctx, prefix, r.apply)
+	for errors.Is(err, ErrSupplanted) && ctx.Err() == nil { // It goes on looking, since the cluster may only have moved.
+		r.forget(err)
+		pause(ctx, maxBackoff)
+		err = c.Follow(ctx, prefix, r.apply)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -134,41 +61,55 @@ func (r *Router) run(ctx context.Context, c *Conn, prefix string) {
 func (r *Router) forget(why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.routes = nil
+	r.table = &routes.Table{}
 	r.revision = 0
 	r.err = why
 }
 
-func (r *Router) apply(message *pb.WatchResponse, opening bool) {
-	var routes map[string]Route
-	if opening { // The old table serves until the new one is built.
-		routes = make(map[string]Route, len(message.Holders))
-		for _, lease := range message.Holders {
-			setRoute(routes, lease)
-		}
+func (r *Router) apply(u *Update) error {
+	if u.Anew {
+		r.filling = &routes.Table{}
 	}
+	if r.filling != nil {
+		return r.fill(u)
+	}
+	var changes []routeChange // Decoded first, so that lookups neither wait for that nor see half of a malformed update.
+	if err := u.Each(func(shard string, route Route) { changes = append(changes, routeChange{shard, route}) }); err != nil {
+		return err
+	}
+	r.publish(r.table.Tidied(), changes, u)
+	return nil
+}
+
+type routeChange struct {
+	shard string
+	Route
+}
+
+func (r *Router) fill(u *Update) error {
+	err := u.Each(func(shard string, route Route) { r.filling.Set(shard, routes.Route(route)) })
+	if err == nil && u.Revision != 0 {
+		r.publish(r.filling, nil, u)
+		r.filling = nil
+	}
+	return err
+}
+
+func (r *Router) publish(table *routes.Table, changes []routeChange, u *Update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if opening {
-		r.routes = routes
-		r.err = nil
-	}
-	for _, change := range message.Changes {
-		setRoute(r.routes, change.Lease)
-	}
-	r.revision = message.Revision
-	r.heard = time.Now()
-	if opening || len(message.Changes) > 0 {
+	if table != r.table || len(changes) > 0 {
 		close(r.changed)
 		r.changed = make(chan struct{})
 	}
-}
-
-func setRoute(routes map[string]Route, lease *pb.Lease) {
-	if lease.GetHolder() == "" {
-		delete(routes, lease.GetShard())
-	} else {
-		routes[lease.Shard] = routeOf(lease)
+	for _, c := range changes {
+		table.Set(c.shard, routes.Route(c.Route))
+	}
+	r.table = table
+	r.revision = u.Revision
+	r.err = nil
+	if u.Current {
+		r.heard = time.Now()
 	}
 }
 
@@ -176,8 +117,8 @@ func setRoute(routes map[string]Route, lease *pb.Lease) {
 func (r *Router) Lookup(shard string) (route Route, held bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	route, held = r.routes[shard]
-	return route, held
+	route = Route(r.table.Get(shard))
+	return route, route.Token != 0
 }
 
 // Await returns the holder of a shard once it has one with a token above the given one. Pass zero
@@ -185,7 +126,7 @@ func (r *Router) Lookup(shard string) (route Route, held bool) {
 func (r *Router) Await(ctx context.Context, shard string, above uint64) (Route, error) {
 	for {
 		r.mu.RLock()
-		route := r.routes[shard]
+		route := Route(r.table.Get(shard))
 		changed := r.changed
 		r.mu.RUnlock()
 		if route.Token > above {
@@ -205,10 +146,14 @@ func (r *Router) Await(ctx context.Context, shard string, above uint64) (Route, 
 func (r *Router) Routes() (routes map[string]Route, revision uint64) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return maps.Clone(r.routes), r.revision
+	routes = make(map[string]Route, r.table.Len())
+	for shard, route := range r.table.All() {
+		routes[shard] = Route(route)
+	}
+	return routes, r.revision
 }
 
-// Age is how long ago the table last heard from the cluster: under a second in good health.
+// Age is how long ago the table was last confirmed to be current: under a second in good health.
 func (r *Router) Age() time.Duration {
 	r.mu.RLock()
 	defer r.mu.RUnlock()

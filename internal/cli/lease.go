@@ -64,36 +64,60 @@ type prefixFlag struct {
 
 type leaseList struct{ prefixFlag }
 
+// Run prints each page as it comes, so its memory does not grow with the list.
 func (c *leaseList) Run(ctx context.Context, p *program, o *operator.Operator) error {
-	leases, err := listLeases(ctx, o, c.Prefix)
+	out := &pagedOutput{program: p, field: "leases"}
+	t := leaseTable()
+	err := eachPage(leasePages(ctx, o, c.Prefix), func(page *pb.ListLeasesResponse) error {
+		if len(page.Leases) == 0 {
+			return nil
+		}
+		return out.page(&pb.ListLeasesResponse{Leases: page.Leases}, func() string { return addLeases(t, page.Leases).take() })
+	})
 	if err != nil {
 		return err
 	}
-	return p.print(&pb.ListLeasesResponse{Leases: leases}, leaseTable(leases...))
+	return out.end(&pb.ListLeasesResponse{}, t)
+}
+
+func leasePages(ctx context.Context, o *operator.Operator, prefix string) func(after string) (*pb.ListLeasesResponse, error) {
+	return func(after string) (*pb.ListLeasesResponse, error) {
+		return o.Leases.List(ctx, &pb.ListLeasesRequest{Prefix: prefix, After: after})
+	}
 }
 
 func listLeases(ctx context.Context, o *operator.Operator, prefix string) ([]*pb.Lease, error) {
-	return allPages((*pb.ListLeasesResponse).GetLeases, func(after string) (*pb.ListLeasesResponse, error) {
-		return o.Leases.List(ctx, &pb.ListLeasesRequest{Prefix: prefix, After: after})
-	})
+	return allPages((*pb.ListLeasesResponse).GetLeases, leasePages(ctx, o, prefix))
 }
 
-func allPages[Page interface{ GetNext() string }, Item any](items func(Page) []Item, fetch func(after string) (Page, error)) (all []Item, err error) {
+type pageOfList interface{ GetNext() string }
+
+func eachPage[Page pageOfList](fetch func(after string) (Page, error), each func(Page) error) error {
 	for after := ""; ; {
 		page, err := fetch(after)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		all = append(all, items(page)...)
 		after = page.GetNext()
-		if after == "" {
-			return all, nil
+		if err := each(page); err != nil || after == "" {
+			return err
 		}
 	}
 }
 
+func allPages[Page pageOfList, Item any](items func(Page) []Item, fetch func(after string) (Page, error)) (all []Item, err error) {
+	err = eachPage(fetch, func(page Page) error {
+		all = append(all, items(page)...)
+		return nil
+	})
+	return all, err
+}
+
 func leaseTable(leases ...*pb.Lease) *table {
-	t := newTable("SHARD", "HOLDER", "TOKEN", "TTL", "ADDRESS", "MOVING TO")
+	return addLeases(newTable("SHARD", "HOLDER", "TOKEN", "TTL", "ADDRESS", "MOVING TO"), leases)
+}
+
+func addLeases(t *table, leases []*pb.Lease) *table {
 	for _, l := range leases {
 		switch {
 		case l.Holder == "":

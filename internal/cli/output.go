@@ -3,9 +3,12 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +25,10 @@ func (p *program) print(value any, parts ...any) error {
 		}
 		return nil
 	}
+	return printJSON(p.stdout, value)
+}
+
+func printJSON(to io.Writer, value any) error {
 	if m, ok := value.(proto.Message); ok {
 		text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(m)
 		if err != nil {
@@ -29,7 +36,43 @@ func (p *program) print(value any, parts ...any) error {
 		}
 		value = json.RawMessage(text) // Encoding it again takes out protojson's random spaces.
 	}
-	return json.NewEncoder(p.stdout).Encode(value)
+	return json.NewEncoder(to).Encode(value)
+}
+
+// A pagedOutput prints a list page by page, as print would have printed the whole.
+type pagedOutput struct {
+	*program
+	field string // The one that each page has.
+	begun bool
+}
+
+// page prints one that is not empty.
+func (o *pagedOutput) page(page proto.Message, rows func() string) error {
+	first := !o.begun
+	o.begun = true
+	if !o.JSON {
+		return o.print(nil, rows())
+	}
+	var whole strings.Builder
+	if err := printJSON(&whole, page); err != nil {
+		return err
+	}
+	items := strings.TrimSuffix(whole.String(), "]}\n")
+	if !first {
+		items = "," + strings.TrimPrefix(items, `{"`+o.field+`":[`)
+	}
+	_, err := io.WriteString(o.stdout, items)
+	return err
+}
+
+// end takes what to print if there was no page.
+func (o *pagedOutput) end(empty proto.Message, headings *table) (err error) {
+	if !o.begun {
+		return o.print(empty, headings)
+	} else if o.JSON {
+		_, err = io.WriteString(o.stdout, "]}\n")
+	}
+	return err
 }
 
 // say tells a person what is going on. It uses stderr, so that stdout is only ever the result.
@@ -54,9 +97,15 @@ func (n *narrator) update(stage, details string) {
 }
 
 // A table has aligned columns, and a dash in each empty cell so that awk can count them.
-type table struct{ rows []string }
+type table struct {
+	rows   []string
+	widest []string // The cell of each column that is.
+	taken  bool     // The first row is only there for its widths.
+}
 
-func newTable(headings ...string) *table { return &table{rows: []string{strings.Join(headings, "\t")}} }
+func newTable(headings ...string) *table {
+	return &table{rows: []string{strings.Join(headings, "\t")}, widest: slices.Clone(headings)}
+}
 
 func (t *table) add(cells ...any) {
 	texts := make([]string, len(cells))
@@ -64,6 +113,9 @@ func (t *table) add(cells ...any) {
 		texts[i] = fmt.Sprint(cell)
 		if texts[i] == "" {
 			texts[i] = "-"
+		}
+		if i < len(t.widest) && utf8.RuneCountInString(texts[i]) > utf8.RuneCountInString(t.widest[i]) {
+			t.widest[i] = texts[i]
 		}
 	}
 	t.rows = append(t.rows, strings.Join(texts, "\t"))
@@ -75,6 +127,17 @@ func (t *table) String() string {
 	fmt.Fprint(w, strings.Join(t.rows, "\n"))
 	w.Flush()
 	return text.String()
+}
+
+// take returns the rows since the last call, and forgets them. A column may grow wider from one call to the next, but never narrower.
+func (t *table) take() string {
+	text := t.String()
+	if t.taken {
+		_, text, _ = strings.Cut(text, "\n")
+	}
+	t.rows = []string{strings.Join(t.widest, "\t")}
+	t.taken = true
+	return text
 }
 
 // words turns the name of a constant, such as CATCHING_UP, into "catching up".

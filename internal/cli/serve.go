@@ -37,6 +37,7 @@ type serve struct {
 	WitnessDir      string        `placeholder:"DIR" help:"A folder in memory that outlasts the process, by which a restart without a reboot need not wait (default: /dev/shm)."`
 	ElectionTimeout time.Duration `placeholder:"DURATION" help:"How long a leader may be silent. Raise it for servers that are far apart."`
 	SnapshotRate    int64         `placeholder:"BYTES" help:"The most bytes a second of a snapshot."`
+	WatchRate       int64         `placeholder:"BYTES" help:"The most bytes a second for all watchers and backups together (default: 500 MiB)."`
 	LogLimit        int64         `placeholder:"BYTES" help:"The most log to keep for a server that is catching up."`
 
 	LogFormat string     `enum:"text,json" default:"text" help:"One of ${enum}."`
@@ -50,6 +51,9 @@ func (c *serve) Validate() error {
 	if c.ElectionTimeout < 0 || c.SnapshotRate < 0 || c.LogLimit < 0 {
 		return errors.New("--election-timeout, --snapshot-rate and --log-limit cannot be negative")
 	}
+	if c.WatchRate != 0 && c.WatchRate < 1<<20 { // One page of a list would hold up the news for seconds.
+		return fmt.Errorf("--watch-rate is %d bytes a second; give at least 1048576", c.WatchRate)
+	}
 	return nil
 }
 
@@ -62,7 +66,7 @@ func (c *serve) Run(ctx context.Context, p *program) (err error) {
 		Listen: c.Listen, RaftListen: c.RaftListen, HTTPListen: c.HTTPListen,
 		Advertise: c.Advertise, RaftAdvertise: c.RaftAdvertise, HTTPAdvertise: c.HTTPAdvertise,
 		BareMajority: c.Restart == "majority", WitnessDir: c.WitnessDir, ElectionTimeout: c.ElectionTimeout,
-		SnapshotRate: c.SnapshotRate, LogLimit: c.LogLimit,
+		SnapshotRate: c.SnapshotRate, WatchRate: c.WatchRate, LogLimit: c.LogLimit,
 		Log: p.logger(c.LogFormat == "json" || p.JSON, c.LogLevel),
 	}
 	withstand(syscall.SIGPIPE) // Or the first line after the log's reader has gone would end the server.

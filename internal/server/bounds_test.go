@@ -16,8 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/backpressure"
-	"tenure/internal/core/lease"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
@@ -25,7 +23,6 @@ import (
 	"tenure/internal/mailbox"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/transport"
-	"tenure/internal/server/watch"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
 	"tenure/internal/storage/store"
@@ -172,21 +169,6 @@ func TestALargeJSONReadWaitsForACoreOrIsRefusedInTime(t *testing.T) {
 		}
 		if w := ask(pb.ByAnyone); w.Code != http.StatusOK || w.Body.Len() < pb.MaxValueBytes || conn.Unsent() != 0 {
 			t.Errorf("afterwards one has status %d and %d bytes, and leaves %d unsent", w.Code, w.Body.Len(), conn.Unsent())
-		}
-	})
-}
-
-func TestWatchersPayForChangesThatAreNotForThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const looks = 100_000
-		h, conn, began := &host{feed: watch.NewFeed(1)}, newConn(), time.Now()
-		h.feed.Add(2, []lease.HolderChange{{Revision: 2, Shard: "a"}})
-		for range looks {
-			_, _, err := h.changesFor(conn, 1, "b")
-			disktest.Must(t, err)
-		}
-		if took := time.Since(began); took < looks*backpressure.WakeCost-2*backpressure.Burst {
-			t.Errorf("they were let through in %v", took)
 		}
 	})
 }

@@ -28,7 +28,7 @@ const (
 	queryWorkers = 8                     // Enough reads at once to hide a disk's latency.
 
 	// A page of a list ends after pageTime, in which a sound server reads several of the largest. Lists have workers of their own, so no other
-	// read waits for one, and they cannot take every core. All 32 that can be open are answered in under a fifth of a second.
+	// read waits for one, and they cannot take every core. All 32 that can be open are answered in under half a second.
 	pageTime    = 5 * time.Millisecond
 	listWorkers = 2
 )
@@ -69,7 +69,8 @@ func (h *host) startWorkers() {
 	h.appends = startQueue(h, 1, "write the log", h.writeLog)
 	h.updates = startQueue(h, 1, "write the state", func(updates []*state.Update) error { return h.writeState(storer, updates) })
 	h.queries = startQueue(h, queryWorkers, "read the state", h.query)
-	h.lists = startQueue(h, listWorkers, "list the state", h.query)
+	h.lists = startQueue(h, listWorkers, "list the state", h.list)
+	h.workers.Go(func() { h.hub.Run(h.ctx) })
 	h.workers.Go(h.tidy)
 	h.workers.Go(h.watchRoom)
 	h.workers.Go(h.reclaim)
@@ -105,6 +106,14 @@ func (h *host) beginTestimony() {
 	}
 }
 
+// passOn gives what has been applied to the store and to the watchers. It is committed, so they need not wait for the store.
+func (h *host) passOn(updates []*state.Update) {
+	h.updates.Put(updates...)
+	for _, u := range updates {
+		h.hub.Applied(u)
+	}
+}
+
 // writeState reports as it goes. A burst that was written in one piece could not be told from a disk that has stalled.
 func (h *host) writeState(storer *state.Storer, updates []*state.Update) error {
 	for len(updates) > 0 {
@@ -133,8 +142,6 @@ func (h *host) writeSome(storer *state.Storer, updates []*state.Update) (written
 		return 0, err
 	}
 	for _, u := range updates[:len(answers)] {
-		h.feed.StartAt(u.Head.FirstRevision)
-		h.feed.Add(u.Head.Revision, u.Holders)
 		if slices.ContainsFunc(u.Writes, func(w state.Write) bool { return !w.NoRoom }) {
 			h.littered.Store(true)
 		}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -18,6 +20,8 @@ import (
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
+	"tenure/internal/server/watch/watchtest"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -25,7 +29,7 @@ import (
 // that a test calls, so each goes the same way every time.
 
 // stillHost starts a replica from what is on a disk, with no loop, no workers and no witness.
-func stillHost(t *testing.T, fs vfs.FS) *host {
+func stillHost(t testing.TB, fs vfs.FS) *host {
 	t.Helper()
 	s, err := open(Options{Name: "s1", DataDir: "dir", Disk: disktest.On(fs), Log: slog.New(slog.DiscardHandler)})
 	disktest.Must(t, err)
@@ -40,7 +44,7 @@ func stillHost(t *testing.T, fs vfs.FS) *host {
 }
 
 // stillVoter is the stillHost of one that has just founded a cluster with two others.
-func stillVoter(t *testing.T, fs vfs.FS) *host {
+func stillVoter(t testing.TB, fs vfs.FS) *host {
 	t.Helper()
 	h := stillHost(t, fs)
 	first := &pb.Configuration{ClusterId: "ours", Number: 1}
@@ -51,7 +55,7 @@ func stillVoter(t *testing.T, fs vfs.FS) *host {
 }
 
 // settled returns the host that follows an ending.
-func settled(t *testing.T, h *host, e *ending) *host {
+func settled(t testing.TB, h *host, e *ending) *host {
 	t.Helper()
 	disktest.Must(t, h.settle(e))
 	next, err := h.nextHost()
@@ -130,13 +134,17 @@ func grants(n uint64) (updates []*state.Update) {
 	return updates
 }
 
-func TestWatchersHearOfEveryUpdateThatIsStoredTogether(t *testing.T) {
-	h := stillVoter(t, vfs.NewMem())
-	updates := grants(100)
-	disktest.Must(t, h.writeState(state.NewStorer(), updates))
-	if next, _, refusal := h.feed.After(1, ""); len(next.GetChanges()) != len(updates) {
-		t.Errorf("a watcher gets %d changes of %d, and the refusal %v", len(next.GetChanges()), len(updates), refusal)
-	}
+func TestWatchersHearOfEveryUpdateThatIsAppliedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		updates, server := grants(100), watchtest.NewCluster(t).Servers[0]
+		h := &host{hub: server.Hub(), updates: mailbox.New[*state.Update]()}
+		watcher := server.Watch(&pb.WatchRequest{AfterRevision: 1})
+		h.passOn(updates)
+		time.Sleep(time.Second)
+		if heard := len(watcher.Changes()); heard != len(updates) {
+			t.Errorf("a watcher gets %d changes of %d", heard, len(updates))
+		}
+	})
 }
 
 func TestAGroupCommitStoresTheLastTermAndVoteAndSyncsThem(t *testing.T) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,8 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/server/watch/watchtest"
 	"tenure/internal/storage/disk/disktest"
 )
 
@@ -90,8 +94,15 @@ func TestARestartedServerRefusesToResumeAWatchFromBeforeItsStart(t *testing.T) {
 	h := stillVoter(t, mem)
 	disktest.Must(t, h.writeState(state.NewStorer(), grants(10)))
 	disktest.Must(t, h.store.Flush())
-	if next, _, refusal := afterPowerCut(t, mem).feed.After(5, ""); refusal == nil {
-		t.Errorf("it does not have the changes after revision 5, and tells a watcher that they are %v", next)
+	h = afterPowerCut(t, mem)
+	defer h.end()
+	h.hub.Confirm = func(context.Context) (uint64, *pb.Refusal) { return 11, nil }
+	h.hub.Applied(&state.Update{Head: &wire.Head{Revision: 11}})
+	go h.hub.Run(h.ctx)
+	watcher := &watchtest.Watcher{}
+	watcher.Refuse(errors.New("it was about to be served"))
+	if err := h.hub.Serve(t.Context(), &pb.WatchRequest{AfterRevision: 5}, watcher); pb.RefusalOf(err).GetReason() != pb.Reason_REVISION_GONE {
+		t.Errorf("it does not have the changes after revision 5, and a watch from there ends with: %v", err)
 	}
 }
 

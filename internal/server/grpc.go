@@ -25,12 +25,14 @@ import (
 const (
 	handshakeTimeout = 5 * time.Second
 	// What all callers together may make a server hold: their connections, the messages that they have begun, and the
-	// answers that they have not taken. It is enough for 5,000 connections of gRPC.
-	maxHeldBytes   = 384 << 20
+	// answers that they have not taken. It is enough for 6,500 routers.
+	maxHeldBytes   = 512 << 20
 	maxHeaderBytes = 16 << 10
 	// Fixed windows and small buffers: sessions are many, and their messages small.
 	windowBytes = callers.StreamWindow
 	bufferBytes = 4 << 10
+	// A connection has a buffer for writing only while it writes. A smaller one would cost a list a system call for every few shards.
+	writeBufferBytes = 32 << 10
 )
 
 type service struct {
@@ -71,7 +73,7 @@ func (s *server) newGRPC(handshake credentials.TransportCredentials) meteredServ
 		grpc.Creds(handshake), grpc.InTapHandle(s.admitStream), grpc.ForceServerCodecV2(codec{}), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes), grpc.MaxConcurrentStreams(1024), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(bufferBytes),
+		grpc.ReadBufferSize(bufferBytes), grpc.WriteBufferSize(writeBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: time.Minute, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}

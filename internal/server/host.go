@@ -46,8 +46,8 @@ type host struct {
 	*server
 	replica *replica.Replica
 	log     *raftlog.Log
-	store   *store.Store // Nil, like feed, until there is a state.
-	feed    *watch.Feed
+	store   *store.Store // Nil, like hub, until there is a state.
+	hub     *watch.Hub
 
 	events chan event
 	ctx    context.Context // Ends with the loop.
@@ -135,7 +135,7 @@ func (h *host) load() (image replica.Disk, err error) {
 	image.Base = log.Base
 	image.Terms = log.Terms
 	image.Entries = log.Entries
-	h.feed = watch.NewFeed(image.State.Leases.Revision())
+	h.hub = h.newHub(image.State.Leases.Revision())
 	if err != nil {
 		return image, err
 	}
@@ -359,7 +359,7 @@ func (h *host) carryOut(out replica.Effects) {
 		h.links.Send(send.Envelope.To, send.Address, send.Lane, send.Envelope)
 	}
 	h.appends.Put(out.Appends...)
-	h.updates.Put(out.Updates...)
+	h.passOn(out.Updates)
 	h.shardsChanged += out.ShardsChanged()
 	h.startQueries(out.Queries)
 	for _, from := range out.Fetches {

@@ -105,6 +105,9 @@ func (p *parcel) decode(b []byte) error {
 // Marshal holds an answer in the ledger until gRPC has sent it, which a caller can put off for ever.
 func (codec) Marshal(from any) (mem.BufferSlice, error) {
 	p := from.(*parcel)
+	if encoded, ok := p.message.(mem.BufferSlice); ok { // See watchStream.Send.
+		return encoded, nil
+	}
 	b, err := proto.Marshal(p.message.(proto.Message))
 	p.message = nil                                 // gRPC keeps the parcel while it waits to send, and the ledger knows only of the bytes.
 	if !mem.IsBelowBufferPoolingThreshold(cap(b)) { // gRPC does not say when it is done with a small one.

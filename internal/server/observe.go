@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/statuspage"
@@ -48,6 +49,10 @@ func (s *server) otherLeader() string {
 
 func (s *server) reading() metrics.Reading {
 	r := metrics.Reading{Status: s.status.Load(), Sessions: s.sessions.count()}
+	r.NewsTime, r.BulkTime = s.budget.Used(budget.News), s.budget.Used(budget.Bulk)
+	if hub := s.host.Load().hub; hub != nil {
+		r.Watchers = hub.Watchers()
+	}
 	if s.Certs != nil {
 		r.Expires = s.Certs.Expires()
 	}

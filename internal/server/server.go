@@ -31,6 +31,7 @@ import (
 	"tenure/internal/logqueue"
 	"tenure/internal/lookup"
 	"tenure/internal/mailbox"
+	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
 	"tenure/internal/server/sessions"
@@ -65,6 +66,8 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// The most bytes a second at which to download a snapshot.
 	SnapshotRate int64
+	// The most bytes a second to send to all watchers and backups together.
+	WatchRate int64
 	// The most bytes of log to keep for a server that is catching up.
 	LogLimit int64
 	// How many bytes of the log stay in memory for followers.
@@ -100,6 +103,8 @@ type server struct {
 	links     *transport.Links
 	callers   *callers.Ledger
 	metrics   *metrics.Metrics
+	itself    *callers.Conn
+	budget    *budget.Budget
 
 	host     atomic.Pointer[host] // The newest, which may have ended.
 	status   atomic.Pointer[replica.Status]
@@ -182,6 +187,8 @@ func open(opts Options) (s *server, err error) {
 	s.disk.Budget = disk.BudgetFor(size)
 	s.disk.OpenFiles = stateFiles()
 	s.callers = callers.NewLedger(callers.Limits{Cores: runtime.GOMAXPROCS(0), Connections: maxConnections(), Bytes: maxHeldBytes, Log: s.Log})
+	s.itself = ownConn(s.callers)
+	s.budget = s.newBudget()
 	s.metrics = metrics.New(s.reading)
 	s.inbox.wake = mailbox.NewBell()
 	s.dir, err = datadir.OpenWitnessed(s.disk, opts.DataDir, opts.Witness)

@@ -119,7 +119,7 @@ func (s nodeService) Bid(ctx context.Context, r *pb.BidRequest) (*pb.BidResponse
 }
 
 func (s nodeService) List(ctx context.Context, r *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
+	return listed(ctx, s.server, &pb.Call{Request: &pb.Call_ListNodes{ListNodes: r}}, (*pb.Answer).GetListNodes)
 }
 
 func (s nodeService) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.DrainResponse, error) {
@@ -156,7 +156,7 @@ func (s leaseService) Check(ctx context.Context, r *pb.CheckRequest) (*pb.CheckR
 }
 
 func (s leaseService) List(ctx context.Context, r *pb.ListLeasesRequest) (*pb.ListLeasesResponse, error) {
-	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListLeases{ListLeases: r}}, (*pb.Answer).GetListLeases)
+	return listed(ctx, s.server, &pb.Call{Request: &pb.Call_ListLeases{ListLeases: r}}, (*pb.Answer).GetListLeases)
 }
 
 func (s leaseService) Move(ctx context.Context, r *pb.MoveRequest) (*pb.MoveResponse, error) {
@@ -185,5 +185,5 @@ func (s metaService) Get(ctx context.Context, r *pb.GetMetaRequest) (*pb.GetMeta
 }
 
 func (s metaService) List(ctx context.Context, r *pb.ListMetaRequest) (*pb.ListMetaResponse, error) {
-	return unary(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
+	return listed(ctx, s.server, &pb.Call{Request: &pb.Call_ListMeta{ListMeta: r}}, (*pb.Answer).GetListMeta)
 }

@@ -1,38 +1,64 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"net"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/backpressure"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/state"
+	"tenure/internal/core/timing"
+	"tenure/internal/mailbox"
+	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
+	"tenure/internal/server/watch"
 )
 
-const (
-	watchPulse = 500 * time.Millisecond
-	// A watcher's opening list comes from one view of the store, which it may hold for this long, besides the time
-	// that it waits for its caller's other lists.
-	maxListTime = time.Minute
-)
+// DefaultWatchRate leaves over half of a link of 10 Gbit/s to the leases.
+const DefaultWatchRate = 500 << 20
 
-// current confirms that this server leads, and returns a host whose store has all that was acknowledged
-// before the call, and the revision that it has reached.
-func (s *server) current(ctx context.Context) (*host, uint64, error) {
-	h := s.host.Load()
-	answer, err := s.ask(ctx, replica.Request{Call: &pb.Call{Request: &pb.Call_Status{Status: &pb.StatusRequest{}}}})
-	if err == nil && h != s.host.Load() {
-		err = errDeposed()
-	}
-	return h, answer.GetRevision(), err
+func (s *server) newBudget() *budget.Budget {
+	return budget.New(budget.Limits{
+		Cores: runtime.GOMAXPROCS(0), BytesPerSecond: cmp.Or(s.WatchRate, DefaultWatchRate),
+		Behind: func() bool { return s.sessions.credit.Load().GetGapMs() > 0 },
+	})
 }
 
-func errDeposed() error {
-	return pb.Refuse(pb.Reason_NOT_LEADER, "this server no longer leads").After(retryHint())
+func (h *host) newHub(revision uint64) *watch.Hub {
+	return watch.NewHub(watch.Host{
+		Budget: h.budget, Store: h.store, Confirm: h.confirm, RetryHint: retryHint,
+		OpenView: func() watch.View { return h.store.View() },
+		Patience: func() time.Duration { return h.status.Load().CallTimeout },
+		Describe: func() *pb.Description { return h.status.Load().Description },
+	}, revision)
+}
+
+// confirm asks the leader for its revision, in a session of the server's own, which a follower relays as it does any other.
+func (s *server) confirm(ctx context.Context) (uint64, *pb.Refusal) {
+	wake := mailbox.NewBell()
+	session := s.sessions.open(s.itself, wake.Ring)
+	defer s.sessions.close(session)
+	if refusal := s.submit(session, replica.Request{Call: pb.CallOf(&pb.ConfirmRequest{}), Arrived: s.now()}); refusal != nil {
+		return 0, refusal
+	}
+	s.inbox.ring()
+	ctx, cancel := context.WithTimeout(ctx, s.status.Load().CallTimeout+timing.LoopGrace)
+	defer cancel()
+	answer := await(ctx, session, wake)
+	return answer.Revision, answer.GetRefusal()
+}
+
+// ownConn is the connection, which carries nothing, to which a server's own calls are charged.
+func ownConn(ledger *callers.Ledger) *callers.Conn {
+	nowhere, _ := net.Pipe()
+	conn := ledger.Enter(nowhere)
+	conn.Trust()
+	return conn
 }
 
 func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServer[pb.WatchResponse]) error {
@@ -42,97 +68,46 @@ func (s leaseService) Watch(r *pb.WatchRequest, stream grpc.ServerStreamingServe
 	if refusal := (&pb.Call{Request: &pb.Call_ListLeases{ListLeases: &pb.ListLeasesRequest{Prefix: r.Prefix}}}).Validate(); refusal != nil {
 		return refusal
 	}
-	h, latest, err := s.current(stream.Context())
-	revision := r.AfterRevision
-	switch {
-	case err != nil:
-		return err
-	case revision > latest:
-		return pb.Refuse(pb.Reason_INVALID, "revision %d is in the future; the cluster is at %d", revision, latest)
-	case revision == 0:
-		if revision, err = h.sendHolders(r.Prefix, stream); err != nil {
-			return err
-		}
+	hub := s.host.Load().hub
+	if hub == nil {
+		return pb.Refuse(pb.Reason_NOT_LEADER, "this server has no state yet").After(retryHint())
 	}
-	conn, pulse := connOf(stream.Context()), time.NewTicker(watchPulse)
-	defer pulse.Stop()
-	for due := true; ; {
-		next, more, err := h.changesFor(conn, revision, r.Prefix)
-		if err != nil {
-			return err
-		}
-		revision = next.Revision
-		if due || len(next.Changes) > 0 {
-			if err := stream.Send(next); err != nil {
-				return err
-			}
-		}
-		select {
-		case <-more:
-			due = false
-		case <-pulse.C:
-			conn.Spend(backpressure.RequestCost)
-			// A pulse says that the watcher has missed nothing, which only a confirmed leader can know.
-			if now, _, err := s.current(stream.Context()); err != nil {
-				return err
-			} else if now != h {
-				return errDeposed()
-			}
-			due = true
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		}
-	}
+	return hub.Serve(stream.Context(), r, &watchStream{server: s.server, stream: stream, conn: connOf(stream.Context())})
 }
 
-// changesFor pays first. Each change wakes every watcher that is waiting for one, and thousands at once would keep the leader's
-// pulses from their cores. Those of a caller that is in debt wait here instead, and go on one at a time.
-func (h *host) changesFor(conn *callers.Conn, revision uint64, prefix string) (*pb.WatchResponse, <-chan struct{}, error) {
-	if err := conn.Pay(backpressure.WakeCost); err != nil {
-		return nil, nil, err
-	}
-	next, more, refusal := h.feed.After(revision, prefix)
-	if refusal != nil {
-		return nil, nil, refusal
-	}
-	return next, more, nil
+type watchStream struct {
+	server *server
+	stream grpc.ServerStream
+	conn   *callers.Conn
+	last   int // The size of the last message.
 }
 
-// sendHolders sends the opening list, and returns the revision that it stands for.
-func (h *host) sendHolders(prefix string, stream grpc.ServerStreamingServer[pb.WatchResponse]) (uint64, error) {
-	conn := connOf(stream.Context())
-	if err := conn.Pay(backpressure.PageCost); err != nil {
-		return 0, err
+func (w *watchStream) Connection() any { return w.conn }
+
+func (w *watchStream) Admit() error { return w.server.requireRight(w.stream.Context(), pb.ByAnyone) }
+
+const (
+	// A watcher that keeps a message waiting for this long is taken to be the only one that still needs its bytes.
+	stuckAfter = 500 * time.Millisecond
+	// gRPC takes more messages for a stream while less than this is unsent.
+	grpcQuota = 64 << 10
+)
+
+// Send counts shared bytes against a caller only once it has stopped reading. Otherwise a thousand routers that are sent one page
+// would seem to hold a thousand.
+func (w *watchStream) Send(parts [][]byte) error {
+	message := make(mem.BufferSlice, len(parts))
+	for i, part := range parts {
+		message[i] = mem.SliceBuffer(part)
 	}
-	view := h.store.View()
-	defer view.Close()
-	deadline := time.Now().Add(maxListTime)
-	expiry := time.AfterFunc(maxListTime, view.Close)
-	defer expiry.Stop()
-	head, err := state.Head(view)
-	for request := (&pb.ListLeasesRequest{Prefix: prefix}); err == nil; {
-		var page *pb.ListLeasesResponse
-		queued := time.Now()
-		conn.Page(func() {
-			deadline = deadline.Add(time.Since(queued)) // Or with enough routers, none would ever get to the end.
-			expiry.Reset(time.Until(deadline))
-			if err = stream.Context().Err(); err == nil {
-				page, err = state.ListLeases(view.Paged(pageTime), request)
-			}
-		})
-		if err != nil {
-			break
-		}
-		request.After = page.Next
-		held := &pb.WatchResponse{}
-		for _, lease := range page.Leases {
-			if lease.Token != 0 {
-				held.Holders = append(held.Holders, lease)
-			}
-		}
-		if err := stream.Send(held); err != nil || request.After == "" {
-			return head.Revision, err
-		}
+	size := message.Len()
+	unsent := grpcQuota + w.last + size
+	w.last = size
+	stuck := time.AfterFunc(stuckAfter, func() { w.conn.Hold(unsent) })
+	w.conn.Prepay(size)
+	err := w.stream.SendMsg(message)
+	if !stuck.Stop() {
+		w.conn.Hold(-unsent)
 	}
-	return 0, pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was cut short: %v", err).After(retryHint())
+	return err
 }

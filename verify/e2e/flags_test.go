@@ -26,7 +26,7 @@ import (
 
 func TestEveryFlagOfServeIsTested(t *testing.T) {
 	tested := strings.Fields(`name zone listen raft-listen http-listen advertise raft-advertise http-advertise
-		restart witness-dir election-timeout snapshot-rate log-limit log-format log-level data-dir`)
+		restart witness-dir election-timeout snapshot-rate watch-rate log-limit log-format log-level data-dir`)
 	flagsOf := func(args ...string) []string {
 		return regexp.MustCompile(`(?m)^ {6}--[a-z-]+`).FindAllString(launch(t, nil, append(args, "--help")...).succeeds().stdout.String(), -1)
 	}
@@ -299,6 +299,24 @@ func TestFollowersWaitOutTheElectionTimeout(t *testing.T) {
 	if waited := time.Since(began); waited < 2*time.Second {
 		t.Errorf("the followers waited for only %v", waited)
 	}
+}
+
+func TestABackupKeepsToTheWatchRate(t *testing.T) {
+	const stateBytes, rate = 4 << 20, 2 << 20
+	c := newCluster(t).steady()
+	c.env = append(c.env, fmt.Sprint("TENURE_WATCH_RATE=", rate))
+	_, lease := c.founded().holder("n", time.Minute)
+	value := make([]byte, pb.MaxValueBytes)
+	for i := range stateBytes / len(value) {
+		_, err := lease.Put(within(t, patience), fmt.Sprint(i), value)
+		check(t, err)
+	}
+	began := time.Now()
+	c.tenure("backup", c.dir+"/backup").succeeds()
+	if took := time.Since(began); took < stateBytes/rate*time.Second*3/4 {
+		t.Errorf("it took only %v", took)
+	}
+	launch(t, nil, "serve", "--name=s", "--data-dir="+t.TempDir(), "--watch-rate=500").fails("at least 1048576")
 }
 
 // The log is cut only after the state has been flushed, which an idle server does every ten seconds.

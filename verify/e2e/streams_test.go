@@ -13,27 +13,35 @@ import (
 	"tenure/client"
 )
 
-// Streams and probes do not pass through the replica as calls do, so each must ask for itself whether the server leads.
-func TestOnlyAConfirmedLeaderServesAStream(t *testing.T) {
+// Streams and probes do not pass through the replica as calls do, so each must ask for itself whether there is a confirmed leader.
+func TestAStreamIsServedOnlyOnTheWordOfAConfirmedLeader(t *testing.T) {
+	for name, survivor := range map[string]int{"at the leader": 0, "at a follower": 1} {
+		t.Run(name, func(t *testing.T) { cutOffAStream(t, survivor) })
+	}
+}
+
+func cutOffAStream(t *testing.T, survivor int) {
 	c := newCluster(t).steady().founded()
 	c.settles(c.servers...)
 	leader, others := c.roles()
-	refusesStreams := func(m *member) {
-		for name, method := range everyMethod() {
-			if method.IsStreamingServer() && !refusalOf(t, m.dial(nil), method).Transient() {
-				t.Errorf("%s serves %s", m.name, name)
-			}
-		}
+	if !refusalOf(t, others[0].dial(nil), everyMethod()["cluster/backup"]).Transient() {
+		t.Error("a follower serves a backup")
 	}
-	refusesStreams(others[0])
 
-	watch := must(pb.NewLeaseServiceClient(leader.dial(nil)).Watch(within(t, patience), &pb.WatchRequest{}))
+	alone := append([]*member{leader}, others...)[survivor]
+	watch := must(pb.NewLeaseServiceClient(alone.dial(nil)).Watch(within(t, patience), &pb.WatchRequest{}))
 	_, err := watch.Recv()
 	check(t, err)
-	for _, m := range others {
-		m.freeze()
+	for _, m := range c.servers {
+		if m != alone {
+			m.freeze()
+		}
 	}
-	refusesStreams(leader)
+	for name, method := range everyMethod() {
+		if method.IsStreamingServer() && !refusalOf(t, alone.dial(nil), method).Transient() {
+			t.Errorf("%s serves %s", alone.name, name)
+		}
+	}
 	for err == nil { // A watch that went on would be saying that nothing has changed.
 		_, err = watch.Recv()
 	}
@@ -41,7 +49,7 @@ func TestOnlyAConfirmedLeaderServesAStream(t *testing.T) {
 		t.Errorf("the watch ends with %v", err)
 	}
 	eventually(t, "a server with no leader to be unready", func() bool {
-		return must(curl{t, nil}.try(leader, http.MethodGet, "/readyz", "")).status == http.StatusServiceUnavailable
+		return must(curl{t, nil}.try(alone, http.MethodGet, "/readyz", "")).status == http.StatusServiceUnavailable
 	})
 }
 

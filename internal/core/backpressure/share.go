@@ -31,9 +31,8 @@ const (
 // What a caller is charged for each thing that it makes a server do. These are rough figures for a core of today. They are
 // fixed, and not timed, or a server that had been frozen would bill that to whoever it was serving.
 const (
-	PageCost     = time.Millisecond      // The metrics, a file of the status page, or a view of the store for a watcher.
+	PageCost     = time.Millisecond      // The metrics, or a file of the status page.
 	RequestCost  = 30 * time.Microsecond // A unary call, or the opening of a stream.
-	WakeCost     = 10 * time.Microsecond // A watcher's look at a batch of changes, whether or not any is for it.
 	TransferCost = 5 * time.Microsecond  // A read or a write of a socket.
 	ByteCost     = time.Nanosecond
 	FieldCost    = 100 * time.Nanosecond // Decoding one.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
 	"tenure/internal/core/wire"
@@ -55,6 +57,47 @@ func ListLeases(r Reader, req *pb.ListLeasesRequest) (*pb.ListLeasesResponse, er
 		return page, nil
 	}
 	return page, err
+}
+
+// ScanHolders visits the shards that have the prefix and are above after, in order, until visit returns false. A vacant one has no
+// token. It allocates nothing, so what visit is given is good only during the call.
+func ScanHolders(r Reader, prefix, after string, visit func(shard, node, address []byte, token uint64) bool) error {
+	var bad error
+	err := scanKeys(r, shardPrefix+prefix, shardPrefix+after, func(key, record []byte) bool {
+		node, address, token, ok := holderIn(record)
+		if !ok {
+			bad = fmt.Errorf("%w: record %q", ErrCorrupt, key)
+		}
+		return ok && visit(key[len(shardPrefix):], node, address, token)
+	})
+	return errors.Join(err, bad)
+}
+
+// holderIn reads three fields of a wire.Shard in place.
+func holderIn(record []byte) (node, address []byte, token uint64, ok bool) {
+	const tokenField, holderField, addressField = 2, 3, 6
+	for len(record) > 0 {
+		field, kind, size := protowire.ConsumeTag(record)
+		if size < 0 {
+			return nil, nil, 0, false
+		}
+		record = record[size:]
+		switch field {
+		case tokenField:
+			token, size = protowire.ConsumeVarint(record)
+		case holderField:
+			node, size = protowire.ConsumeBytes(record)
+		case addressField:
+			address, size = protowire.ConsumeBytes(record)
+		default:
+			size = protowire.ConsumeFieldValue(field, kind, record)
+		}
+		if size < 0 {
+			return nil, nil, 0, false
+		}
+		record = record[size:]
+	}
+	return node, address, token, true
 }
 
 // Head reads how far a stored state has got.

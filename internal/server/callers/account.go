@@ -42,7 +42,6 @@ type account struct {
 	time   bucket
 	turn   turns // See Conn.InTurn.
 	stands bucket
-	paging sync.Mutex
 	unsent atomic.Int64 // See Conn.Sending.
 
 	refusalLines rate.Sometimes

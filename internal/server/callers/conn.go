@@ -26,6 +26,7 @@ type Conn struct {
 	trusted     atomic.Bool
 	handshake   handshake
 	messages    messages
+	prepaid     atomic.Int64 // See Prepay.
 
 	mu       sync.Mutex
 	held     int
@@ -90,7 +91,7 @@ func (c *Conn) endHandshake() bool {
 
 func (c *Conn) Write(b []byte) (int, error) {
 	c.handshake.endTurn()
-	if c.handshake.over.Load() && !c.trusted.Load() {
+	if c.handshake.over.Load() && !c.trusted.Load() && !c.spendPrepaid(len(b)) {
 		if err := c.Pay(CostOfTransfer(len(b))); err != nil {
 			return 0, err
 		}
@@ -183,12 +184,20 @@ func (c *Conn) PayForStand(cost time.Duration) (wait time.Duration) {
 	return wait
 }
 
-// Page reads one page of a long list. A caller reads one at a time, and so on one core, however many lists it has begun.
-func (c *Conn) Page(read func()) {
-	a := c.account.Load()
-	a.paging.Lock()
-	defer a.paging.Unlock()
-	read()
+// Prepay says that a message of so many bytes has been paid for from the server's budget, so that to write it is not charged
+// to the caller as well. A thousand routers may share one certificate.
+func (c *Conn) Prepay(bytes int) {
+	const framing = 64 // Of gRPC, HTTP/2 and TLS, for each message and for each KiB of it at most.
+	c.prepaid.Add(int64(bytes + framing*(1+bytes>>10)))
+}
+
+// spendPrepaid reports whether so many bytes had been paid for.
+func (c *Conn) spendPrepaid(bytes int) bool {
+	covered := c.prepaid.Load() >= int64(bytes)
+	if covered {
+		c.prepaid.Add(int64(-bytes))
+	}
+	return covered
 }
 
 // Encode does milliseconds of work on an answer, unless ctx ends first. Only one for each core is at it, whoever they are for: the

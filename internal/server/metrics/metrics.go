@@ -24,7 +24,9 @@ import (
 // A Reading is what a server can say of itself at any moment.
 type Reading struct {
 	*replica.Status
-	Sessions int
+	Sessions, Watchers int
+	// How much of the budget for watchers, lists and backups has gone on news, and how much on the rest.
+	NewsTime, BulkTime time.Duration
 	// When its certificate expires; zero for plain text.
 	Expires time.Time
 }
@@ -150,6 +152,10 @@ func (s scrape) server(r Reading) {
 	s.flag("disk_stalled", "Whether a read or a write has been waiting for this server's disk for too long.", r.Stalled)
 	s.gauge("configuration", "The number of the newest configuration that this server has heard of.", float64(d.Configuration.GetNumber()))
 	s.gauge("sessions", "Open sessions, and unary calls that are waiting for an answer.", float64(r.Sessions))
+	s.gauge("watchers", "Open watches, those of routers included.", float64(r.Watchers))
+	for class, used := range map[string]time.Duration{"news": r.NewsTime, "bulk": r.BulkTime} {
+		s.counter("watch_budget_milliseconds_total", "Use of the budget for watchers, lists and backups, which is 1,000 a second.", uint64(used.Milliseconds()), "class", class)
+	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
 	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {

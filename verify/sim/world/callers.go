@@ -102,13 +102,14 @@ func (l *Ledger) LastTermOf(name string) (last uint64) {
 }
 
 // Watch returns the next message of a watch that has reached a revision: from zero, the whole opening list.
-// It returns nil if the server cannot serve it. Any server will do, since any may be the next to lead.
+// It returns nil if the server cannot serve it.
 func (s *Server) Watch(prefix string, after uint64) *pb.WatchResponse {
 	if !s.Up() || s.host.store == nil {
 		return nil
 	}
 	if after != 0 {
-		next, _, _ := s.host.feed.After(after, prefix)
+		s.host.feed.Seal()
+		next, _ := s.host.feed.After(after, prefix)
 		return next
 	}
 	opening := &pb.WatchResponse{Revision: must(state.Head(s.host.store)).Revision}

@@ -260,7 +260,7 @@ func (h *host) storeNext() []*pb.Answer {
 	u := h.updates[0]
 	answers := must(h.storer.Store(h.store, u))
 	h.updates, h.store.applied = h.updates[1:], u.Head.Applied
-	h.feed.Add(u.Head.Revision, u.Holders)
+	h.feed.Add(u.Head.FirstRevision, u.Head.Revision, u.Holders)
 	h.w.stored(h.Server, h.store)
 	return answers
 }

@@ -1,0 +1,340 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/routes"
+)
+
+// An Update is the next part of the map of holders. See [Conn.Follow].
+type Update struct {
+	// Anew says that a list of all the holders begins, and replaces whatever came before it.
+	Anew bool
+	// Revision is the one at which the map is exact once this update has been applied. It is zero until the list is whole.
+	Revision uint64
+	// Current says that a leader with a majority has just confirmed that the map lacks nothing.
+	Current bool
+
+	messages []*pb.WatchResponse
+}
+
+// Each decodes the update, and visits its routes in the order in which they are to be applied. A vacant shard has the zero Route.
+// The strings share their memory with many others, so use [strings.Clone] on any that is to be kept.
+func (u *Update) Each(visit func(shard string, route Route)) error {
+	for _, m := range u.messages {
+		for _, page := range m.Pages {
+			if err := routes.Read(page, func(shard string, r routes.Route) { visit(shard, Route(r)) }); err != nil {
+				return err
+			}
+		}
+		for _, lease := range m.Holders { // A server that does not know the packed form answers in the plain one.
+			visit(lease.Shard, routeOf(lease))
+		}
+		for _, change := range m.Changes {
+			visit(change.Lease.GetShard(), routeOf(change.Lease))
+		}
+	}
+	return nil
+}
+
+const (
+	// A server speaks four times a second. After this much silence another is asked beside it, and then one more after each askAgain.
+	askAfter, askAgain = 600 * time.Millisecond, 250 * time.Millisecond
+	// About this often, a caller that is not at the server it likes best tries a better one.
+	moveEvery = 10 * time.Second
+)
+
+// Follow hands each the holders of the shards with the prefix, and then keeps it told of who holds them. It is what a [Router] runs on,
+// for a program that has a table of its own. Unlike [Conn.Watch] it may leave out a change that a later one has overtaken.
+//
+// Any server will do, and callers spread themselves over those that do not lead. When one fails or falls silent, Follow goes on at another
+// from the revision that it has reached. It lists again only if no server has the changes since then.
+//
+// It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal.
+func (c *Conn) Follow(ctx context.Context, prefix string, each func(*Update) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.keepFollowing()
+	f := &following{conn: c, ctx: ctx, prefix: prefix, each: each, heard: make(chan hearing), taps: map[string]*tap{}, tried: map[string]bool{}}
+	f.hedge = time.NewTimer(0)
+	move := time.NewTicker(moveEvery/2 + rand.N(moveEvery))
+	for {
+		var err error
+		select {
+		case h := <-f.heard:
+			err = f.hear(h)
+		case <-f.hedge.C:
+			err = f.askAnother()
+		case <-move.C:
+			f.tryBetter()
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return giveUp(context.Cause(ctx), f.trouble)
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// following is one call of Follow.
+type following struct {
+	conn   *Conn
+	ctx    context.Context
+	prefix string
+	each   func(*Update) error
+
+	heard   chan hearing
+	taps    map[string]*tap // The open ones, by address.
+	source  *tap            // The one that is listened to, if any. It is the last to have begun to speak.
+	hedge   *time.Timer
+	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
+
+	// A round asks each server once. It ends when one has served for a while, or all have failed.
+	tried   map[string]bool
+	gone    bool // One of them lacked the changes after reached.
+	relist  bool // So did one in the last round, and none served.
+	began   time.Time
+	rounds  int // That have failed, in a row.
+	trouble error
+}
+
+// A tap is one stream.
+type tap struct {
+	address string
+	cancel  context.CancelFunc
+	better  bool      // It is wanted even though the source speaks.
+	anew    bool      // It begins with a list, of which nothing has been handed on.
+	since   time.Time // When it became the source.
+	held    []*pb.WatchResponse
+}
+
+// A hearing is a tap's next message, or else why it has ended.
+type hearing struct {
+	*tap
+	message *pb.WatchResponse
+	again   bool
+	err     error
+}
+
+func (f *following) hear(h hearing) error {
+	switch {
+	case f.taps[h.address] != h.tap:
+		return nil
+	case h.message == nil:
+		return f.lose(h)
+	}
+	for _, other := range f.taps {
+		if other != h.tap && (h.tap != f.source || !other.better) {
+			f.close(other)
+		}
+	}
+	if h.tap != f.source {
+		f.source = h.tap
+		h.since = time.Now()
+	} else if time.Since(h.since) > maxBackoff {
+		f.beginRound(0)
+	}
+	err := f.handOn(h.tap, h.message)
+	f.hedge.Reset(askAfter)
+	return err
+}
+
+// handOn gives each a list as it comes, and changes only when they lead to a revision.
+func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
+	if message.Revision == 0 && len(message.Pages)+len(message.Holders) == 0 {
+		return nil
+	}
+	from.held = append(from.held, message)
+	if listing := from.anew || f.reached == 0; message.Revision == 0 && !listing {
+		return nil
+	}
+	u := &Update{Anew: from.anew, Revision: message.Revision, Current: message.Revision != 0 && !message.Unconfirmed, messages: from.held}
+	from.held = nil
+	from.anew = false
+	if u.Revision < f.reached && !u.Anew { // The last source went on while this one was being opened.
+		return nil
+	}
+	f.reached = u.Revision
+	f.relist = false
+	f.gone = false
+	return f.each(u)
+}
+
+func (f *following) lose(h hearing) error {
+	f.close(h.tap)
+	gone := errors.Is(h.err, ErrRevisionGone)
+	if !h.again && !gone {
+		return h.err
+	}
+	f.tried[h.address] = true
+	f.gone = f.gone || gone
+	f.trouble = h.err
+	if !h.better || f.source == nil {
+		f.hedge.Reset(0)
+	}
+	return nil
+}
+
+func (f *following) close(t *tap) {
+	t.cancel()
+	delete(f.taps, t.address)
+	if f.source == t {
+		f.source = nil
+	}
+}
+
+func (f *following) beginRound(failed int) {
+	clear(f.tried)
+	f.gone = false
+	f.began = time.Now()
+	f.rounds = failed
+}
+
+// askAnother is for when no server has spoken for a while.
+func (f *following) askAnother() error {
+	if f.source != nil && f.reached == 0 { // A page may be long on a slow link, and another server would begin the list again.
+		return nil
+	}
+	for _, address := range f.conn.sources() {
+		if !f.tried[address] && f.taps[address] == nil {
+			f.tried[address] = true
+			f.open(address)
+			f.hedge.Reset(askAgain)
+			return nil
+		}
+	}
+	if f.source == nil && (f.gone || len(f.taps) == 0) {
+		return f.endRound()
+	}
+	return nil
+}
+
+func (f *following) endRound() error {
+	if f.gone {
+		f.relist = true
+	} else if _, err := f.conn.search(f.ctx, f.conn.addresses()); errors.Is(err, ErrSupplanted) { // The search also asks the outside source.
+		return err
+	} else if err != nil && f.ctx.Err() == nil {
+		f.trouble = err
+	}
+	pause(f.ctx, retryDelay(f.rounds, nil)-time.Since(f.began))
+	f.beginRound(f.rounds + 1)
+	f.hedge.Reset(0)
+	return nil
+}
+
+func (f *following) tryBetter() {
+	if f.source == nil || f.reached == 0 || len(f.taps) > 1 {
+		return
+	}
+	sources := f.conn.sources()
+	if better := slices.Index(sources, f.source.address); better > 0 {
+		f.open(sources[rand.N(better)]).better = true
+	}
+}
+
+func (f *following) open(address string) *tap {
+	request := &pb.WatchRequest{Prefix: f.prefix, AfterRevision: f.reached, Packed: true}
+	if f.relist {
+		request.AfterRevision = 0
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	t := &tap{address: address, cancel: cancel, anew: request.AfterRevision == 0}
+	f.taps[address] = t
+	tell := func(h hearing) error {
+		select {
+		case f.heard <- h:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	go func() {
+		again, err := f.conn.watchAt(ctx, address, request, func(m *pb.WatchResponse) error { return tell(hearing{tap: t, message: m}) })
+		_ = tell(hearing{tap: t, again: again, err: err})
+	}()
+	return t
+}
+
+// watchAt is readWatch at one server. What that says of the cluster keeps the Conn current, so that it need not ask the leader.
+func (c *Conn) watchAt(ctx context.Context, address string, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
+	if c.clusterID() == "" {
+		attempt, cancel := context.WithTimeout(ctx, watchSilence)
+		defer cancel()
+		if seen := c.visit(attempt, address); seen.err != nil {
+			return !errors.Is(seen.err, ErrClosed), seen.err
+		}
+	}
+	server, err := c.Server(address)
+	if err != nil {
+		return false, err
+	}
+	again, err = readWatch(metadata.AppendToOutgoingContext(ctx, pb.ClusterHeader, c.clusterID()), server, request, func(m *pb.WatchResponse) error {
+		if m.Server != nil {
+			c.commit()
+			c.weigh(address, m.Server)
+		}
+		return each(m)
+	})
+	refusal := pb.RefusalOf(err)
+	if again && ctx.Err() == nil && (refusal == nil || spoilt(err)) {
+		c.hangUp(address, server)
+	}
+	if refusal != nil {
+		return again, refusal
+	}
+	return again, err
+}
+
+func (c *Conn) clusterID() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.id
+}
+
+// commit keeps the Conn to its present cluster, whose numbers the caller is about to be given.
+func (c *Conn) commit() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.told = true
+}
+
+// keepFollowing has the Conn ask for itself what a stream no longer tells it.
+func (c *Conn) keepFollowing() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.used = c.used || c.told
+}
+
+// sources returns the addresses from which the map might be had, the best first. The leader's cores and link are the scarcest, so it
+// comes after the other voters. Each Conn has its own order among equals, which spreads a fleet evenly, also after a server's return.
+func (c *Conn) sources() []string {
+	const follower, leader, passing = -3, -2, -1 // An address that the configuration lacks comes last.
+	addresses, ranks := c.addresses(), map[string]int{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.config.GetServers() {
+		switch {
+		case s.Leaving, s.Role == pb.Learner:
+			ranks[s.Address] = passing
+		case s.Name == c.leaderName:
+			ranks[s.Address] = leader
+		default:
+			ranks[s.Address] = follower
+		}
+	}
+	slices.SortFunc(addresses, func(a, b string) int {
+		return cmp.Or(ranks[a]-ranks[b], cmp.Compare(maphash.String(c.taste, a), maphash.String(c.taste, b)))
+	})
+	return slices.Compact(addresses)
+}

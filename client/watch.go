@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "tenure/api/tenure/v1"
+)
+
+// watchSilence is four of the messages that even a quiet watch is sent twice a second.
+const watchSilence = 2 * time.Second
+
+var errWatchSilent = status.Error(codes.Unavailable, "the watch has fallen silent")
+
+// Watch hands every change of holder among the shards with the prefix to each, in order and once,
+// through changes of leader and of servers. If after is zero, the first message has the whole list
+// of holders; otherwise the changes begin after that revision. Every message has a revision, and
+// some have nothing else.
+//
+// It asks the leader, and takes over ten times the bytes of a [Router] or of [Conn.Follow]. Use those if only the present holders matter.
+//
+// It returns only with an error: that of ctx or of each, [ErrSupplanted], or a refusal such as [ErrRevisionGone].
+func (c *Conn) Watch(ctx context.Context, prefix string, after uint64, each func(*pb.WatchResponse) error) error {
+	return c.persist(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (again bool, err error) {
+		var opening []*pb.Lease // Held back until it is whole: a stream that breaks starts it over.
+		return readWatch(ctx, server, &pb.WatchRequest{Prefix: prefix, AfterRevision: after}, func(message *pb.WatchResponse) error {
+			opening = append(opening, message.Holders...)
+			if message.Revision == 0 {
+				return nil
+			}
+			message.Holders = opening
+			opening = nil
+			after = message.Revision
+			return each(message)
+		})
+	}, ErrSupplanted)
+}
+
+// readWatch reads one stream to its end, and reports whether another might go on.
+func readWatch(ctx context.Context, server grpc.ClientConnInterface, request *pb.WatchRequest, each func(*pb.WatchResponse) error) (again bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(watchSilence, func() { cancel(errWatchSilent) })
+	defer silence.Stop()
+	defer func() {
+		if again && context.Cause(ctx) == errWatchSilent {
+			err = errWatchSilent
+		}
+	}()
+
+	stream, err := pb.NewLeaseServiceClient(server).Watch(ctx, request)
+	if err != nil {
+		return passing(err), err
+	}
+	for {
+		message, err := stream.Recv()
+		if err == io.EOF {
+			err = status.Error(codes.Unavailable, "the server ended the watch")
+		}
+		if err != nil {
+			return passing(err), err
+		}
+		silence.Stop()
+		if err := each(message); err != nil {
+			return false, err
+		}
+		silence.Reset(watchSilence)
+	}
+}

@@ -1,0 +1,200 @@
+// Package budget bounds what all of a server's watchers, lists and backups cost together, so that however many there
+// are they leave most of its cores, and of its link, to the leases.
+//
+// Whoever has something to send waits for a turn, and the next turn comes when that one has been paid for. News goes before
+// bulk. Within a class the connections take turns, so one with a thousand watches delays the others as one watch would.
+// While the server is behind with its calls, everything costs more. journal/routers.md has the reasons.
+package budget
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tenure/internal/core/queue"
+)
+
+// A Class says how urgent some work is.
+type Class int
+
+const (
+	News Class = iota // Changes of holder, and pulses.
+	Bulk              // Opening lists, pages of lists, and backups.
+	classes
+)
+
+const (
+	// The budget is this part of the cores.
+	coresPart = 3
+	// While the server is behind, news costs twice as much and bulk eight times.
+	newsPenalty, bulkPenalty = 2, 8
+	// While both classes wait, bulk has this part of the budget, so that a router fills at last however much news there is.
+	bulkPart = 8
+	// burst is how much unused time is kept. Go has no priorities, so the loop may wait behind this much work that starts at once.
+	burst = 3 * time.Millisecond
+	// maxWork is the most that Work charges. Any more was spent frozen or waiting for a disk, which cost the leases nothing.
+	maxWork = 20 * time.Millisecond
+	// A core copies, encrypts and sends about this many bytes in a microsecond.
+	bytesPerMicrosecond = 1000
+)
+
+// A Cost is time on a core, and bytes to send. The time to send the bytes is added.
+type Cost struct {
+	Time  time.Duration
+	Bytes int
+}
+
+// Limits describe a server.
+type Limits struct {
+	Cores          int
+	BytesPerSecond int64
+	// Behind reports whether calls are being kept waiting. It must be quick.
+	Behind func() bool
+}
+
+// A Budget is safe for concurrent use.
+type Budget struct {
+	limits  Limits
+	workers [classes]chan struct{}
+
+	mu       sync.Mutex
+	paidAt   time.Time // When all the turns so far will have been paid for.
+	lines    [classes]line
+	bulkOwed time.Duration // Bulk goes first while this is positive.
+	sleeping bool          // A timer will call dispatch.
+	used     [classes]time.Duration
+}
+
+func New(limits Limits) *Budget {
+	b := &Budget{limits: limits}
+	for class := range classes {
+		b.workers[class] = make(chan struct{}, max(1, limits.Cores/4))
+		b.lines[class].waiting = map[any][]*turn{}
+	}
+	return b
+}
+
+// Work runs f, which must not wait for the budget, once few others are at work. It returns the time that the caller must add to its next Wait.
+func (b *Budget) Work(class Class, f func()) time.Duration {
+	b.workers[class] <- struct{}{}
+	defer func() { <-b.workers[class] }()
+	began := time.Now()
+	f()
+	return min(time.Since(began), maxWork)
+}
+
+// Wait returns when it is the turn of who, which is any comparable value that stands for a connection, or else when ctx ends.
+func (b *Budget) Wait(ctx context.Context, who any, class Class, cost Cost) error {
+	t := &turn{ctx: ctx, cost: cost, come: make(chan struct{})}
+	b.mu.Lock()
+	b.lines[class].join(who, t)
+	if !b.sleeping {
+		b.dispatch()
+	}
+	b.mu.Unlock()
+	select {
+	case <-t.come:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// dispatch gives the turns that are due. It needs the lock.
+func (b *Budget) dispatch() {
+	now := time.Now()
+	if earliest := now.Add(-burst); b.paidAt.Before(earliest) {
+		b.paidAt = earliest
+	}
+	for !b.lines[News].empty() || !b.lines[Bulk].empty() {
+		if b.paidAt.After(now) {
+			b.sleeping = true
+			time.AfterFunc(b.paidAt.Sub(now), b.wake)
+			return
+		}
+		class := News
+		if b.lines[News].empty() || !b.lines[Bulk].empty() && b.bulkOwed > 0 {
+			class = Bulk
+		}
+		b.give(class)
+	}
+}
+
+func (b *Budget) wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sleeping = false
+	b.dispatch()
+}
+
+func (b *Budget) give(class Class) {
+	contested := !b.lines[News].empty() && !b.lines[Bulk].empty()
+	t := b.lines[class].next()
+	if t.ctx.Err() != nil {
+		return
+	}
+	close(t.come)
+	price := b.price(class, t.cost)
+	b.paidAt = b.paidAt.Add(price)
+	b.used[class] += price
+	if contested && class == News {
+		b.bulkOwed += price / (bulkPart - 1)
+	} else if contested {
+		b.bulkOwed -= price
+	}
+}
+
+// price is how long the budget takes to earn a cost, on the cores or on the link, whichever is slower.
+func (b *Budget) price(class Class, cost Cost) time.Duration {
+	onCore := cost.Time + time.Duration(cost.Bytes)*time.Microsecond/bytesPerMicrosecond
+	onLink := time.Duration(int64(cost.Bytes) * int64(time.Second) / b.limits.BytesPerSecond)
+	price := max(onCore*coresPart/time.Duration(b.limits.Cores), onLink)
+	switch {
+	case !b.limits.Behind():
+		return price
+	case class == News:
+		return price * newsPenalty
+	}
+	return price * bulkPenalty
+}
+
+// Used is how much of the budget a class has had. The budget is one second in each second.
+func (b *Budget) Used(class Class) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used[class]
+}
+
+type turn struct {
+	ctx  context.Context
+	cost Cost
+	come chan struct{}
+}
+
+// A line is a round robin of the connections that wait.
+type line struct {
+	order   []any
+	waiting map[any][]*turn
+}
+
+func (l *line) empty() bool { return len(l.order) == 0 }
+
+func (l *line) join(who any, t *turn) {
+	if len(l.waiting[who]) == 0 {
+		l.order = append(l.order, who)
+	}
+	l.waiting[who] = append(l.waiting[who], t)
+}
+
+func (l *line) next() *turn {
+	who := queue.Shift(&l.order)
+	turns := l.waiting[who]
+	t := queue.Shift(&turns)
+	if len(turns) == 0 {
+		delete(l.waiting, who)
+	} else {
+		l.waiting[who] = turns
+		l.order = append(l.order, who)
+	}
+	return t
+}

@@ -1,0 +1,102 @@
+package watch
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/timing"
+	"tenure/internal/mailbox"
+)
+
+const (
+	// While it has watchers a server asks the leader this often, for all of them together. For a new one it asks sooner.
+	confirmEvery, confirmAtMost = 100 * time.Millisecond, 10 * time.Millisecond
+	// A server lags if it takes longer than this to apply a revision that the leader has told it of.
+	maxLag = 500 * time.Millisecond
+)
+
+// touch is what a server knows of whether its map is current.
+type touch struct {
+	latest atomic.Pointer[confirmation]
+	wanted mailbox.Bell
+}
+
+// A confirmation says that a watcher which has reached its revision has all that was acknowledged before askedAt.
+// The feed has that revision.
+type confirmation struct {
+	askedAt    time.Time
+	revision   uint64
+	superseded chan struct{}
+}
+
+// keepInTouch renews the confirmation while there are watchers, and ends their watches when it cannot. They would otherwise
+// wait for news at a server that has none to give.
+func (h *Hub) keepInTouch(ctx context.Context) {
+	for sleep(ctx, confirmAtMost) {
+		var due <-chan time.Time
+		if h.Watchers() > 0 {
+			due = time.After(confirmEvery)
+			h.renew(ctx)
+		}
+		select {
+		case <-due:
+		case <-h.touch.wanted:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *Hub) renew(ctx context.Context) {
+	askedAt := time.Now()
+	revision, refusal := h.Confirm(ctx)
+	if refusal == nil {
+		refusal = h.catchUp(ctx, revision)
+	}
+	switch overdue := time.Now().Add(-h.Patience()); {
+	case refusal == nil:
+		close(h.touch.latest.Swap(&confirmation{askedAt, revision, make(chan struct{})}).superseded)
+	case refusal.Reason == pb.Reason_NOT_LEADER: // It is not even a follower, so there is nothing to wait for.
+		h.endWatches(refusal, askedAt)
+	case !h.touch.latest.Load().askedAt.After(overdue):
+		h.endWatches(refusal, overdue)
+	}
+}
+
+// catchUp waits for the feed to have a revision.
+func (h *Hub) catchUp(ctx context.Context, revision uint64) *pb.Refusal {
+	for began := time.Now(); ; {
+		reached := h.feed.skipQuiet()
+		if reached >= revision {
+			return nil
+		}
+		if time.Since(began) >= maxLag || !sleep(ctx, timing.Tick) {
+			return pb.Refuse(pb.Reason_NO_QUORUM, "this server lags: it is at revision %d, and the leader at %d", reached, revision).After(h.RetryHint())
+		}
+	}
+}
+
+// confirmedSince waits for a confirmation that was asked for after the given time.
+func (h *Hub) confirmedSince(ctx context.Context, since time.Time) (*confirmation, error) {
+	h.touch.wanted.Ring()
+	for overdue := time.After(h.Patience()); ; {
+		c := h.touch.latest.Load()
+		if c.askedAt.After(since) {
+			return c, nil
+		}
+		select {
+		case <-c.superseded:
+		case <-overdue:
+			return nil, pb.Refuse(pb.Reason_NO_QUORUM, "no leader with a majority has confirmed that this server is current").After(h.RetryHint())
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// vouches reports whether a watcher that has reached a revision may be told now that it is current.
+// A confirmation that has been kept waiting, as in a process that was frozen, proves nothing any more.
+func (h *Hub) vouches(c *confirmation, revision uint64) bool {
+	return revision >= c.revision && time.Since(c.askedAt) < h.Patience()+maxLag
+}

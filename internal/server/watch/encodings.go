@@ -1,0 +1,169 @@
+package watch
+
+import (
+	"slices"
+	"sync"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
+	"tenure/internal/routes"
+)
+
+// A piece is some fields of a pb.WatchResponse, encoded. Pieces that are laid end to end are a message, so many watchers can be sent
+// the same bytes, each under a revision of its own.
+type piece struct {
+	bytes []byte
+	// through is the revision that a watcher has reached after this piece, or zero if it is then between two.
+	through uint64
+}
+
+// An encoding is what concerns a prefix of one batch, or one page of an opening list.
+type encoding struct {
+	pieces []piece
+	next   string // The name after which the list goes on, if it does.
+	err    error
+}
+
+// A subject says what an encoding is of.
+type subject struct {
+	prefix string
+	packed bool
+
+	// Of a batch: its last revision, and that of a watcher which must not be sent all of it.
+	batch, seen uint64
+	// Of a list: its revision, and the name that the page comes after.
+	list  uint64
+	after string
+}
+
+func encodeBatch(b batch, of subject) encoding {
+	if of.packed {
+		return packBatch(b)
+	}
+	var e encoding
+	for changes := range slices.Chunk(b.since(of.seen), pb.MaxPage) {
+		e.pieces = append(e.pieces, piece{wire.Encode(&pb.WatchResponse{Changes: changes}), changes[len(changes)-1].Revision})
+	}
+	return e
+}
+
+func packBatch(b batch) (e encoding) {
+	page := &routes.Writer{}
+	for i, c := range b.changes {
+		if overtaken := i+1 < len(b.changes) && b.changes[i+1].shard == c.shard; overtaken {
+			continue
+		}
+		if page.Full() {
+			e.pieces = append(e.pieces, pack(page, 0))
+			page = &routes.Writer{}
+		}
+		if c.terms == nil {
+			routes.Add(page, c.shard, "", "", 0)
+		} else {
+			routes.Add(page, c.shard, c.node, c.address, c.revision)
+		}
+	}
+	e.pieces = append(e.pieces, pack(page, b.last))
+	return e
+}
+
+func pack(page *routes.Writer, through uint64) piece {
+	return piece{wire.Encode(&pb.WatchResponse{Pages: [][]byte{page.Page()}}), through}
+}
+
+func encodeList(from state.Reader, of subject) encoding {
+	if of.packed {
+		return packList(from, of)
+	}
+	page, err := state.ListLeases(from, &pb.ListLeasesRequest{Prefix: of.prefix, After: of.after})
+	held := slices.DeleteFunc(page.Leases, func(l *pb.Lease) bool { return l.Token == 0 })
+	return encoding{[]piece{{bytes: wire.Encode(&pb.WatchResponse{Holders: held})}}, page.Next, err}
+}
+
+func packList(from state.Reader, of subject) (e encoding) {
+	page, scanned := &routes.Writer{}, 0
+	e.err = state.ScanHolders(from, of.prefix, of.after, func(shard, node, address []byte, token uint64) bool {
+		if token != 0 {
+			routes.Add(page, shard, node, address, token)
+		}
+		scanned++
+		if scanned == routes.PageShards || page.Full() {
+			e.next = string(shard)
+		}
+		return e.next == ""
+	})
+	e.pieces = []piece{pack(page, 0)}
+	return e
+}
+
+const (
+	// generationBytes holds a packed list of four million shards. There are two generations.
+	generationBytes = 32 << 20
+	// entryBytes is what an encoding takes besides its pieces, if its subject has the longest names.
+	entryBytes = 1 << 10
+)
+
+// encodings has those that have been asked for lately, so that each is made once however many watchers want it.
+type encodings struct {
+	mu         sync.Mutex
+	young, old map[subject]*shared
+	bytes      int // In young.
+}
+
+type shared struct {
+	once sync.Once
+	encoding
+}
+
+// get calls encode unless somebody else has.
+func (all *encodings) get(of subject, encode func() encoding) encoding {
+	s, entered := all.find(of)
+	s.once.Do(func() { s.encoding = encode() })
+	if entered {
+		all.weigh(of, s.encoding)
+	}
+	return s.encoding
+}
+
+func (all *encodings) find(of subject) (s *shared, entered bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if s = all.young[of]; s != nil {
+		return s, false
+	}
+	if s = all.old[of]; s == nil {
+		s = &shared{}
+	}
+	if all.young == nil {
+		all.young = map[subject]*shared{}
+	}
+	all.young[of] = s
+	return s, true
+}
+
+func (all *encodings) weigh(of subject, e encoding) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if e.err != nil {
+		delete(all.young, of)
+		delete(all.old, of)
+	}
+	all.bytes += entryBytes + sizeOf(e.pieces)
+	if all.bytes > generationBytes {
+		all.turn()
+	}
+}
+
+// age drops what nobody has asked for since the last time.
+func (all *encodings) age() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.turn()
+}
+
+func (all *encodings) turn() {
+	all.old = all.young
+	all.young = nil
+	all.bytes = 0
+}

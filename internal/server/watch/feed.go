@@ -1,0 +1,220 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/lease"
+	"tenure/internal/core/queue"
+	"tenure/internal/routes"
+)
+
+const (
+	// Enough for half a million shards to fall vacant and be granted again: 32 MB. A watcher that is further behind
+	// is served about as cheaply by a new list.
+	keptChanges = 1 << 20
+	// A batch takes as much memory as this many changes, besides its own.
+	batchWeight = 3
+	// A watcher looks at this many batches at a time.
+	maxLooks = 256
+)
+
+// A Feed has the latest changes of holder, in batches. There is no queue for each watcher: a watcher is only a revision,
+// so a slow one costs the others nothing. It is safe for concurrent use.
+type Feed struct {
+	adding  sync.Mutex // Never held for long, since the server's loop takes it.
+	added   [][]lease.HolderChange
+	applied uint64
+	first   uint64
+
+	sealing sync.Mutex
+
+	mu       sync.RWMutex
+	batches  []*batch // They have every change after floor, up to revision.
+	weight   int
+	floor    uint64
+	revision uint64
+}
+
+// A batch is the changes of a run of revisions, by shard and then by revision, so that those of a prefix are together.
+// It is never changed.
+type batch struct {
+	first, last uint64
+	changes     []change
+}
+
+// A change is a grant, whose token is its revision, or with no terms the end of a lease.
+type change struct {
+	shard    string
+	revision uint64
+	*terms
+}
+
+// Terms are shared by the grants of one accept.
+type terms struct {
+	node, address string
+	ttl           time.Duration
+}
+
+// NewFeed starts a feed after the given revision.
+func NewFeed(revision uint64) *Feed {
+	return &Feed{applied: revision, floor: revision, revision: revision}
+}
+
+// Add takes every change up to the revision, and keeps the slice. Watchers see them after the next Seal.
+//
+// If the cluster was restored, first is its first revision. Watchers from before that are refused: what they know is of
+// another cluster, whose holders have gone without a change to say so.
+func (f *Feed) Add(first, revision uint64, changes []lease.HolderChange) {
+	f.adding.Lock()
+	defer f.adding.Unlock()
+	f.first = first
+	f.applied = revision
+	if len(changes) > 0 {
+		f.added = append(f.added, changes)
+	}
+}
+
+// Seal makes batches of what has been added.
+func (f *Feed) Seal() { f.seal(func(*batch) {}) }
+
+func (f *Feed) seal(sealed func(*batch)) {
+	f.sealing.Lock()
+	defer f.sealing.Unlock()
+	f.adding.Lock()
+	added, first, revision := f.added, f.first, f.applied
+	f.added = nil
+	f.adding.Unlock()
+	for changes := range slices.Chunk(flatten(added), routes.PageShards) {
+		b := &batch{changes[0].revision, changes[len(changes)-1].revision, slices.Clone(changes)}
+		slices.SortFunc(b.changes, func(a, b change) int {
+			return cmp.Or(strings.Compare(a.shard, b.shard), cmp.Compare(a.revision, b.revision))
+		})
+		f.advance(first, b.last, b)
+		sealed(b)
+	}
+	f.advance(first, revision)
+}
+
+// skipQuiet moves on over revisions that have changed no holder, which need no batch. It returns the revision that watchers can reach.
+func (f *Feed) skipQuiet() uint64 {
+	if f.sealing.TryLock() { // Or else there are changes in neither place.
+		f.adding.Lock()
+		quiet, first, revision := len(f.added) == 0, f.first, f.applied
+		f.adding.Unlock()
+		if quiet {
+			f.advance(first, revision)
+		}
+		f.sealing.Unlock()
+	}
+	_, revision := f.reach()
+	return revision
+}
+
+func flatten(added [][]lease.HolderChange) (changes []change) {
+	last := &terms{}
+	for _, some := range added {
+		changes = slices.Grow(changes, len(some))
+		for _, c := range some {
+			if c.Token == 0 {
+				changes = append(changes, change{c.Shard, c.Revision, nil})
+				continue
+			}
+			if *last != (terms{c.Holder, c.Address, c.TTL}) {
+				last = &terms{c.Holder, c.Address, c.TTL}
+			}
+			changes = append(changes, change{c.Shard, c.Revision, last})
+		}
+	}
+	return changes
+}
+
+func (f *Feed) advance(first, revision uint64, batches ...*batch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.revision = revision
+	for _, b := range batches {
+		f.batches = append(f.batches, b)
+		f.weight += len(b.changes) + batchWeight
+	}
+	for f.weight > keptChanges {
+		oldest := queue.Shift(&f.batches)
+		f.weight -= len(oldest.changes) + batchWeight
+		f.floor = oldest.last
+	}
+	f.floor = max(f.floor, first)
+}
+
+// reach returns the least and the greatest revision from which a watcher can go on.
+func (f *Feed) reach() (floor, revision uint64) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.floor, f.revision
+}
+
+// A backlog is what comes next for one watcher.
+type backlog struct {
+	parts   []batch // What concerns it of each batch. The first may begin with changes that it has had.
+	through uint64
+	more    bool // The feed goes further.
+}
+
+func (f *Feed) after(revision uint64, prefix string) (backlog, *pb.Refusal) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if revision < f.floor {
+		return backlog{}, pb.Refuse(pb.Reason_REVISION_GONE,
+			"the changes after revision %d are gone, and this server's start after %d; watch from revision 0 to list again", revision, f.floor)
+	}
+	next := backlog{through: max(revision, f.revision)}
+	unseen := f.batches[sort.Search(len(f.batches), func(i int) bool { return f.batches[i].last > revision }):]
+	if len(unseen) > maxLooks {
+		unseen = unseen[:maxLooks]
+		next = backlog{through: unseen[maxLooks-1].last, more: true}
+	}
+	for _, b := range unseen {
+		if changes := b.under(prefix); len(changes) > 0 {
+			next.parts = append(next.parts, batch{b.first, b.last, changes})
+		}
+	}
+	return next, nil
+}
+
+// under returns the changes to shards with the prefix.
+func (b *batch) under(prefix string) []change {
+	from := b.changes[sort.Search(len(b.changes), func(i int) bool { return b.changes[i].shard >= prefix }):]
+	return from[:sort.Search(len(from), func(i int) bool { return !strings.HasPrefix(from[i].shard, prefix) })]
+}
+
+// since returns the changes after a revision, in their order.
+func (b *batch) since(revision uint64) []*pb.WatchResponse_Change {
+	unseen := slices.DeleteFunc(slices.Clone(b.changes), func(c change) bool { return c.revision <= revision })
+	slices.SortFunc(unseen, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
+	described := make([]*pb.WatchResponse_Change, len(unseen))
+	for i, c := range unseen {
+		whole := lease.HolderChange{Shard: c.shard}
+		if c.terms != nil {
+			whole = lease.HolderChange{Shard: c.shard, Token: c.revision, Holder: c.node, Address: c.address, TTL: c.ttl}
+		}
+		described[i] = &pb.WatchResponse_Change{Revision: c.revision, Lease: whole.Lease()}
+	}
+	return described
+}
+
+// After returns the next changes to shards with the prefix, for a host that has no Hub, as the simulator's.
+func (f *Feed) After(revision uint64, prefix string) (*pb.WatchResponse, *pb.Refusal) {
+	next, refusal := f.after(revision, prefix)
+	if refusal != nil {
+		return nil, refusal
+	}
+	message := &pb.WatchResponse{Revision: next.through}
+	for _, part := range next.parts {
+		message.Changes = append(message.Changes, part.since(revision)...)
+	}
+	return message, nil
+}

@@ -1,0 +1,164 @@
+// Package watch serves the map of holders, at any server, from what that server has applied.
+//
+//	feed.go       the latest changes, in batches
+//	views.go      the views of the store that opening lists share
+//	encodings.go  the bytes of each batch and each page of a list, made once for all who want them
+//	confirm.go    how a server knows that its map is current, and what it does when it does not
+//	watcher.go    one watch, from its list to its end
+//
+// All that has been applied is committed, and every server numbers it alike. So any server's map is exact at its revision,
+// and a watcher may go on from that revision at any other. Only whether it is current takes the leader's word.
+// Everything that is sent waits for the server's one budget. docs/design/routers.md has the whole design.
+package watch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/state"
+	"tenure/internal/mailbox"
+	"tenure/internal/server/budget"
+)
+
+const (
+	// Changes gather for this long after a batch, since a message costs a server as much as thousands of changes in it.
+	batchEvery = 50 * time.Millisecond
+	// An encoding that nobody asks for is kept for one or two of these.
+	ageEvery = 5 * time.Second
+)
+
+// A Host is what a Hub needs of its server.
+type Host struct {
+	Budget   *budget.Budget
+	Store    state.Reader
+	OpenView func() View
+	// Confirm returns a revision that covers all that was acknowledged before the call, on the word of a leader that a majority has confirmed since.
+	Confirm func(context.Context) (uint64, *pb.Refusal)
+	// Patience is how long that may take at present.
+	Patience  func() time.Duration
+	Describe  func() *pb.Description
+	RetryHint func() time.Duration
+}
+
+// A Hub has the watchers of one replica. It is safe for concurrent use.
+type Hub struct {
+	Host
+	feed      *Feed
+	encodings encodings
+	views     views
+	touch     touch
+	grown     mailbox.Bell
+
+	mu       sync.Mutex
+	watchers map[string]map[*watcher]struct{} // By prefix.
+	count    int
+	closed   error
+}
+
+// NewHub returns the hub of a replica that has applied the given revision.
+func NewHub(host Host, revision uint64) *Hub {
+	h := &Hub{Host: host, feed: NewFeed(revision), grown: mailbox.NewBell(), watchers: map[string]map[*watcher]struct{}{}}
+	h.views.opening = make(chan struct{}, 1)
+	h.touch.wanted = mailbox.NewBell()
+	h.touch.latest.Store(&confirmation{superseded: make(chan struct{})})
+	return h
+}
+
+// Applied takes what some entries have done. It costs the same however much that is, and never waits.
+func (h *Hub) Applied(u *state.Update) {
+	h.feed.Add(u.Head.FirstRevision, u.Head.Revision, u.Holders)
+	if len(u.Holders) > 0 {
+		h.grown.Ring()
+	}
+}
+
+// Run serves until ctx ends, and then ends every watch.
+func (h *Hub) Run(ctx context.Context) {
+	var confirming sync.WaitGroup
+	confirming.Go(func() { h.keepInTouch(ctx) })
+	defer confirming.Wait()
+	for aging := time.Tick(ageEvery); ctx.Err() == nil; {
+		select {
+		case <-h.grown:
+			began := time.Now()
+			h.feed.seal(h.announce)
+			sleep(ctx, batchEvery-time.Since(began))
+		case <-aging:
+			h.encodings.age()
+		case <-ctx.Done():
+		}
+	}
+	closed := pb.Refuse(pb.Reason_NOT_LEADER, "this server is stopping, or installing a state").After(h.RetryHint())
+	h.mu.Lock()
+	h.closed = closed
+	h.mu.Unlock()
+	h.endWatches(closed, time.Now())
+}
+
+// announce wakes the watchers that a batch concerns, and no others.
+func (h *Hub) announce(b *batch) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for prefix, watchers := range h.watchers {
+		if len(b.under(prefix)) > 0 {
+			for w := range watchers {
+				w.news.Ring()
+			}
+		}
+	}
+}
+
+// endWatches ends those that had begun by the given time.
+func (h *Hub) endWatches(why error, begunBy time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, watchers := range h.watchers {
+		for w := range watchers {
+			if !w.began.After(begunBy) {
+				w.end(why)
+			}
+		}
+	}
+}
+
+func (h *Hub) enter(w *watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed != nil {
+		w.end(h.closed)
+	}
+	if h.watchers[w.prefix] == nil {
+		h.watchers[w.prefix] = map[*watcher]struct{}{}
+	}
+	h.watchers[w.prefix][w] = struct{}{}
+	h.count++
+}
+
+func (h *Hub) leave(w *watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.watchers[w.prefix], w)
+	if len(h.watchers[w.prefix]) == 0 {
+		delete(h.watchers, w.prefix)
+	}
+	h.count--
+}
+
+// Watchers is how many there are.
+func (h *Hub) Watchers() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.count
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,278 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+	"tenure/internal/mailbox"
+	"tenure/internal/server/budget"
+)
+
+const (
+	// How often a quiet watch is told that it is current.
+	plainPulse, packedPulse = 500 * time.Millisecond, 250 * time.Millisecond
+	// A message ends once it has this much, so that a watcher with a long backlog keeps the others waiting for little.
+	messageBytes = 128 << 10
+	// A watcher may hold a view of the store for this long while the server waits for it to read.
+	maxListTime = time.Minute
+
+	// What a small message costs a core, from waking the watcher to the end of the system call.
+	messageCost = 25 * time.Microsecond
+	// What it costs to look through maxLooks batches.
+	lookCost = 50 * time.Microsecond
+)
+
+// A Stream leads to one watcher.
+type Stream interface {
+	// Send sends the pb.WatchResponse that the parts make when they are laid end to end. They are shared, and must not be changed.
+	Send(parts [][]byte) error
+	// Admit says whether the watcher still has the right to watch.
+	Admit() error
+	// Connection is the same for the streams of one connection.
+	Connection() any
+}
+
+type watcher struct {
+	hub    *Hub
+	stream Stream
+	prefix string
+	packed bool
+	began  time.Time
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	news   mailbox.Bell
+
+	revision uint64        // It has been sent all up to here.
+	least    uint64        // It is told of no revision below this.
+	owed     time.Duration // For encodings that it was the first to want.
+	vouched  *confirmation // The last by which it was told that it is current.
+	pulseAt  time.Time
+
+	sending   sync.Mutex // The rest are shared with keepAlive.
+	admitAt   time.Time
+	described *pb.Description
+}
+
+// Serve runs one watch, and returns why it ended.
+func (h *Hub) Serve(ctx context.Context, r *pb.WatchRequest, stream Stream) error {
+	w := &watcher{hub: h, stream: stream, prefix: r.Prefix, packed: r.Packed, began: time.Now(), news: mailbox.NewBell(), revision: r.AfterRevision}
+	w.ctx, w.end = context.WithCancelCause(ctx)
+	defer w.end(nil)
+	h.enter(w)
+	defer h.leave(w)
+	opening, err := h.confirmedSince(w.ctx, w.began)
+	switch {
+	case err != nil:
+		return err
+	case w.revision > opening.revision:
+		return pb.Refuse(pb.Reason_INVALID, "revision %d is in the future; the cluster is at %d", w.revision, opening.revision)
+	case w.revision == 0:
+		w.least = opening.revision // The first map that it is given has all that was acknowledged before it asked.
+		if err := w.list(); err != nil {
+			return err
+		}
+	}
+	return w.follow()
+}
+
+func (w *watcher) pulse() time.Duration {
+	if w.packed {
+		return packedPulse
+	}
+	return plainPulse
+}
+
+// list sends the opening list. A packed one may be of any view from which the feed goes on, since changes are sent in the same form.
+func (w *watcher) list() error {
+	defer w.keepAlive()()
+	least := w.least
+	if w.packed {
+		least, _ = w.hub.feed.reach()
+	}
+	v, err := w.hub.view(w.ctx, least)
+	if err != nil {
+		return w.cutShort(err)
+	}
+	leave := sync.OnceFunc(func() { w.hub.views.leave(v) })
+	defer leave()
+	w.revision = v.revision
+	for of, allowed := (subject{prefix: w.prefix, packed: w.packed, list: v.revision}), maxListTime; ; {
+		page := w.encoded(budget.Bulk, of, func() encoding { return encodeList(v, of) })
+		if page.err != nil {
+			return w.cutShort(page.err)
+		}
+		if err := w.wait(w.ctx, budget.Bulk, w.takeOwed(), page.pieces); err != nil {
+			return err
+		}
+		began, stuck := time.Now(), time.AfterFunc(allowed, func() {
+			w.end(pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was not read within %v", maxListTime).After(w.hub.RetryHint()))
+			leave()
+		})
+		err := w.send(page.pieces, &pb.WatchResponse{})
+		stuck.Stop()
+		allowed -= time.Since(began)
+		if err = cmp.Or(err, context.Cause(w.ctx)); err != nil || page.next == "" {
+			return err
+		}
+		of.after = page.next
+	}
+}
+
+func (w *watcher) cutShort(err error) error {
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	return pb.Refuse(pb.Reason_OVERLOADED, "the list of holders was cut short: %v", err).After(w.hub.RetryHint())
+}
+
+// keepAlive sends empty messages until it is stopped. A list may wait long for its turns, and its watcher would take the silence
+// for a broken stream, and start again.
+func (w *watcher) keepAlive() (stop func()) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for sleep(ctx, w.pulse()) && w.wait(ctx, budget.News, 0, nil) == nil {
+			if err := w.send(nil, &pb.WatchResponse{}); err != nil {
+				w.end(err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// follow sends the news as it comes, and a pulse when there has been none.
+func (w *watcher) follow() error {
+	pulse := time.NewTimer(w.pulse())
+	defer pulse.Stop()
+	for {
+		c := w.hub.touch.latest.Load() // Before the feed is read, which therefore has its revision.
+		next, refusal := w.hub.feed.after(w.revision, w.prefix)
+		if refusal != nil {
+			return refusal
+		}
+		if err := w.tell(next, c); err != nil {
+			return err
+		}
+		if next.more {
+			if err := w.wait(w.ctx, budget.News, lookCost, nil); err != nil {
+				return err
+			}
+			continue
+		}
+		confirmed := c.superseded
+		if wait := time.Until(w.pulseAt); wait > 0 {
+			pulse.Reset(wait)
+			confirmed = nil
+		}
+		select {
+		case <-w.news:
+		case <-pulse.C:
+		case <-confirmed:
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		}
+	}
+}
+
+// tell sends a backlog. If that is empty it sends a pulse, if one is due and there is a new confirmation for it.
+func (w *watcher) tell(next backlog, c *confirmation) error {
+	var pieces []piece
+	for _, part := range next.parts {
+		of := subject{prefix: w.prefix, packed: w.packed, batch: part.last}
+		if !w.packed && part.first <= w.revision {
+			of.seen = w.revision
+		}
+		for _, p := range w.encoded(budget.News, of, func() encoding { return encodeBatch(part, of) }).pieces {
+			if sizeOf(pieces) >= messageBytes {
+				if err := w.sendNews(pieces, pieces[len(pieces)-1].through, c); err != nil {
+					return err
+				}
+				pieces = nil
+			}
+			pieces = append(pieces, p)
+		}
+	}
+	w.revision = next.through
+	if len(pieces) == 0 && (time.Now().Before(w.pulseAt) || !w.mayVouch(c, next.through)) {
+		return nil
+	}
+	return w.sendNews(pieces, next.through, c)
+}
+
+// mayVouch uses no confirmation twice, so a server that has lost touch falls silent at once.
+func (w *watcher) mayVouch(c *confirmation, revision uint64) bool {
+	return c != w.vouched && w.hub.vouches(c, revision)
+}
+
+func (w *watcher) sendNews(pieces []piece, through uint64, c *confirmation) error {
+	if err := w.wait(w.ctx, budget.News, w.takeOwed(), pieces); err != nil {
+		return err
+	}
+	current := w.mayVouch(c, through)
+	switch {
+	case through < w.least, through == 0:
+		return w.send(pieces, &pb.WatchResponse{})
+	case current:
+		w.vouched = c
+		w.pulseAt = time.Now().Add(w.pulse())
+	case len(pieces) == 0:
+		return nil
+	}
+	return w.send(pieces, &pb.WatchResponse{Revision: through, Unconfirmed: w.packed && !current})
+}
+
+func (w *watcher) encoded(class budget.Class, of subject, encode func() encoding) encoding {
+	return w.hub.encodings.get(of, func() (e encoding) {
+		w.owed += w.hub.Budget.Work(class, func() { e = encode() })
+		return e
+	})
+}
+
+func (w *watcher) takeOwed() time.Duration {
+	owed := w.owed
+	w.owed = 0
+	return owed
+}
+
+func (w *watcher) wait(ctx context.Context, class budget.Class, work time.Duration, pieces []piece) error {
+	return w.hub.Budget.Wait(ctx, w.stream.Connection(), class, budget.Cost{Time: messageCost + work, Bytes: sizeOf(pieces)})
+}
+
+func sizeOf(pieces []piece) (bytes int) {
+	for _, p := range pieces {
+		bytes += len(p.bytes)
+	}
+	return bytes
+}
+
+// send sends one message, of shared pieces and then the watcher's own fields.
+func (w *watcher) send(pieces []piece, own *pb.WatchResponse) error {
+	w.sending.Lock()
+	defer w.sending.Unlock()
+	if now := time.Now(); !now.Before(w.admitAt) {
+		w.admitAt = now.Add(plainPulse)
+		if err := w.stream.Admit(); err != nil {
+			return err
+		}
+	}
+	if d := w.hub.Describe(); w.packed && differ(d, w.described) {
+		own.Server = &pb.Description{Server: d.Server, Stage: d.Stage, Configuration: d.Configuration, Leader: d.Leader, Term: d.Term}
+		w.described = own.Server
+	}
+	parts := make([][]byte, 0, len(pieces)+1)
+	for _, p := range pieces {
+		parts = append(parts, p.bytes)
+	}
+	return w.stream.Send(append(parts, wire.Encode(own)))
+}
+
+func differ(d, told *pb.Description) bool {
+	return told == nil || d.Leader != told.Leader || d.Stage != told.Stage || d.Configuration.GetNumber() != told.Configuration.GetNumber()
+}

@@ -124,7 +124,7 @@ func (s *state) gives(call *pb.Call, a *pb.Answer) bool {
 		return s.answersAcquire(p, r.Acquire, a)
 	case *pb.Call_Release:
 		return reason != 0 && reason == s.fence(p, r.Release.Shard, r.Release.Token)
-	case *pb.Call_Bid:
+	case *pb.Call_Bid, *pb.Call_Confirm:
 		return reason == 0
 	case *pb.Call_Move: // The leader may find the node silent.
 		_, registered := s.nodes[r.Move.Node]

@@ -16,6 +16,7 @@ import (
 	"tenure/client"
 	"tenure/internal/cli/sidecar"
 	"tenure/internal/logqueue"
+	"tenure/internal/reaper"
 )
 
 type holdCommand struct {
@@ -87,6 +88,9 @@ func (c *holdCommand) Validate() error {
 }
 
 func (c *holdCommand) Run(ctx context.Context, p *program) error {
+	if err := reaper.Interpose(ctx); err != nil {
+		return err
+	}
 	host, closeLog := p.sidecarHost()
 	defer closeLog()
 	o := sidecar.Options{

@@ -128,6 +128,7 @@ func Run(ctx context.Context, o Options) error {
 	for _, k := range keepers {
 		k.db.awaitPromotions(ctx)
 		watching.Go(func() { // Otherwise a mistake in the hook would show only in a failover.
+			_ = pause(ctx, checkTries*checkTime) // The database may have been started together with us.
 			if err := k.db.checkPids(ctx); err != nil && ctx.Err() == nil {
 				k.db.log().Warn("the database will not be promoted until it can be killed", "because", err)
 			}

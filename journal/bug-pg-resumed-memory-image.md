@@ -1,6 +1,6 @@
 # pg-resumed-memory-image: a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL
 
-**Partly fixed.** One standby that is resumed from an image, however fresh, no longer costs a row. What is left is at the end of this page.
+**Fixed, as far as it can be.** One node that is resumed from an image, however fresh, no longer costs a row, even if it is the primary. What no node can prevent is at the end of this page.
 
 **How it showed.** One standby is down. The other's machine is imaged while it runs, and then acknowledges a commit. The primary is lost, that machine is resumed from the image, and the first standby starts. One of the two is promoted without the row.
 
@@ -43,9 +43,40 @@ With a standby down, commits stop while Tenure elects or refuses writes, and eac
 A standby that stalls holds commits up for about 45 ms. A failover with a node lost waits for one write to Tenure more.
 To remove `doubt` does not promote two nodes that are known to lack rows; that takes a new shard.
 
-**What is left.** These were reasoned, and not run. A resumed node still does not know that it is one, so `TestANodeThatIsResumedFromAnOldImageOfItsMemoryIsInDoubt` in `examples/postgres` is expected to fail.
+## A resumed primary
 
-- The *primary* is resumed before its lease has ended. It leads on under the same token without its last rows, and its standbys take its WAL for theirs. Tenure assumes that a holder's clock does not stand still.
-- Two nodes are resumed at once. While both standbys keep up, the mark is a second old.
+The mark covered a resumed standby. A resumed *primary* leads on under the same token, and writes other WAL at positions that it has used before. Every rule took a token and a position to name one WAL, and that no longer held.
+
+**How it was shown.** There is no hypervisor in the tests. `postgres_forks_test.go` freezes the primary, runs a copy of it on the same timeline, has that commit rows with the real standbys, and thaws the original.
+On the old code the nodes ended with different rows, or never had two standbys again, or committed nothing. One case passed there by luck: a primary that died with the longer branch was not chosen, and its rewind mended it.
+
+**The fix** is to compare bytes, in three places (`fork.go`). A position now has a checksum of the last 8 to 16 KiB before it.
+
+1. *Before each connection of a standby's.* PostgreSQL reconnects by itself and streams from the start of the segment, over what it has, so a check from the supervisor's loop would come after the rows had gone.
+   The server's parent already sees each send, so it holds a new receiver's first until it has fetched the same bytes from the upstream. If they differ, it logs in under a name that makes the primary's parent shut that server down.
+   If the upstream is of a later reign, the fault is the standby's own, and it is cloned. That is the commonest case, an image that is resumed long after its lease.
+2. *The primary, against the mark.* The only standby that could tell may be away. The other then follows in good faith, but each commit waits for the mark, whose revision has moved on.
+3. *At a promotion.* To end the reign is not enough, since the new branch may be the longer and be on two nodes. `promise.outranks` prefers the branch with the mark.
+
+| what else was considered | why not |
+|---|---|
+| the hypervisor's generation counter | few have one, and we cannot test it |
+| compare only lengths | the check goes quiet once the primary has written enough, as by one bulk load |
+| fetch the bytes by SQL | a session may wait for a catalog that a commit has locked, and that commit for this standby. Or the server is full |
+| have the standby revoke the lease | only operators may, and it would wait out the ttl |
+| keep a suspect receiver waiting | it could not end, and a seal waits for it |
+
+**Wrong guesses.** We first only failed the receiver's send. libpq then waits for the server to say why, for ever, so the receiver is sent SIGTERM as well.
+The test first read its mark's bytes before they were flushed. All three nodes then contradicted the mark, which counts as a restore of all three, and the longest branch won.
+
+**The cost** is one more login for each connection of a standby's, and reading two pages for each mark. No query or commit waits for anything new.
+
+## What remains impossible
+
+- A resumed node cannot know that it is one, since all that it could consult on its machine is in the image. The expected failure that asked for that has been replaced by the tests above, which ask that no row is lost.
+- So a resumed primary answers stale reads until a standby or the mark tells on it, or its own clock ends its lease. Only asking another machine before each answer would cure that, which was the first trial.
+- Two nodes that are resumed at once are a lost majority. While both standbys keep up the mark is a second old, and the commits of that second can be lost.
+
+One gap was reasoned and not run. A TCP connection that outlasts the resume drops the primary's bytes as duplicates, but might accept those beyond what it has had. TLS rejects such a splice.
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.

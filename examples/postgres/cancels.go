@@ -95,6 +95,7 @@ func answerCalls(listener *os.File, postmaster int, lease deadline) error {
 	// So that we run on the caller's core. Linux before 6.6 refuses, and is only slower.
 	_ = unix.IoctlSetInt(int(listener.Fd()), unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	pin := sync.OnceValue(func() error { return pinSettings(postmaster) })
+	var standby receivers
 	for {
 		var c call
 		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c)); {
@@ -108,15 +109,17 @@ func answerCalls(listener *os.File, postmaster int, lease deadline) error {
 				return err
 			}
 		}
-		c.answer(listener, postmaster, lease)
+		c.answer(listener, postmaster, lease, &standby)
 	}
 }
 
-func (c call) answer(listener *os.File, postmaster int, lease deadline) {
+func (c call) answer(listener *os.File, postmaster int, lease deadline, standby *receivers) {
 	title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.pid)) // It may have been killed.
 	if c.number == unix.SYS_SENDTO {
 		if isNewSender(title) {
 			go c.holdUntilOnlySender(listener, postmaster, lease)
+		} else if isNewReceiver(title) {
+			standby.answer(c, listener)
 		} else {
 			c.allowWithin(lease, listener)
 		}
@@ -168,12 +171,14 @@ func (c call) holdUntilAcknowledged(listener *os.File, commit lsn) {
 	})
 }
 
-func (c call) allow(listener *os.File) {
+func (c call) allow(listener *os.File) { c.respond(listener, 0, unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE) }
+
+func (c call) respond(listener *os.File, failure unix.Errno, flags uint32) {
 	response := struct { // A struct seccomp_notif_resp.
-		id    uint64
-		_     [12]byte
+		id, _ uint64
+		errno int32
 		flags uint32
-	}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	}{id: c.id, errno: -int32(failure), flags: flags}
 	// Any other failure means that the caller has had a signal.
 	for errors.Is(ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)), unix.EINTR) {
 	}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 )
@@ -33,6 +34,7 @@ const (
 	drainedFile   = "drained"
 	lockFile      = "lock"
 	doubtFile     = "doubt"
+	forkedFile    = "forked"
 	optionsFile   = "options"
 	latchFile     = "data/postmaster.opts"
 	stampName     = "tenure.stamp" // Within the data.
@@ -80,6 +82,17 @@ const copyingName = "copying"
 func streaming(address string, as alias) role {
 	host, port, _ := net.SplitHostPort(address) // It has been connected to.
 	return role(fmt.Sprintf(followingForm, whereIs(host, " "), port, as))
+}
+
+var sourceForm = regexp.MustCompile(`'host=([^ ,]+)\S* (?:hostaddr=(\S+) )?port=(\S+) `)
+
+// source is the server from which a standby in this role streams.
+func (r role) source() (_ endpoint, streams bool) {
+	m := sourceForm.FindStringSubmatch(string(r))
+	if m == nil {
+		return endpoint{}, false
+	}
+	return endpoint{address: net.JoinHostPort(m[1], m[3]), ips: m[2]}, true
 }
 
 // follows reports whether this is the role of one of p's standbys.

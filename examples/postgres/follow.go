@@ -75,6 +75,9 @@ func (n *node) follow(ctx context.Context, p primary) error {
 	if _, err := n.knownHistory(); errors.Is(err, errUnknownData) {
 		return n.clone(ctx, p, err)
 	}
+	if exists(forkedFile) {
+		return n.clone(ctx, p, errDeadBranch)
+	}
 	if savedRole().follows(p) {
 		return n.keepFollowing(ctx, p)
 	}
@@ -329,6 +332,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := n.clearSpare(ctx); err != nil {
 		return err
 	}
+	n.restrictModes(ctx)
 	if err := n.tool(ctx, "pg_basebackup", "--dbname", toolConninfo(p.address), "--pgdata", spareDir, "--checkpoint", "fast", "--no-manifest"); err != nil {
 		return err
 	}
@@ -344,7 +348,7 @@ func (n *node) clone(ctx context.Context, p primary, why error) error {
 	if err := swapInSpare(); err != nil {
 		return err
 	}
-	if err := remove(rewindingFile, doubtFile); err != nil {
+	if err := remove(rewindingFile, doubtFile, forkedFile); err != nil {
 		return err
 	}
 	return n.follow(ctx, p)

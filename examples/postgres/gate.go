@@ -32,14 +32,26 @@ var errGateOpen = fmt.Errorf("applications would be let in: nothing may override
 // closeGate gives a sealed standby a role with the gate. It returns when no application has a session, or can begin one.
 func (n *node) closeGate(ctx context.Context, r role) error {
 	if !n.running() { // It was mute.
-		if err := n.restart(ctx, r+gate); err != nil {
-			return err
-		}
-		if libraries, err := n.setting(ctx, "local_preload_libraries"); err != nil || !strings.Contains(libraries, gateName) {
-			return cmp.Or(err, errGateOpen)
-		}
-		return nil
+		return n.restartBehindGate(ctx, r)
 	}
+	err := n.reloadBehindGate(ctx, r)
+	if isFull(err) {
+		return n.restartBehindGate(ctx, r)
+	}
+	return err
+}
+
+func (n *node) restartBehindGate(ctx context.Context, r role) error {
+	if err := n.restart(ctx, r+gate); err != nil {
+		return err
+	}
+	if libraries, err := n.setting(ctx, "local_preload_libraries"); err != nil || !strings.Contains(libraries, gateName) {
+		return cmp.Or(err, errGateOpen)
+	}
+	return nil
+}
+
+func (n *node) reloadBehindGate(ctx context.Context, r role) error {
 	if err := n.assume(r + gate); err != nil {
 		return err
 	}
@@ -49,6 +61,9 @@ func (n *node) closeGate(ctx context.Context, r role) error {
 		conn, err := logIn(waiting, plainConninfo(n.Address))
 		if err == nil {
 			_ = conn.Close(ctx) // It only says goodbye.
+		}
+		if isFull(err) {
+			return false, err
 		}
 		var refusal *pgconn.PgError
 		return errors.As(err, &refusal) && strings.Contains(refusal.Message, gateName), nil

@@ -71,6 +71,7 @@ func (h history) reached(end lsn) history {
 type position struct {
 	Reign uint64 `json:"reign"`
 	End   lsn    `json:"end"`
+	Sum   uint32 `json:"sum,omitzero"` // Of its tail, if that is known: see fork.go.
 }
 
 // covers reports whether a WAL that ends at p has every commit that one that ends at q may have acknowledged.
@@ -88,7 +89,25 @@ type promise struct {
 	InDoubt bool `json:"in_doubt,omitzero"`
 	// Mark is what Tenure says has been committed. The node itself may rightly have less.
 	Mark position `json:"mark,omitzero"`
+	// Forked means that the node's WAL goes as far as the mark, and is not the WAL that was marked.
+	Forked bool `json:"forked,omitzero"`
 	position
+
+	contradicted bool // By the WAL of the holder, which notes that here.
+}
+
+func (p promise) has(mark position) bool { return !p.Forked && p.covers(mark) }
+
+// outranks reports whether the holder, whose own promise this is, has every commit that a peer has.
+//
+// Where a reign has forked, the longer branch need not be the one with the commits. The mark tells, unless it is from before
+// the fork. Any later commit is then on both standbys, which agree with each other, so a pair that disagrees decides nothing.
+func (ours promise) outranks(peer promise) bool {
+	marked := ours.has(peer.Mark)
+	if marked != peer.has(peer.Mark) {
+		return marked
+	}
+	return ours.covers(peer.position) && !(marked && peer.contradicted)
 }
 
 // suffices is the rule of promotion: whether the holder, whose own promise this is, is known to have every commit.
@@ -99,10 +118,10 @@ type promise struct {
 func (ours promise) suffices(theirs []promise) bool {
 	covered := 0
 	for _, peer := range theirs {
-		if !ours.covers(peer.position) {
+		if !ours.outranks(peer) {
 			continue
 		}
-		if !ours.InDoubt && !peer.InDoubt && ours.covers(peer.Mark) {
+		if !ours.InDoubt && !peer.InDoubt && ours.has(peer.Mark) {
 			return true
 		}
 		covered++

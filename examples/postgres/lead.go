@@ -36,6 +36,9 @@ func (n *node) hint(ctx context.Context) (uint64, error) {
 			return 0, errors.Join(why, err)
 		}
 	}
+	if last, _ := promised(); last.Forked { // However long its WAL is, another's has the commits. A promotion reports any error.
+		return 0, nil
+	}
 	const lsnBits = 50 // A pebibyte of WAL.
 	return uint64(len(h.reached(end)))<<lsnBits + uint64(end), nil
 }
@@ -46,7 +49,7 @@ const hintTime = 400 * time.Millisecond
 // muteHint is for a standby that has failed to answer. It fails unless a promotion would cure that.
 func (n *node) muteHint(ctx context.Context, why error) (lsn, error) {
 	var refusal *pgconn.PgError
-	if errors.As(why, &refusal) && refusal.Code != cannotConnectNow || mayLead() || !greets(ctx, n.Address) {
+	if errors.As(why, &refusal) && refusal.Code != cannotConnectNow && !isFull(why) || mayLead() || !greets(ctx, n.Address) {
 		return 0, errNotStandby
 	}
 	return n.replayed()
@@ -76,7 +79,6 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 	if err != nil {
 		return err
 	}
-	theirs := []promise{first}
 	return exclusively(ctx, func() error {
 		last, err := promised()
 		if err != nil {
@@ -91,13 +93,20 @@ func (n *node) promote(ctx context.Context, token uint64) error {
 		if err != nil {
 			return err
 		}
+		var theirs []promise
+		hear := func(p promise) {
+			ours.Forked = ours.Forked || contradicts(h, ours.End, p.Mark)
+			p.contradicted = contradicts(h, ours.End, p.position)
+			theirs = append(theirs, p)
+		}
+		hear(first)
 		for !ours.suffices(theirs) {
-			if len(promises) == 0 && slices.ContainsFunc(theirs, func(p promise) bool { return !ours.covers(p.position) }) {
+			if len(promises) == 0 && slices.ContainsFunc(theirs, func(p promise) bool { return !ours.outranks(p) }) {
 				return fmt.Errorf("a peer may have commits that this node lacks: it is at %+v, and they at %+v", ours.position, theirs)
 			}
 			select {
 			case p := <-promises:
-				theirs = append(theirs, p)
+				hear(p)
 			case <-time.After(patience / 2):
 				if !ours.covers(theirs[0].Mark) {
 					return errShortOfMark
@@ -277,7 +286,7 @@ func (n *node) endRecovery(ctx context.Context) error {
 	})
 }
 
-// monitor returns when the primary or hold has died. It lets applications in, but only once it has set the fuse and the deadline.
+// monitor returns when the primary or hold has died, or the primary has lost WAL. It lets applications in, but only once it has set the fuse and the deadline.
 // It is also the stand-in, which so runs for exactly as long as the primary may answer.
 func (n *node) monitor(ctx context.Context, tenure coordinator, token uint64) error {
 	pid, running := n.postmaster()
@@ -299,9 +308,13 @@ func (n *node) monitor(ctx context.Context, tenure coordinator, token uint64) er
 	if err := errors.Join(shutDownWithUs(pid), fuse.reset(deadlines, lease)); err != nil {
 		return err
 	}
-	why := make(chan error, 3)
+	why := make(chan error, 4)
 	go func() { why <- awaitDeath(pid) }()
-	go every(ctx, tendEvery, func() error { return n.standIn(ctx, tenure, token, pid) })
+	go func() {
+		if err := n.keepStandingIn(ctx, tenure, token, pid); err != nil {
+			why <- err
+		}
+	}()
 	go func() {
 		err := fuse.reset(deadlines, lease)
 		for err == nil {
@@ -319,7 +332,11 @@ func (n *node) monitor(ctx context.Context, tenure coordinator, token uint64) er
 
 // check fails if the primary does not answer. That it has died is for monitor to say.
 func (n *node) check(ctx context.Context) error {
-	return ask(ctx, n.Address, "select where not pg_is_in_recovery()")
+	err := ask(ctx, n.Address, "select where not pg_is_in_recovery()")
+	if isFull(err) && mayLead() { // That is an answer, and its successor would be as full. watchCommits sees whether it commits.
+		return nil
+	}
+	return err
 }
 
 // mayLead is false only if no process of the server can write. PostgreSQL removes the file before any does.

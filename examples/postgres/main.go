@@ -3,8 +3,8 @@
 // Command tenure-postgres runs one PostgreSQL node of three under `tenure hold`. It is the process that keeps
 // the node following whoever holds the lease, and it is each of hold's hooks, and the server's parent.
 //
-// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go and mark.go, and the steps
-// that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
+// README.md says why no committed row can be lost. The rules are in charter.go, quorum.go, history.go, witness.go, memory.go, mark.go and fork.go, and the steps
+// that keep them in seal.go, mute.go, lead.go, standin.go, relay.go, senders.go, receiver.go, gate.go, waiters.go, cancels.go, pins.go, deadline.go, filter.go and follow.go. A node's directory has:
 //
 //	data/          PostgreSQL's
 //	spare/         a clone that is being made, or the data from before the last clone or rewind
@@ -13,6 +13,7 @@
 //	role.conf      whom it follows, or under which token it leads
 //	rewinding      if present, pg_rewind may have left the data in pieces. So says data/rewinding, for a copy of that alone
 //	doubt          if present, the data may be an old copy
+//	forked         if present, the WAL is not the primary's, and the node is about to be cloned
 //	servers.json   Tenure's id and servers, as hold has last known them
 //	watch.json     the same, for this program
 //	addresses.json where the members' names last led
@@ -33,6 +34,7 @@ import (
 
 	"tenure/internal/logqueue"
 	"tenure/internal/lookup"
+	"tenure/internal/reaper"
 
 	pb "tenure/api/tenure/v1"
 )
@@ -99,6 +101,11 @@ func logTo(w io.Writer) (flush func()) {
 }
 
 func (c *commands) execute(ctx context.Context, command string) (err error) {
+	if command == "run" { // Before the directory changes, since --dir may be relative.
+		if err := reaper.Interpose(ctx); err != nil {
+			return err
+		}
+	}
 	n := &c.Node
 	// PostgreSQL's processes are known by their directory, which the kernel gives without links.
 	if n.Dir, err = filepath.EvalSymlinks(n.Dir); err != nil {

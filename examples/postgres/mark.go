@@ -48,6 +48,9 @@ func (n *node) newMarker(ctx context.Context, token uint64) (*marker, error) {
 	if err != nil {
 		return nil, err
 	}
+	if hasLost(h, last) {
+		return nil, errForked
+	}
 	m := &marker{meta: n.meta, history: h, end: h.last().Start}
 	m.put = &pb.PutRequest{Shard: n.shard, Token: token, Node: n.Name, Incarnation: list.Nodes[0].Incarnation, Key: markKey, IfRevision: &revision}
 	if last.Reign == token {
@@ -63,7 +66,7 @@ func (m *marker) raise(ctx context.Context, flushed lsn) error {
 	if err != nil || end == m.end {
 		return err
 	}
-	if m.put.Value, err = json.Marshal(position{Reign: m.put.Token, End: end}); err != nil {
+	if m.put.Value, err = json.Marshal(positionAt(m.history, end)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
@@ -73,6 +76,17 @@ func (m *marker) raise(ctx context.Context, flushed lsn) error {
 		return fmt.Errorf("mark what has been committed: %w", err)
 	}
 	m.end, m.put.IfRevision = end, &written.Revision
+	return nil
+}
+
+// verify fails if there is a mark that this marker has not made, as one that was made after the image from which it has been resumed.
+func (m *marker) verify(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	item, err := m.meta.Get(ctx, &pb.GetMetaRequest{Shard: m.put.Shard, Key: markKey})
+	if err == nil && item.Revision != m.put.GetIfRevision() { // Without an answer, it is soon asked again.
+		return errors.New("the mark is not the one that this primary last made")
+	}
 	return nil
 }
 

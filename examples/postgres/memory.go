@@ -43,14 +43,15 @@ func (n *node) checkVersion(ctx context.Context) error {
 
 // The parts of its layout that we read.
 const (
-	indexAt, deviceAt, inodeAt = 32, 40, 48 // In PGShmemHeader.
-	nameSize                   = 48         // An entry of the index is a name, and then an address and a size.
-	indexWithin                = 16 << 20   // Only locks come before the index.
+	dynamicAt, indexAt, deviceAt, inodeAt = 24, 32, 40, 48 // In PGShmemHeader.
+	nameSize                              = 48             // An entry of the index is a name, and then an address and a size.
+	indexWithin                           = 16 << 20       // Only locks come before the index.
 
 	versionsAt, stateAt            = 8, 16 // In ControlFileData.
 	controlVersion, catalogVersion = 1300, 202209061
 
 	flushedAt  = 48 // WalRcvData.flushedUpto.
+	replayedAt = 32 // XLogRecoveryCtlData.lastReplayedEndRecPtr.
 	releasedAt = 56 // WalSndCtlData.lsn[SYNC_REP_WAIT_FLUSH].
 )
 
@@ -111,10 +112,36 @@ func freeStrayMemory() {
 		}
 		contents, _ := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY) // It may be another user's.
 		if isOfOurData(contents) {
-			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // Or the server takes the next key.
+			free(id, contents)
 		}
 		detach(contents)
 	}
+}
+
+// free removes the segment of a server that has ended. Its files in /dev/shm go first, since only the segment leads to them.
+func free(id int, contents []byte) {
+	for _, file := range dynamicMemory(contents) {
+		_ = os.Remove(file) // The server may have been removing it.
+	}
+	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // It may have been removed, and have lasted only for us. Or the next server takes another key.
+}
+
+// dynamicMemory is the files that a server has made for parallel queries and statistics, and last the one that lists them.
+func dynamicMemory(contents []byte) (files []string) {
+	// A dsm_control_header is a magic number, a count and then items. Each begins with a handle, and a count of references.
+	const magic, countAt, itemsAt, itemSize = 0x9a503d32, 4, 16, 40
+	file := func(handle []byte) string { return fmt.Sprint("/dev/shm/PostgreSQL.", native.Uint32(handle)) }
+	control := file(contents[dynamicAt:])
+	list, _ := os.ReadFile(control) // A server that has shut down leaves none.
+	if len(list) < itemsAt || native.Uint32(list) != magic {
+		return nil
+	}
+	for i := range min(int(native.Uint32(list[countAt:])), (len(list)-itemsAt)/itemSize) {
+		if item := list[itemsAt+i*itemSize:]; native.Uint32(item[4:]) != 0 {
+			files = append(files, file(item))
+		}
+	}
+	return append(files, control)
 }
 
 // uint64At is zero beyond the end.
@@ -184,6 +211,19 @@ func isAcknowledged(commit lsn) bool {
 	return known && end >= commit
 }
 
+// replayEnd is how far the running standby has replayed. It starts a receiver only when it has no more WAL to replay.
+func replayEnd() (lsn, error) {
+	named, _ := namedMemory()
+	contents := named.attach()
+	defer detach(contents)
+	find := locate(contents)
+	if find == nil {
+		return 0, errNotRunning
+	}
+	recovery, _ := find("XLOG Recovery Ctl")
+	return lsn(uint64At(contents, recovery+replayedAt)), nil
+}
+
 // note has the witness remember what the server has acknowledged, and frees the memory of one that has ended. It needs the lock.
 func (n *node) note() error {
 	w := n.testimony()
@@ -209,7 +249,7 @@ func (n *node) note() error {
 	if err := writeOwn(n.witnessFile(), w); err != nil {
 		return err
 	}
-	_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // It may have been removed, and have lasted only for us.
+	free(id, contents)
 	detach(n.attached)
 	n.attached = nil
 	return nil

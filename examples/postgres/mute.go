@@ -89,10 +89,7 @@ func (n *node) setting(ctx context.Context, name string) (string, error) {
 	return string(value), err
 }
 
-const (
-	sealedMessage    = "this node has sealed, and is waiting for a primary"
-	cannotConnectNow = "57P03"
-)
+const sealedMessage = "this node has sealed, and is waiting for a primary"
 
 // announce refuses each connection to the stopped server's address as a server that is starting would, so that
 // applications try the next. The refusal's detail is the node's promise, and its hint the signature.

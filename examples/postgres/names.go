@@ -82,6 +82,18 @@ func connectWith(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, er
 	return pgconn.ConnectConfig(ctx, config)
 }
 
+// An endpoint is a server's address, and perhaps the IP addresses that a standby has been given for it, with commas between.
+type endpoint struct{ address, ips string }
+
+// connect goes where the standby would, whatever the name leads to now.
+func (e endpoint) connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+	if e.ips == "" {
+		return connectWith(ctx, config)
+	}
+	config.LookupFunc = func(context.Context, string) ([]string, error) { return strings.Split(e.ips, ","), nil }
+	return pgconn.ConnectConfig(ctx, config)
+}
+
 func listen(address string) (net.Listener, error) {
 	found, _ := lookup.System.Last(address) // Without any, net looks, and complains.
 	slices.Sort(found)                      // IPv4 comes first.

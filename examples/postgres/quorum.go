@@ -22,6 +22,9 @@ func newAlias() alias { return alias(fmt.Sprint("reign_", rand.Uint64())) }
 // standIn is the name of the server's stand-in: see standin.go.
 func (a alias) standIn() string { return string(a) + "_mark" }
 
+// accuser is the name under which a standby tells the server that it has lost WAL: see receiver.go.
+func (a alias) accuser() string { return strings.ToLower(string(a)) + "_has_lost_wal" }
+
 // spell is the alias as this standby gives it. Each of the three has a different letter in upper case, which PostgreSQL ignores.
 // So all are counted under the one name, and senders.go can tell whose connection is whose.
 func (n *node) spell(a alias) alias {
@@ -61,6 +64,10 @@ func (n *node) commandLine() string {
 	if !running {
 		return ""
 	}
+	return commandLineOf(pid)
+}
+
+func commandLineOf(pid int) string {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have just ended.
 	return string(text)
 }

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -107,6 +108,7 @@ func endOtherSenders(postmaster int, pid uint32) (none bool) {
 		return false // Its data has been renamed, so it is about to be killed.
 	}
 	names := applicationNames(contents)
+	endIfAccused(postmaster, names[pid])
 	if !alias(names[pid]).isSpelled() {
 		return true
 	}
@@ -118,4 +120,12 @@ func endOtherSenders(postmaster int, pid uint32) (none bool) {
 		}
 	}
 	return none
+}
+
+// endIfAccused ends the reign if a sender's client says, by its name, that this very server has lost WAL. The monitor hook does the rest.
+func endIfAccused(postmaster int, client string) {
+	if client == aliasIn(commandLineOf(postmaster)).accuser() {
+		_ = syscall.Kill(postmaster, syscall.SIGQUIT) // It may have just ended.
+		slog.Warn("shutting down", "because", errForked)
+	}
 }

@@ -98,6 +98,7 @@ func (n *node) restart(ctx context.Context, r role) error {
 	if err := replace(standbyFile, nil); err != nil {
 		return err
 	}
+	n.restrictModes(context.WithoutCancel(ctx))
 	raised, err := n.raisedLimits(context.WithoutCancel(ctx)) // Or a node that is slow would never start while holders come and go.
 	if err != nil {
 		return err

@@ -31,7 +31,11 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 		local := session{address: n.Address}
 		defer local.close()
 		every(ctx, probeEvery, func() error {
-			if !mayLead() || local.connect(ctx) != nil {
+			if !mayLead() {
+				_ = local.ask(ctx, "select") // Only so as to have a session by the promotion, after which applications may take every slot.
+				return nil
+			}
+			if local.connect(ctx) != nil {
 				return nil // A server that does not let us in is for the check hook.
 			}
 			waitingSince.Store(int64(client.Now()))

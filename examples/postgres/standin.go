@@ -31,16 +31,28 @@ const (
 	restTime = 100 * time.Millisecond
 )
 
-// standIn also raises the mark once a second when no commit needs it, which tells two old images. It returns when its stream has ended.
-// That outlasts Tenure's failures, since a commit that waits may keep anybody from logging in.
-func (n *node) standIn(ctx context.Context, tenure coordinator, token uint64, postmaster int) error {
-	s, err := n.openStream(ctx, postmaster)
-	if err != nil {
-		return fmt.Errorf("stand in for a standby: %w", err)
-	}
-	defer s.close()
-	every(s.open, tendEvery, func() error { return n.markFor(s, tenure, token) })
-	return context.Cause(s.open)
+// keepStandingIn fails if the mark shows that the primary has lost WAL. Otherwise it returns only when ctx ends.
+func (n *node) keepStandingIn(ctx context.Context, tenure coordinator, token uint64, postmaster int) (forked error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	every(ctx, tendEvery, func() error {
+		s, err := n.openStream(ctx, postmaster)
+		if err != nil {
+			return fmt.Errorf("stand in for a standby: %w", err)
+		}
+		defer s.close()
+		// The stream outlasts Tenure's failures, since a commit that waits may keep anybody from logging in.
+		every(s.open, tendEvery, func() error {
+			err := n.markFor(s, tenure, token)
+			if errors.Is(err, errForked) {
+				forked = err
+				stop()
+			}
+			return err
+		})
+		return context.Cause(s.open)
+	})
+	return forked
 }
 
 // markFor returns only with an error. Each call starts afresh, with Tenure's latest servers.
@@ -62,10 +74,12 @@ func (n *node) markFor(s *stream, tenure coordinator, token uint64) error {
 	return s.serve(mark)
 }
 
+// serve also raises the mark once a second when no commit needs it, and reads it if there is nothing to raise it to. That tells old images.
 func (s *stream) serve(mark *marker) error {
 	var second lag
 	var last progress
 	var marked, moved time.Time
+	verified := time.Now()
 	for {
 		p := s.progress()
 		if p != last {
@@ -79,7 +93,12 @@ func (s *stream) serve(mark *marker) error {
 			if err := mark.raise(s.open, p.first); err != nil {
 				return err
 			}
-			marked = time.Now()
+			marked, verified = time.Now(), time.Now()
+		} else if time.Since(verified) >= 2*probeEvery {
+			if err := mark.verify(s.open); err != nil {
+				return err
+			}
+			verified = time.Now()
 		}
 		var err error
 		if needed {
@@ -161,20 +180,10 @@ type stream struct {
 func (n *node) openStream(ctx context.Context, postmaster int) (*stream, error) {
 	opening, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	config, err := pgconn.ParseConfig(conninfo(n.Address) + "&replication=true&wal_sender_timeout=0")
+	conn, err := replicate(opening, endpoint{address: n.Address}, aliasIn(n.commandLine()).standIn())
 	if err != nil {
 		return nil, err
 	}
-	config.RuntimeParams["application_name"] = aliasIn(n.commandLine()).standIn()
-	conn, err := connectWith(opening, config)
-	if err != nil {
-		return nil, err
-	}
-	results, err := conn.Exec(opening, "IDENTIFY_SYSTEM").ReadAll()
-	if err != nil {
-		return nil, errors.Join(err, conn.Close(opening))
-	}
-	from := string(results[0].Rows[0][2])
 	raw, err := conn.Hijack()
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(opening))
@@ -185,7 +194,7 @@ func (n *node) openStream(ctx context.Context, postmaster int) (*stream, error) 
 	go func() { closed(s.discard(raw.Frontend)) }()
 	if s.memory == nil {
 		err = errNotRunning
-	} else if err = s.send(&pgproto3.Query{String: "START_REPLICATION PHYSICAL " + from}); err == nil {
+	} else if err = s.send(startReplication(conn.flushed, conn.timeline)); err == nil {
 		// Until it streams, an acknowledgement would release no commit.
 		err = until(opening, func() (bool, error) { return listAsStopping(s.memory, s.sender), context.Cause(open) })
 	}

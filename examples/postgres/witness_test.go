@@ -14,6 +14,8 @@ func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 	sure := func(end lsn) promise { return promise{position: position{Reign: 3, End: end}} }
 	doubted := func(end lsn) promise { return promise{InDoubt: true, position: sure(end).position} }
 	marked := func(end, mark lsn) promise { return promise{Mark: sure(mark).position, position: sure(end).position} }
+	forked := func(p promise) promise { p.Forked = true; return p }
+	contradicted := func(p promise) promise { p.contradicted = true; return p }
 	for name, test := range map[string]struct {
 		ours   promise
 		theirs []promise
@@ -29,6 +31,12 @@ func TestAPromotionNeedsTwoNodesThatAreSureOrAllThree(t *testing.T) {
 		"the peer is short of the mark":     {sure(5), []promise{marked(4, 5)}, true},
 		"both are":                          {sure(5), []promise{marked(4, 6)}, false},
 		"all three are, after a restore":    {sure(5), []promise{marked(4, 6), marked(5, 6)}, true},
+		"the peer's branch lacks the mark":  {sure(5), []promise{forked(marked(9, 5))}, true},
+		"the holder's does":                 {forked(sure(9)), []promise{marked(5, 5), forked(marked(8, 5))}, false},
+		"that of both does":                 {forked(sure(9)), []promise{forked(marked(8, 5))}, false},
+		"the two fork after the mark":       {sure(9), []promise{contradicted(marked(6, 5))}, false},
+		"both peers contradict the holder":  {sure(9), []promise{contradicted(marked(6, 5)), contradicted(marked(6, 5))}, false},
+		"only one does":                     {sure(9), []promise{contradicted(marked(6, 5)), marked(5, 5)}, true},
 		"a new cluster":                     {promise{InDoubt: true}, []promise{{InDoubt: true}, {InDoubt: true}}, true},
 		"two that only look new":            {promise{InDoubt: true}, []promise{{InDoubt: true}}, false},
 	} {
@@ -143,12 +151,5 @@ func TestAVolumeThatIsMountedAgainLeavesATrace(t *testing.T) {
 func TestTheWitnessDoubtsAServerThatHasEndedUnwatched(t *testing.T) {
 	if !doubtsAfter(t, `sed -i 's/"postmaster":0/"postmaster":1/' "$0"; cp -a data old; echo more >>data/$1; cp old/$1 data/$1`) {
 		t.Error("a node that has lost WAL is not in doubt")
-	}
-}
-
-func TestANodeThatIsResumedFromAnOldImageOfItsMemoryIsInDoubt(t *testing.T) {
-	bug := known.Bug(t, "pg-resumed-memory-image")
-	if !doubtsAfter(t, `cp -a data old; cp "$0" memory`, "echo more >>data/$1", `cp old/$1 data/$1; cp old/`+stampName+` data; cp memory "$0"`) {
-		bug.Errorf("a node that has lost WAL is not in doubt")
 	}
 }

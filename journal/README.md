@@ -118,7 +118,11 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [hold-and-watchdog-gone](bug-hold-and-watchdog-gone.md) | with both killed or frozen, a database led beside its successor for ever | fixed |
 | [pids-of-a-container](bug-pids-of-a-container.md) | `--pids` took a container's first process, which its signal cannot kill | fixed |
 | [undated-registration](bug-undated-registration.md) | a delayed registration with no `if_none_since` supersedes the live process | fixed |
-| [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | partly fixed |
+| [pg-resumed-memory-image](bug-pg-resumed-memory-image.md) | a PostgreSQL node that is resumed from an old image of its memory vouches for old WAL | fixed, as far as it can be |
+| [hold-reaps-nothing](bug-hold-reaps-nothing.md) | as a container's first process, `hold` left zombies | fixed |
+| [pg-full-house](bug-pg-full-house.md) | a full `max_connections` made a sound primary fail over again and again | fixed |
+| [pg-group-writable](bug-pg-group-writable.md) | a change of modes stopped all three PostgreSQL servers for good | fixed |
+| [pg-leaks-dev-shm](bug-pg-leaks-dev-shm.md) | each killed PostgreSQL left its files in `/dev/shm` | fixed |
 | [reboot-beside-a-dead-server](bug-reboot-beside-a-dead-server.md) | a majority that needs a rebooted server waits for the dead one | open |
 | [power-cut-beside-a-vanished-voter](bug-power-cut-beside-a-vanished-voter.md) | after a power cut, the others wait for a voter whose data has gone without a trace | open |
 | [restart-beside-a-sick-leader](bug-restart-beside-a-sick-leader.md) | a healthy majority that had restarted waited for a sick leader for ever | partly fixed |

@@ -918,6 +918,7 @@ func TestAcceptancePostgresFollowsNoOutsider(t *testing.T) {
 			return visited.Load() || strings.Contains(n.stderr.String(), "the holder is not a member")
 		})
 	}
+	eventually(t, "the former primary to run again", func() bool { return len(primary.column("select 1 where pg_is_in_recovery()")) == 1 })
 	d.tenure("lease", "move", "postgres", primary.name).succeeds()
 	d.commit(d.nodes...)
 	if visited.Load() {

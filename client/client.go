@@ -72,6 +72,9 @@ var (
 	// ErrNoAnswer ends a call that would otherwise take over 2 s, unless its caller has asked to wait for longer: see
 	// [Tuning.CallTimeout] and [Conn]. It comes with a refusal that has a retry hint.
 	ErrNoAnswer = holder.ErrNoAnswer
+	// ErrHistoryLost ends a Node that was told of history which the cluster has since lost, once an operator has accepted the
+	// loss. Until then the Node gets no lease. The error matches [ErrSuperseded] too, but here the process may [Join] again.
+	ErrHistoryLost = holder.ErrHistoryLost
 	// ErrClosed means that the Node or Router was closed.
 	ErrClosed = holder.ErrClosed
 	// ErrSupplanted means that no server of a Conn's cluster is found, and another cluster has most of their addresses, as after a
@@ -102,6 +105,7 @@ type Cluster struct {
 	// operator has a source. Turn it on wherever a node may be away for a whole swap. See journal/rediscovery.md.
 	Discovery Source
 	// StateFile, if set, keeps the newest list of servers and the cluster's id across restarts.
+	// A Node also keeps a stamp of the history that it has been told of, in the same path with ".stamp" added.
 	//
 	// It gains a way back after a restart, if the servers have been replaced since Servers was written; that was not measured. It is off
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.

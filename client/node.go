@@ -29,6 +29,7 @@ type Node struct {
 	life        context.Context // Ends with the Node, and with the same cause.
 	end         context.CancelCauseFunc
 	file        *stateFile
+	stamps      *stampFile
 	reshaped    mailbox.Bell   // Rung when servers has changed.
 	coroner     sync.WaitGroup // Waits until the Node has ended and its coroner has gone.
 
@@ -49,6 +50,7 @@ type Node struct {
 	closing    bool
 	trouble    error // The latest.
 	loggedAt   Instant
+	stampDue   Instant // When to save the stamp again.
 }
 
 // Join finds the cluster and registers the node, which supersedes any earlier process with its
@@ -86,12 +88,14 @@ func register(ctx context.Context, cfg Config) (*Node, error) {
 	cfg.Cluster.prepare(known)
 	deciding := cfg.deciding()
 	deciding.Known = known
+	stamps := newStampFile(cfg.Cluster.StateFile, cfg.Cluster.log())
+	deciding.Stamp = stamps.load(cmp.Or(cfg.Cluster.ID, known.GetClusterId()))
 	core, err := holder.New(Now(), deciding, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, core: core, servers: known, file: file, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
+		cfg: cfg, core: core, servers: known, file: file, stamps: stamps, joined: make(chan struct{}), reshaped: mailbox.NewBell(),
 		sessions: map[holder.SessionID]*session{}, waiting: map[*Op]*waiter{},
 		grants: map[holder.Token]*grant{}, handlers: map[string]chan struct{}{},
 	}
@@ -246,6 +250,7 @@ func (n *Node) Drop() {
 	n.step(n.core.Drop)
 	n.coroner.Wait() // Or it would release them, if the process now exited.
 	n.file.close()
+	n.stamps.flush()
 }
 
 func await(ctx context.Context, done <-chan struct{}) error {
@@ -285,6 +290,7 @@ func (n *Node) step(event func(now Instant)) {
 		n.reshaped.Ring()
 		n.file.save(out.Save)
 	}
+	n.keepStamp(now, out.Leases)
 	if out.Discover {
 		go n.discover()
 	}
@@ -299,6 +305,18 @@ func (n *Node) step(event func(now Instant)) {
 	}
 	if err := n.core.Err(); err != nil {
 		n.end(err)
+	}
+}
+
+// saveStampEvery bounds how much a process that is killed forgets. Nearly every answer has a new stamp.
+const saveStampEvery = 5 * time.Second
+
+// keepStamp does not wait after a grant, whose token the database is about to remember, nor at the end.
+func (n *Node) keepStamp(now Instant, events []holder.LeaseEvent) {
+	granted := slices.ContainsFunc(events, func(e holder.LeaseEvent) bool { return e.Change == holder.Granted })
+	if n.core.Incarnation() != 0 && (granted || now >= n.stampDue || n.core.Err() != nil) {
+		n.stampDue = now.Add(saveStampEvery)
+		n.stamps.save(n.core.Stamp())
 	}
 }
 

@@ -23,6 +23,7 @@ type clusterCommands struct {
 	History    clusterHistory    `cmd:"" help:"List the latest changes."`
 	Transfer   clusterTransfer   `cmd:"" help:"Hand leadership to another voter."`
 	AcceptRisk clusterAcceptRisk `cmd:"" help:"Have restarted servers stop waiting for those that will not return. Data is lost if one of their disks is old."`
+	AcceptLoss clusterAcceptLoss `cmd:"" help:"Give up history that nodes were told of and the cluster lacks, and let those nodes back in."`
 	Publish    clusterPublish    `cmd:"" help:"Keep a file or a DNS record current, for nodes that have lost the cluster."`
 }
 
@@ -130,7 +131,7 @@ func statusSummary(s *pb.StatusResponse) string {
 	if s.Change != nil {
 		summary += fmt.Sprintf("change %d, %s: %s\n", s.Change.Id, describeChange(s.Change), words(s.Change.Phase))
 	}
-	return summary
+	return summary + describeLoss(s.LostHistory)
 }
 
 // stateOf puts the leader's view of a server into words.

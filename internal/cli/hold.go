@@ -28,7 +28,7 @@ type holdCommand struct {
 	TTL      time.Duration `default:"10s" help:"How long a shard goes unled if this machine dies (default: ${default})."`
 	// It gains a way back after a restart, if the servers have been replaced since --servers was written; that was not measured. It is off
 	// because it needs a path that lasts. Turn it on in production. See journal/rediscovery.md.
-	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts."`
+	StateFile string `placeholder:"PATH" help:"Keeps the newest list of servers across restarts, and a stamp by which to notice a cluster that has lost history."`
 	// It gains a move to a restored cluster, and a refusal of any other; there is nothing to measure. It is off because the state file, or
 	// the first server to answer, gives the id. Turn it on after a restore or a recovery. See journal/restores.md.
 	ClusterID string `placeholder:"ID" help:"The only cluster to join. Give it after a restore, which changes the id."`
@@ -111,7 +111,12 @@ func (c *holdCommand) Run(ctx context.Context, p *program) error {
 	for _, shard := range c.Shards {
 		o.Candidacies = append(o.Candidacies, client.Candidacy{Shard: shard, Priority: c.Priority, MaxLag: c.MaxLag})
 	}
-	return sidecar.Run(ctx, o)
+	for {
+		if err := sidecar.Run(ctx, o); !errors.Is(err, client.ErrHistoryLost) || ctx.Err() != nil {
+			return err
+		}
+		host.Log.Warn("an operator has accepted the loss of history that this node was told of, so it registers again")
+	}
 }
 
 // sidecarHost has a log that can neither block, suspend nor kill a process that has a database to stop.

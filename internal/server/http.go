@@ -183,7 +183,7 @@ func readJSON(conn *callers.Conn, body io.Reader, into proto.Message) error {
 // jsonCall serves a gRPC method as JSON. It goes through the same handler, so the two cannot differ.
 func (s *server) jsonCall(impl any, method grpc.MethodDesc, right pb.Right) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx := callContext(r)
+		ctx := context.WithValue(callContext(r), answerHeader{}, w.Header())
 		decode := func(request any) error {
 			if err := s.requireRight(ctx, right); err != nil {
 				return err
@@ -228,9 +228,13 @@ func callContext(r *http.Request) context.Context {
 	if r.TLS != nil {
 		p.AuthInfo = credentials.TLSInfo{State: *r.TLS}
 	}
-	if cluster := r.Header.Get(pb.ClusterHeader); cluster != "" {
-		ctx = metadata.NewIncomingContext(ctx, metadata.Pairs(pb.ClusterHeader, cluster))
+	headers := metadata.MD{}
+	for _, name := range []string{pb.ClusterHeader, pb.StampHeader} {
+		if value := r.Header.Get(name); value != "" {
+			headers.Set(name, value)
+		}
 	}
+	ctx = metadata.NewIncomingContext(ctx, headers)
 	return grpcpeer.NewContext(ctx, p)
 }
 

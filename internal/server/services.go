@@ -20,6 +20,9 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	if refusal != nil {
 		return nil, s.refusedAt(connOf(ctx), refusal)
 	}
+	if refusal := takeStamp(ctx, request.Call); refusal != nil {
+		return nil, s.refused(refusal)
+	}
 	request.Unary = true
 	request.By = name(ctx, caller)
 	wake := mailbox.NewBell()
@@ -32,6 +35,7 @@ func (s *server) ask(ctx context.Context, request replica.Request) (*pb.Answer, 
 	}
 	s.inbox.ring()
 	answer := await(ctx, session, wake)
+	giveStamp(ctx, answer.Stamp)
 	if answer.GetRefusal().GetReason() != pb.Reason_NOT_LEADER && isOperatorAction(request.Call) {
 		s.Log.Info("operator action", "by", request.By, "call", protojson.MarshalOptions{}.Format(request.Call), "refusal", answer.GetRefusal().GetMessage())
 	}

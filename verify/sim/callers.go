@@ -26,6 +26,7 @@ type caller struct {
 	sent     []sentCall
 	lastID   uint64
 	revision uint64 // The highest seen.
+	stamp    []byte
 
 	silentUntil world.Time
 	late        bool // All its heartbeats say so.
@@ -121,6 +122,9 @@ func (c *caller) send(request func(incarnation uint64) *pb.Call) {
 	}
 	call := request(p.Incarnation)
 	call.SeenRevision = pick(c.run, 0, c.revision)
+	if call.SeenRevision == 0 {
+		call.Stamp = c.stamp
+	}
 	if call.Kind().Repeat == pb.AtMostOnce {
 		c.sent = append(c.sent, sentCall{p, call})
 	}
@@ -134,6 +138,7 @@ func (c *caller) sendCopy(p *world.Process, call *pb.Call) {
 	}
 	p.Send(c.server(), call, c.Chance(0.4), func(a *pb.Answer) {
 		c.revision = max(c.revision, a.GetRevision())
+		c.stamp = a.GetStamp() // Any that it has been told will do, or none.
 		if a.GetRefusal().GetReason() == pb.Reason_STALE_INCARNATION && p == c.Process {
 			c.Process = nil // A registration whose answer was lost has superseded it.
 		}

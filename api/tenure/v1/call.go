@@ -20,6 +20,7 @@ const (
 	MaxVoters = 7
 
 	MaxNameBytes    = 255
+	MaxStampBytes   = 64
 	MaxKeyBytes     = 1 << 10
 	MaxValueBytes   = 1 << 20
 	MaxMessageBytes = 4 << 20
@@ -78,6 +79,9 @@ func (c *Call) Validate() *Refusal { return c.ValidateDownTo(MinTTL) }
 
 // ValidateDownTo is Validate with another least ttl. A simulator sees more leases end if they are too short to be kept.
 func (c *Call) ValidateDownTo(minTTL time.Duration) *Refusal {
+	if refusal := atMost("bytes in the stamp", len(c.GetStamp()), MaxStampBytes); refusal != nil {
+		return refusal
+	}
 	switch r := c.GetRequest().(type) {
 	case *Call_Heartbeat:
 		return cmp.Or(ValidName("node", r.Heartbeat.GetNode()), atMost("tokens", len(r.Heartbeat.GetTokens()), MaxRenewals))

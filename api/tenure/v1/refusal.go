@@ -3,6 +3,7 @@
 package tenurev1
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,6 +16,17 @@ import (
 
 // ClusterHeader names the cluster that a unary call is meant for. It is optional.
 const ClusterHeader = "tenure-cluster"
+
+// StampHeader carries Call.stamp and Answer.stamp, in hexadecimal, for a unary call.
+const StampHeader = "tenure-stamp"
+
+// LaterStamp returns the one of two stamps that a caller should keep. Either may be empty.
+func LaterStamp(a, b []byte) []byte {
+	if bytes.Compare(a, b) >= 0 {
+		return a
+	}
+	return b
+}
 
 // SessionPreface opens a session without gRPC; see SessionService.
 const SessionPreface = "TENURE1\n"

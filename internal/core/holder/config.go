@@ -28,7 +28,8 @@ type Config struct {
 
 	Servers   []string
 	ClusterID string
-	Known     *pb.Configuration // The last one saved, if any.
+	Known     *pb.Configuration // The last one saved, if any...
+	Stamp     []byte            // ...and the stamp that was saved with it.
 	// Positions means that canvasses go to the caller. Otherwise the Node bids zero by itself.
 	Positions bool
 
@@ -70,7 +71,7 @@ func (c *Config) terms() leases.Terms {
 }
 
 func (c *Config) calls() calls.Config {
-	return calls.Config{Node: c.Name, Timeout: c.TTL, CallerTimeout: c.CallTimeout, RenewBatch: c.RenewBatch}
+	return calls.Config{Stamp: c.Stamp, Node: c.Name, Timeout: c.TTL, CallerTimeout: c.CallTimeout, RenewBatch: c.RenewBatch}
 }
 
 func (c *Config) heartbeats() heartbeats.Config {

@@ -40,6 +40,9 @@ import (
 // ErrClosed ends a Node that was asked to stop, and whatever it still had open.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrHistoryLost ends a Node that was told of history which the cluster has lost, once an operator has accepted that.
+var ErrHistoryLost = errors.New("the cluster has lost history that the node was told of")
+
 // A Node is one incarnation of a database node. Its methods only note what happened or what is
 // wanted; nothing leaves before Flush.
 type Node struct {
@@ -115,6 +118,9 @@ func (n *Node) Unreleased() int { return n.dropped + n.grants.Unconfirmed() }
 
 // Incarnation is zero until the node has registered. Shards cannot be asked for before that.
 func (n *Node) Incarnation() Incarnation { return n.calls.Incarnation() }
+
+// Stamp names the history that the node has been told of, for its next process. It may be empty, and must not be changed.
+func (n *Node) Stamp() []byte { return n.calls.Stamp() }
 
 // Err is nil until the Node has ended. After that it does nothing more.
 func (n *Node) Err() error { return n.err }
@@ -295,6 +301,9 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 	if !owed {
 		return
 	}
+	if r := answer.GetRefusal(); r.GetHistoryLost() {
+		n.out.Troubles = append(n.out.Troubles, r)
+	}
 	for op := range c.Ops {
 		switch n.calls.Answer(now, c, op, answer) {
 		case calls.Late:
@@ -303,7 +312,7 @@ func (n *Node) answered(now mono.Instant, id SessionID, answer *pb.Answer) {
 			n.finished(now, op)
 			if n.superseded(op) {
 				// Registering again would take the name back, and the two processes would fight for ever.
-				n.end(now, fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), op.Err))
+				n.end(now, n.whySuperseded(op))
 			}
 		}
 	}
@@ -315,6 +324,13 @@ func (n *Node) superseded(op *Op) bool {
 	}
 	name, incarnation := op.Call.Actor()
 	return name == n.calls.Node() && Incarnation(incarnation) == n.calls.Incarnation()
+}
+
+func (n *Node) whySuperseded(op *Op) error {
+	if op.Answer.GetRefusal().HistoryLost {
+		return fmt.Errorf("%w: %w", ErrHistoryLost, op.Err)
+	}
+	return fmt.Errorf("another process has registered as %s: %w", n.calls.Node(), op.Err)
 }
 
 // finished takes an Op that has just finished to the part that started it.

@@ -40,6 +40,10 @@ func (t *Table) Apply(now mono.Instant, cmd *wire.Command) *pb.Answer {
 		t.reached(k.Reached)
 	case *wire.Command_Evict:
 		t.evict(now, k.Evict)
+	case *wire.Command_Bar:
+		t.bar(now, k.Bar)
+	case *wire.Command_AcceptLoss:
+		return t.acceptLoss(k.AcceptLoss)
 	case *wire.Command_RaiseRevision:
 		t.revision = max(t.revision, Revision(k.RaiseRevision.Revision))
 		t.restored.firstRevision = t.Revision()

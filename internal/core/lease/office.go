@@ -34,6 +34,7 @@ type Office struct {
 	warning   map[string]int  // Warn and Clear, for which only the sweep waits.
 	draining  map[string]int  // Drains, which hold up grants.
 	reaching  int             // Positions.
+	barring   map[string]int
 	lifting   bool
 	backlog   backlog
 	lateness  lateness
@@ -62,6 +63,7 @@ func (t *Table) TakeOffice(now mono.Instant) *Office {
 	t.office.revoking = map[string]tokenSet{}
 	t.office.warning = map[string]int{}
 	t.office.draining = map[string]int{}
+	t.office.barring = map[string]int{}
 	t.office.backlog = newBacklog()
 	t.office.lateness.nodes = map[NodeID]lateNode{}
 	if t.NodeCount() > 0 && now.Sub(0) <= 2*maxCredit {
@@ -127,6 +129,8 @@ func (o *Office) count(cmd *wire.Command, by int) {
 		add(o.draining, call.GetDrain().Node, by)
 	case cmd.GetSuspect() != nil:
 		add(o.changing, cmd.GetSuspect().Node, by)
+	case cmd.GetBar() != nil:
+		add(o.barring, cmd.GetBar().Name, by)
 	case cmd.GetRevoke() != nil:
 		o.countRevocation(cmd.GetRevoke(), by)
 	case cmd.GetEvict() != nil:

@@ -131,6 +131,7 @@ type Table struct {
 	revision  Revision
 	restored  restoration
 	forgotten forgotten
+	bars      bars
 
 	nodeIndex
 	shardIndex
@@ -159,6 +160,8 @@ type Changes struct {
 	Forgotten []Forgetting
 	// What is kept of those, in order. An empty record is deleted.
 	Remains []*wire.Forgotten
+	// In order.
+	Bars []BarChange
 	// Every change of holder, in order.
 	Holders []HolderChange
 	// The shards that have changed in any way. Of those, the ones that lost a holder, and the token that ended.
@@ -185,6 +188,7 @@ func NewTable(head *wire.Head) *Table {
 		revision:   Revision(max(head.GetRevision(), 1)), // To a watcher, zero means no revision.
 		restored:   restorationOf(head),
 		forgotten:  forgotten{revision: head.GetForgotten(), requests: map[uint64]bool{}},
+		bars:       bars{acceptedAt: head.GetLossAcceptedAt()},
 		nodeIndex:  nodeIndex{nodes: make([]*Node, 1), nodeIDs: map[string]NodeID{}, resting: restingIDs},
 		shardIndex: shardIndex{shards: []*[shardsInBlock]Shard{{}}, names: newNames()},
 		tokens:     newLiveTokens(),
@@ -241,7 +245,7 @@ func (t *Table) Leases() int      { return t.tokens.count }
 // Head returns what NewTable would need, were the table stored as of an entry.
 func (t *Table) Head(applied *wire.EntryID) *wire.Head {
 	return &wire.Head{
-		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision,
+		Applied: applied, Revision: t.Revision(), Forgotten: t.forgotten.revision, LossAcceptedAt: t.bars.acceptedAt,
 		Embargo: t.restored.embargo, BackupTakenAtUnix: t.restored.takenAtUnix, FirstRevision: t.restored.firstRevision,
 	}
 }

@@ -14,6 +14,8 @@
 //	r NODE               the outcomes of the node's recent writes; see receipts
 //	f REVISION           wire.Forgotten; the revision is 16 hexadecimal digits
 //	p TERM               the last wire.Proposal of that term
+//	d SERIES INDEX       a lineage.Mark: its digest, and a zero byte if it is bare; 1, 8 and 4 bytes, big-endian
+//	k NODE               pb.BarredNode
 //	m SHARD 0x00 KEY     revision (8 bytes, big-endian), then the value
 package state
 
@@ -28,6 +30,7 @@ import (
 	"tenure/internal/core/bans"
 	"tenure/internal/core/codec"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/lineage"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/wire"
@@ -45,6 +48,8 @@ const (
 	receiptsPrefix  = "r"
 	forgottenPrefix = "f"
 	proposalPrefix  = "p"
+	markPrefix      = "d"
+	barPrefix       = "k"
 	metaPrefix      = "m"
 )
 
@@ -54,11 +59,13 @@ type Memory struct {
 	Leases  *lease.Table
 	Members membership.State
 	Bans    bans.List
+	Lineage *lineage.Record
 
 	newBans   *wire.Bans
 	stored    *wire.Membership
 	writes    []Write
 	proposals []*wire.Proposal
+	stamp     lineage.Stamp // Nil until it is asked for.
 }
 
 // An Update is what some entries did, for a Storer to write as one batch.
@@ -70,6 +77,7 @@ type Update struct {
 	Writes []Write
 	// The last of each term.
 	Proposals []*wire.Proposal
+	Marks     lineage.Changes
 }
 
 // A Write is a put or a delete that has been through the fence.
@@ -95,6 +103,10 @@ func Load(r Reader) (*Memory, error) {
 	m := &Memory{Applied: head.Applied, Leases: lease.NewTable(head), Members: membership.State{Membership: members}, stored: members}
 	var err error
 	if m.Bans, err = Bans(r); err != nil {
+		return nil, err
+	}
+	m.Lineage = lineage.New(m.Members.Config().ClusterId)
+	if err := errors.Join(loadMarks(r, m.Lineage), loadAll(r, barPrefix, m.Leases.LoadBar)); err != nil {
 		return nil, err
 	}
 	if err := scan(r, nodePrefix, "", func(n *wire.Node) bool { m.Leases.LoadNode(n); return true }); err != nil {
@@ -131,6 +143,12 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	if e.GetIndex() != m.Applied.Index+1 {
 		panic(fmt.Sprintf("entry %d applied after %d", e.GetIndex(), m.Applied.Index))
 	}
+	batch, err := BatchIn(e)
+	if err != nil {
+		return nil, err
+	}
+	m.Lineage.Extend(e, batch.Rules, m.Applied.Term)
+	m.stamp = nil
 	m.Applied = &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
 	if e.GetType() == raftpb.EntryConfChangeV2 {
 		step, err := decodeStep(e)
@@ -140,10 +158,6 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 		m.Members, _ = m.Members.Apply(step)
 		m.Members = m.Members.At(m.Applied)
 		return nil, nil
-	}
-	batch, err := BatchIn(e)
-	if err != nil {
-		return nil, err
 	}
 	m.noteProposal(proposalOf(e, batch))
 	answers := make([]*pb.Answer, len(batch.Commands))
@@ -183,6 +197,7 @@ func (m *Memory) TakeUpdate() *Update {
 		Bans:      m.newBans,
 		Writes:    m.writes,
 		Proposals: m.proposals,
+		Marks:     m.Lineage.TakeChanges(),
 	}
 	if m.Members.Membership != m.stored {
 		u.Membership = m.Members.Membership

@@ -47,6 +47,7 @@ func (s *Storer) Store(w Writer, u *Update) (answers []*pb.Answer, err error) {
 	}
 	s.dirty = s.dirty[:0]
 	s.storeChanges(w, u.Changes)
+	storeMarks(w, u.Marks)
 	for _, p := range u.Proposals {
 		w.Set(proposalKey(p), wire.Encode(p))
 	}
@@ -80,6 +81,13 @@ func (s *Storer) storeChanges(w Writer, c lease.Changes) {
 			w.Delete(key)
 		} else {
 			w.Set(key, wire.Encode(f))
+		}
+	}
+	for _, bar := range c.Bars {
+		if key := []byte(barPrefix + bar.Node); bar.Record == nil {
+			w.Delete(key)
+		} else {
+			w.Set(key, wire.Encode(bar.Record))
 		}
 	}
 	for _, n := range c.Nodes {

@@ -157,7 +157,7 @@ func (s scrape) server(r Reading) {
 		s.counter("watch_budget_milliseconds_total", "Use of the budget for watchers, lists and backups, which is 1,000 a second.", uint64(used.Milliseconds()), "class", class)
 	}
 	s.counter("leader_changes_total", "Terms in which this server has known a leader.", r.Counts.Leaders)
-	s.counter("callers_ahead_total", "Calls refused for having seen a revision that the cluster lacks.", r.Counts.Ahead)
+	s.counter("callers_ahead_total", "Calls refused because their nodes were told of history that the cluster lacks.", r.Counts.Ahead)
 	if !r.Expires.IsZero() {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this server's certificate expires, or its authority if that is sooner.", float64(r.Expires.Unix()))
 	}
@@ -176,6 +176,7 @@ func (s scrape) load(l replica.Load) {
 func (s scrape) cluster(c *pb.StatusResponse) {
 	s.gauge("failures_tolerated", "How many more voters may fail, whichever they are.", float64(c.Tolerates))
 	s.gauge("nodes", "Registered nodes.", float64(c.Nodes))
+	s.gauge("barred_nodes", "Nodes that were told of history which the cluster lacks, until an operator accepts the loss.", float64(c.LostHistory.GetBarred()))
 	s.gauge("leases", "Leases held.", float64(c.Leases))
 	s.gauge("unled_shards", "Shards that have a candidate and no holder, or a holder that is revoked or late, or that keep changing hands.", float64(c.Unled))
 	s.counter("vacancies_filled_total", "Unled shards that have been granted, in this term.", c.Granting.GetFilled())

@@ -47,6 +47,14 @@ function drawFigures(status) {
     figure(number(status.unled), "unled shards", status.unled ? "bad" : "good"));
 }
 
+function drawLoss({ lost_history: lost }) {
+  if (!lost) return show("#lost");
+  show("#lost",
+    el("h2.bad", "History is lost", el("small", `${number(lost.barred)} ${lost.barred === 1 ? "node is" : "nodes are"} barred from leases and writes`)),
+    el("p", "The cluster lacks what it once told these nodes. Bring back the servers that have it, or run `tenure cluster accept-loss`."),
+    table(["Node", "Told of revision", "Said so at revision"], lost.nodes.map((n) => [n.name, n.seen_revision, n.noticed_at])));
+}
+
 const byName = (servers) => servers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
 const progressOf = (status, server) => status.progress.find((p) => p.id === server.id) ?? {};
 const toneOf = (progress) => progress.ready ? "good" : progress.live ? "warn" : "bad";
@@ -120,6 +128,7 @@ async function refresh() {
     self = await ask("v1/cluster/describe", {});
     const [status, metrics] = await Promise.all([ask("leader/v1/cluster/status", {}), ask("leader/metrics")]);
     show("#identity", `cluster ${status.cluster_id} · configuration ${status.config} · seen through ${self.server.name}`);
+    drawLoss(status);
     drawFigures(status);
     drawChange(status);
     drawServers(status);

@@ -16,6 +16,7 @@
 package spec
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -32,11 +33,12 @@ import (
 
 // The promises, as a violation names them.
 const (
-	RightAnswer = "an answer that the log explains"
-	rightGrant  = "a grant that was asked for and allowed"
-	WholeTTL    = "a lease lasts its ttl"
-	noEffect    = "one effect a call, and none if refused"
-	wholeWatch  = "a watcher misses nothing"
+	RightAnswer  = "an answer that the log explains"
+	rightGrant   = "a grant that was asked for and allowed"
+	WholeTTL     = "a lease lasts its ttl"
+	noEffect     = "one effect a call, and none if refused"
+	NoFalseAlarm = "no false alarm of lost history"
+	wholeWatch   = "a watcher misses nothing"
 )
 
 // A Spec follows one cluster from its founding. Times are true ones.
@@ -145,6 +147,8 @@ func (s *Spec) Answered(now time.Duration, w Window, a *pb.Answer) {
 		c.unknownFrom = new(min(w.from, *cmp.Or(c.unknownFrom, &w.from)))
 	}
 	switch {
+	case a.GetRefusal().GetHistoryLost():
+		s.violate(NoFalseAlarm, "{%v} was answered {%v}", w.call, a)
 	case reason.Transient():
 	case a.Revision > s.latest().revision, w.call.Kind().Is(pb.ReadOnly) && reason == 0 && a.Revision < s.steps[w.from].revision:
 		s.violate(RightAnswer, "{%v} was answered at revision %d, between revisions %d and %d", w.call, a.Revision, s.steps[w.from].revision, s.latest().revision)
@@ -232,7 +236,7 @@ func (s *Spec) tallies(call *pb.Call, a *pb.Answer) bool {
 	want := s.steps[s.stepAt(a.Revision)].heartbeat(p, r, got)
 	want.Kept = want.Kept && (got.Kept || !s.mayKeepNothing(p, r))
 	want.Notice = got.Notice // It gives no rights.
-	return a.Revision >= call.SeenRevision && proto.Equal(got, want)
+	return a.Revision >= call.SeenRevision && bytes.Compare(a.Stamp, call.Stamp) >= 0 && proto.Equal(got, want)
 }
 
 // mayWithhold reports whether there is a reason for each token that is withheld. The spec cannot see what has been proposed, only

@@ -135,6 +135,9 @@ func (l *Ledger) announce(s *Server) {
 
 // observe checks a replica's effects before they are carried out.
 func (l *Ledger) observe(h *host, fx *replica.Effects) {
+	if l.world.forked {
+		return
+	}
 	if term := h.replica.InOffice(); term != 0 {
 		l.leads(h, term)
 	}

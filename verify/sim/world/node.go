@@ -111,6 +111,7 @@ func (n *Node) flush() {
 	for _, event := range fx.Leases {
 		n.act(event)
 	}
+	n.checkNoFalseAlarm(fx.Troubles)
 	n.transmit(fx)
 	for _, shard := range fx.Canvass {
 		n.soon(func(h *holder.Node, _ mono.Instant) { n.bid(h, shard) })

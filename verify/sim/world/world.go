@@ -126,6 +126,7 @@ type World struct {
 	sequence uint64
 	err      error
 	excuses  map[act]bool
+	forked   bool
 	excused  bool          // One of them explains err.
 	frozen   time.Duration // The longest that any machine is frozen between slices.
 	machines int
@@ -176,7 +177,7 @@ func (v *Violation) Error() string {
 
 // Violate reports a broken promise, and stops time.
 func (w *World) Violate(promise, format string, args ...any) {
-	if w.err == nil {
+	if w.err == nil && (!w.forked || promise == "panic") {
 		w.Logf("", "BROKEN: %s", promise)
 		w.err = &Violation{w.now, promise, fmt.Sprintf(format, args...)}
 	}

@@ -45,7 +45,8 @@ type revision uint64
 
 // Config is what a Table needs to know.
 type Config struct {
-	Node string
+	Stamp []byte // The last that an earlier process saved, if any.
+	Node  string
 	// Timeout is how long a call about leases is tried for, unless it is persistent. CallerTimeout is the same
 	// for reads and writes, which are still of use after a short ttl.
 	Timeout, CallerTimeout time.Duration
@@ -73,6 +74,7 @@ type Table struct {
 
 	incarnation  Incarnation // Zero until the node has registered.
 	seenRevision revision    // The highest in any answer.
+	stamp        []byte      // The latest, in any answer or from an earlier process.
 
 	mortal     queue[*Op] // In the order in which they will be given up.
 	callers    queue[*Op] // Likewise.
@@ -99,8 +101,11 @@ type Table struct {
 
 // New returns a Table that notes in out what it does.
 func New(cfg Config, alarm *mono.Alarm, out *Traffic) *Table {
-	return &Table{cfg: cfg, alarm: alarm, out: out}
+	return &Table{cfg: cfg, alarm: alarm, out: out, stamp: cfg.Stamp}
 }
+
+// Stamp names the history that the node has been told of. It may be empty.
+func (t *Table) Stamp() []byte { return t.stamp }
 
 // Node and Incarnation say in whose name the calls are made. The incarnation is zero until Registered.
 func (t *Table) Node() string             { return t.cfg.Node }
@@ -212,6 +217,7 @@ const (
 func (t *Table) Answer(now mono.Instant, c Copy, op *Op, answer *pb.Answer) Outcome {
 	refusal := answer.GetRefusal()
 	t.seenRevision = max(t.seenRevision, revision(answer.Revision))
+	t.stamp = pb.LaterStamp(t.stamp, answer.Stamp)
 	if !refusal.GetReason().Transient() {
 		t.served(now, op)
 	}

@@ -232,7 +232,10 @@ func (t *Table) copyFor(now mono.Instant, s *Stream, op *Op, merged ...*Op) *pb.
 		call = &pb.Call{Request: call.Request} // The first may still be waiting to be encoded.
 	}
 	call.Id = s.retired + uint64(s.copies.len())
-	call.SeenRevision = uint64(t.seenRevision)
+	call.Stamp = t.stamp
+	if len(t.stamp) == 0 { // An upgraded cluster gives none until it has logged a command.
+		call.SeenRevision = uint64(t.seenRevision)
+	}
 	return call
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"log/slog"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -98,14 +97,12 @@ func (d *desk) enrol() { d.enrolment.admit(d.office, d.Disks.UsualCommit(), d.st
 
 // start sends a call to the log, or to wait for a ReadIndex batch.
 func (d *desk) start(c *requests.Call) {
-	if !d.seenAhead(c) && d.mayPropose(c) {
+	if !d.estranged(c) && d.mayPropose(c) {
 		d.propose(c)
 	} else {
 		d.readIndex.add(c)
 	}
 }
-
-func (d *desk) seenAhead(c *requests.Call) bool { return c.SeenRevision > d.office.Revision() }
 
 // mayPropose reports whether a call goes straight to the log, which will judge it. The others may be
 // refused from the state, and so wait for a batch.
@@ -135,7 +132,7 @@ func (d *desk) permits(shard lease.ShardID, node lease.NodeID) bool {
 
 // bid acts at once, since an invitation gives no rights. Only the answer waits for a batch, and no refusal may then say that it had no effect.
 func (d *desk) bid(c *requests.Call) {
-	if n, refusal := d.office.Current(c.Actor()); refusal == nil && !d.seenAhead(c) {
+	if n, refusal := d.office.Current(c.Actor()); refusal == nil && !d.estranged(c) {
 		d.chooser.Bid(d.now(), n, c.GetBid().Bids)
 		c.InDoubt = true
 	}
@@ -232,17 +229,19 @@ func (d *desk) drained(req *pb.DrainRequest) *pb.Answer {
 }
 
 // needNotCatchUp reports whether a confirmed call may be decided before the store has reached its batch's
-// index. A caller that has seen a later revision must wait, or it would be taken for evidence of lost data.
+// index. A caller that has been told of a later entry must wait, or it would be taken for evidence of lost data.
 func (d *desk) needNotCatchUp(c *requests.Call) bool {
-	return c.Kind.Is(pb.Diskless) && !d.seenAhead(c)
+	return c.Kind.Is(pb.Diskless) && !d.estranged(c)
 }
 
 // decide acts on a call, after a majority has confirmed that we led when it arrived.
 func (d *desk) decide(c *requests.Call) {
 	switch {
 	case c.Answered():
-	case d.seenAhead(c):
-		d.refuseAhead(c)
+	case d.estranged(c):
+		d.refuseEstranged(c)
+	case c.GetAcceptLoss() != nil:
+		d.acceptLoss(c)
 	case c.Kind.Is(pb.ReadOnly | pb.NeedsStore):
 		d.Requests.Query(c)
 	case c.Kind.Is(pb.AboutCluster):
@@ -261,7 +260,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Accept, *pb.Call_Stand:
 		d.recallOrPropose(c)
 	case *pb.Call_Bid:
-		if !c.InDoubt { // Its revision had to be checked first.
+		if !c.InDoubt { // Its stamp had to be checked first.
 			d.bid(c)
 		}
 		d.Requests.Answer(c, &pb.Answer{})
@@ -284,7 +283,7 @@ func (d *desk) decideForNode(c *requests.Call) {
 	case *pb.Call_Bans:
 		d.Requests.Answer(c, &pb.Answer{Response: &pb.Answer_Bans{Bans: &pb.BansResponse{Bans: d.State.Bans.GetBans()}}})
 	default:
-		d.start(c) // It came this way only to have its revision checked.
+		d.start(c) // It came this way only to have its stamp checked.
 	}
 }
 
@@ -361,27 +360,6 @@ func (d *desk) refuseMove(req *pb.MoveRequest) *pb.Refusal {
 		return pb.Refuse(pb.Reason_INVALID, "node %s has fallen silent, or its answers come too late; choose a live candidate", req.Node)
 	}
 	return nil
-}
-
-// refuseAhead takes the nodes' evidence. A caller has seen a revision that a confirmed, caught-up leader has
-// not reached, so either a majority has lost data or the caller is wrong. Its word quarantines no disk.
-func (d *desk) refuseAhead(c *requests.Call) {
-	if node, _ := c.Actor(); node != "" {
-		d.soundAlarm(node, c.SeenRevision)
-	}
-	refusal := pb.Refuse(pb.Reason_NO_QUORUM, "the cluster is at revision %d, behind the %d that you have seen; it may have lost data",
-		d.office.Revision(), c.SeenRevision)
-	d.Requests.Refuse(c, refusal.After(time.Second+d.Requests.Policy.RetryHint()))
-}
-
-// soundAlarm is only for a call that names its node, which its certificate vouches for. Any reader could otherwise have the
-// operator recover a sound cluster, and not be found. A node that reads sends heartbeats too, so no evidence is lost.
-func (d *desk) soundAlarm(node string, seen uint64) {
-	d.ahead++
-	if d.ahead&(d.ahead-1) == 0 {
-		d.Env.Note(slog.LevelError, "a caller has seen a revision that the cluster has not reached",
-			"node", node, "seen", seen, "revision", d.office.Revision(), "times", d.ahead)
-	}
 }
 
 // answerOrBlock takes nil for an answer that must wait.

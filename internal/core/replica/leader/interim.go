@@ -7,6 +7,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/lease"
+	"tenure/internal/core/lineage"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/queue"
 	"tenure/internal/core/replica/applier"
@@ -36,7 +37,8 @@ type interim struct {
 
 	began    mono.Instant
 	leases   *lease.Interim
-	foreseen uint64 // The last entry that it has been shown.
+	history  *lineage.Outlook
+	foreseen uint64 // The last entry that those have been shown.
 
 	entries, bytes uint64 // The most that watch has been told of.
 	advancedAt     mono.Instant
@@ -99,6 +101,7 @@ func (i *interim) watch(entries, bytes uint64) {
 func (i *interim) foresee() (whole bool) {
 	if applied := i.state.Applied.Index; i.leases == nil || applied > i.foreseen {
 		i.leases = i.state.Leases.BeginInterim()
+		i.history = i.state.Lineage.Outlook()
 		i.foreseen = applied
 	}
 	for _, e := range i.raft.Unapplied(i.foreseen+1, maxForeseenBytes) {
@@ -109,6 +112,7 @@ func (i *interim) foresee() (whole bool) {
 		for _, cmd := range batch.Commands {
 			i.leases.Foresee(cmd)
 		}
+		i.history.Foresee(e, batch.Rules)
 		i.foreseen = e.GetIndex()
 	}
 	return i.raft.IDAt(i.foreseen).Term == i.raft.Role().Term
@@ -133,7 +137,7 @@ func (i *interim) decide(c *requests.Call) {
 		return
 	}
 	answer := i.leases.Renew(c.Call)
-	if answer == nil {
+	if answer == nil || len(c.Stamp) > 0 && !i.history.Includes(c.Stamp) { // Our log may have lost data.
 		i.requests.Park(c)
 		return
 	}

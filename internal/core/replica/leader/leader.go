@@ -67,7 +67,7 @@ func (p *Post) Hear(g *wire.Gossip) {
 	}
 }
 
-// Ahead is how many calls have been refused for having seen a revision that the cluster lacks.
+// Ahead is how many calls have been refused because their nodes were told of history that the cluster lacks.
 func (p *Post) Ahead() uint64 { return p.ahead }
 
 // Led notes that a server has come to lead, and so is worth handing over to again.

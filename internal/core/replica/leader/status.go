@@ -41,7 +41,8 @@ func (d *desk) status() *pb.StatusResponse {
 		Change: d.State.Members.Change(), Term: d.Raft.Role().Term, Revision: d.office.Revision(),
 		Tolerates: uint32(d.followers.tolerated()),
 		Nodes:     uint32(d.office.NodeCount()), Leases: uint32(d.office.Leases()), Unled: uint32(progress.Unled + d.office.Unusable(d.now())),
-		Granting: &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
+		LostHistory: d.office.LostHistory(),
+		Granting:    &pb.Granting{Filled: progress.Filled, Rate: uint32(progress.Rate)},
 	}
 	if progress.Saturated > 0 {
 		status.Granting.Saturated = durationpb.New(progress.Saturated)

@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"cmp"
 	"fmt"
 
 	pb "tenure/api/tenure/v1"
@@ -8,10 +9,11 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// Answer ends a call, unless that has ended. An answer that came from the state is given its revision.
+// Answer ends a call, unless that has ended. An answer that came from the state is given its revision and its stamp.
 func (t *Table) Answer(c *Call, a *pb.Answer) {
-	if a.Revision == 0 && t.state != nil && cameFromState(a.GetRefusal()) {
-		a.Revision = t.state.Leases.Revision()
+	if t.state != nil && cameFromState(a.GetRefusal()) {
+		a.Revision = cmp.Or(a.Revision, t.state.Leases.Revision())
+		a.Stamp = t.state.Stamp()
 	}
 	t.AnswerAsItIs(c, a)
 }

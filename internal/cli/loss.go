@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/cli/operator"
+)
+
+const lossAdvice = `Acknowledged writes may be missing, and tokens may be issued twice. If servers were put back to an earlier disk or image, stop them
+and bring back those that have the rest. If that history is gone for good, run ` + "`tenure cluster accept-loss`" + `.
+`
+
+// describeLoss is empty unless nodes are barred.
+func describeLoss(lost *pb.LostHistory) string {
+	if lost == nil {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nHISTORY IS LOST: the cluster lacks what it once told %s, now barred from leases and writes:\n", count(lost.Barred, "node"))
+	for _, n := range lost.Nodes {
+		fmt.Fprintf(&text, "  %s was told of revision %d, and said so at revision %d\n", n.Name, n.SeenRevision, n.NoticedAt)
+	}
+	if more := int(lost.Barred) - len(lost.Nodes); more > 0 {
+		fmt.Fprintf(&text, "  and %d more\n", more)
+	}
+	return text.String() + lossAdvice
+}
+
+type clusterAcceptLoss struct{}
+
+func (clusterAcceptLoss) Run(ctx context.Context, p *program, o *operator.Operator) error {
+	status, err := o.Cluster.Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if status.LostHistory == nil {
+		return errors.New("no node is barred, so there is no loss to accept; `tenure cluster status` says how the cluster is")
+	}
+	accepted, err := o.Cluster.AcceptLoss(ctx, &pb.AcceptLossRequest{IfNoneSince: status.Revision})
+	if err != nil {
+		return err
+	}
+	return p.print(accepted, fmt.Sprintf("%s may register again, and every new token is above %d", count(status.LostHistory.Barred, "node"), accepted.Revision))
+}

@@ -1,0 +1,126 @@
+package lease
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/mono"
+	"tenure/internal/core/wire"
+)
+
+const (
+	// No lost history has gone this far past the last revision that anybody tells of. It is 20 months of 20,000 writes a second.
+	leap = 1 << 40
+	// The status names so many barred nodes.
+	barredInStatus = 16
+)
+
+// bars has the nodes that were told of history which the cluster lacks (package lineage). Their databases may have seen
+// tokens that the cluster is about to issue again, so they get nothing until an operator has accepted the loss.
+//
+// A bar goes by name, so that it outlasts the node's own memory. It touches no other node, since the claim may be a lie.
+type bars struct {
+	nodes      []*pb.BarredNode // By name. At most as many as the table may have nodes, though they need not be in it.
+	acceptedAt uint64           // Where the last AcceptLoss put the revision.
+}
+
+// A BarChange is a record to store under a node's name, or with none the lifting of its bar.
+type BarChange struct {
+	Node   string
+	Record *pb.BarredNode
+}
+
+func (b *bars) find(node string) (int, bool) {
+	return slices.BinarySearchFunc(b.nodes, node, func(n *pb.BarredNode, name string) int { return strings.Compare(n.Name, name) })
+}
+
+// LoadBar reports false if the node is barred already.
+func (t *Table) LoadBar(record *pb.BarredNode) bool {
+	i, found := t.bars.find(record.Name)
+	if !found {
+		t.bars.nodes = slices.Insert(t.bars.nodes, i, record)
+	}
+	return !found
+}
+
+// bar also ends the node's incarnation, which has leases and candidacies in mind that this history may not have.
+func (t *Table) bar(now mono.Instant, record *pb.BarredNode) {
+	if n := t.NodeNamed(record.Name); n != nil && !n.Deregistered {
+		t.endIncarnation(now, n)
+	}
+	if t.LoadBar(record) {
+		t.changes.Bars = append(t.changes.Bars, BarChange{record.Name, record})
+	}
+}
+
+func (t *Table) acceptLoss(m *wire.AcceptLoss) *pb.Answer {
+	if t.bars.acceptedAt > m.IfNoneSince { // A late copy must not accept a loss that nobody has looked at.
+		refusal := pb.Refuse(pb.Reason_TOO_OLD, "a loss has been accepted since revision %d; look at the cluster's status again", m.IfNoneSince)
+		refusal.Revision = t.Revision()
+		return refusal.Answer()
+	}
+	for _, n := range t.bars.nodes {
+		t.changes.Bars = append(t.changes.Bars, BarChange{Node: n.Name})
+	}
+	t.revision = max(t.revision, Revision(m.Revision))
+	answer := t.LossAnswer()
+	t.bars = bars{acceptedAt: t.Revision()}
+	return answer
+}
+
+// LossAnswer is the answer to an AcceptLoss that finds the table as it is.
+func (t *Table) LossAnswer() *pb.Answer {
+	return &pb.Answer{Response: &pb.Answer_AcceptLoss{AcceptLoss: &pb.AcceptLossResponse{Nodes: uint32(len(t.bars.nodes)), Revision: t.Revision()}}}
+}
+
+// LossAccepted reports whether an operator has given up any other history that reached a revision. No token that it issued will be again.
+func (t *Table) LossAccepted(revision uint64) bool { return revision < t.bars.acceptedAt }
+
+// LostHistory is nil unless nodes are barred.
+func (t *Table) LostHistory() *pb.LostHistory {
+	nodes := t.bars.nodes
+	if len(nodes) == 0 {
+		return nil
+	}
+	return &pb.LostHistory{Barred: uint32(len(nodes)), Nodes: slices.Clone(nodes[:min(len(nodes), barredInStatus)])}
+}
+
+// Barred reports whether the call is made in the name of a node that is barred, or is about to be.
+func (o *Office) Barred(c *pb.Call) bool {
+	if len(o.bars.nodes)+len(o.barring) == 0 {
+		return false
+	}
+	node, _ := c.Actor()
+	_, barred := o.bars.find(node)
+	return barred || o.barring[node] > 0
+}
+
+// Bar proposes to bar the call's node, which has been told of a revision in another history, and reports whether it has done so now.
+// A node for which there is no room is still refused for its stamp.
+func (o *Office) Bar(c *pb.Call, seen uint64) bool {
+	if o.Barred(c) || len(o.bars.nodes)+len(o.barring) >= o.limits.nodes {
+		return false
+	}
+	node, _ := c.Actor()
+	o.Propose(&wire.Command{Kind: &wire.Command_Bar{Bar: &pb.BarredNode{Name: node, SeenRevision: seen, NoticedAt: o.Revision()}}})
+	return true
+}
+
+// AcceptanceOfLoss returns the command for an operator's request. The revision leaps past all that the barred nodes tell of, but
+// never past the wall clock in microseconds. No history gets that far (RevisionAfter), a restore counts on that, and a liar
+// could otherwise use up all the numbers.
+func (t *Table) AcceptanceOfLoss(r *pb.AcceptLossRequest, wall time.Time) (*wire.Command, *pb.Refusal) {
+	ceiling, furthest := uint64(max(wall.UnixMicro(), 0)), t.Revision()
+	if ceiling <= furthest {
+		return nil, pb.Refuse(pb.Reason_RESERVED, "the leader's wall clock reads %v, which is too early for revision %d; set it right, and restart that server", wall.UTC().Truncate(time.Second), furthest)
+	}
+	for _, n := range t.bars.nodes {
+		if n.SeenRevision < ceiling {
+			furthest = max(furthest, n.SeenRevision)
+		}
+	}
+	accept := &wire.AcceptLoss{Revision: min(furthest+leap, ceiling), IfNoneSince: r.IfNoneSince}
+	return &wire.Command{Kind: &wire.Command_AcceptLoss{AcceptLoss: accept}}, nil
+}

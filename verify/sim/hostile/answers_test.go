@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -26,7 +27,7 @@ func TestACallWithNoRequestIDIsConfirmedIfItsCallerKeepsToTheHint(t *testing.T) 
 						t.Fatalf("with syncs of %v and pauses of %v, %s confirms nothing", sync, pause, door.Name)
 					}
 					answered := false
-					door.Relay(pb.CallOf(&pb.RegisterRequest{Node: door.Name}), func(a *pb.Answer) { answered, confirmed = true, a.GetRegister() != nil })
+					door.Relay(pb.CallOf(&pb.RegisterRequest{Node: door.Name, IfNoneSince: new(uint64(math.MaxUint64))}), func(a *pb.Answer) { answered, confirmed = true, a.GetRegister() != nil })
 					if !c.RunUntil(world.Promptly, func() bool { return answered }) {
 						t.Fatalf("with syncs of %v, %s keeps it open", sync, door.Name)
 					}

@@ -28,9 +28,13 @@ func entry(index, term uint64, data string) *raftpb.Entry {
 }
 
 func (h *history) then(entries int, term uint64, data string) *history {
+	rules := uint32(firstRules)
+	if data == "" {
+		rules = 0
+	}
 	for range entries {
 		h.index++
-		h.Extend(entry(h.index, term, data), firstRules, h.term)
+		h.Extend(entry(h.index, term, data), rules, h.term)
 		h.term = term
 		h.stamps = append(h.stamps, h.Stamp(h.index/2))
 	}

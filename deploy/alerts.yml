@@ -14,11 +14,14 @@ groups:
           summary: No server leads. Leases are lapsing.
 
       - alert: TenureCallerAhead
-        # Not increase(), which misses what a server has counted before its first scrape.
-        expr: sum by (job) (max_over_time(tenure_callers_ahead_total[10m])) > 0
+        # The leader's count of barred nodes lasts until an operator acts. While no leader reports that, the servers' counts of
+        # refusals stand in. Not increase(), which misses what a server has counted before its first scrape.
+        expr: >
+          (max by (job) (max_over_time(tenure_barred_nodes[5m]))
+          or sum by (job) (max_over_time(tenure_callers_ahead_total[10m]))) > 0
         labels: {severity: page}
         annotations:
-          summary: A node has seen a revision that the cluster lacks. Acknowledged writes may have been lost.
+          summary: Nodes were told of history that the cluster lacks, and are barred. Acknowledged writes may have been lost.
 
       - alert: TenureShardsUnled
         expr: max by (job) (tenure_unled_shards) > 0

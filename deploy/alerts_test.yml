@@ -131,3 +131,13 @@ tests:
       - {series: 'tenure_certificate_expiry_timestamp_seconds{job="tenure", instance="s1"}', values: 600x10 stale}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TenureCertificateExpiring", alertstate="firing"})', eval_time: 50m, exp_samples: [{labels: '{}', value: 1}]}
+
+  - name: nodes are barred through a restart of the leader, until the loss is accepted
+    interval: 1m
+    input_series:
+      - {series: 'tenure_callers_ahead_total{job="tenure", instance="s1"}', values: 0x60}
+      - {series: 'tenure_callers_ahead_total{job="tenure", instance="s2"}', values: 9x5 0x29 9x24}
+      - {series: 'tenure_barred_nodes{job="tenure", instance="s2"}', values: 3x40 0x19}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TenureCallerAhead", alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TenureCallerAhead", alertstate="firing"})', eval_time: 50m, exp_samples: []}

@@ -1,6 +1,6 @@
 # old-majority-of-an-earlier-configuration: old disks from before a growth can be a majority of the cluster as it was
 
-**Open.** No fix is possible. Found while the rule for restarts was being written.
+**A limit, which [the nodes detect](stamps.md).** No fix is possible. Found while the rule for restarts was being written.
 
 **How it shows.** c is down while a, b and c grow to five. Later a and b are both put back to before that, and start with c, while d and e are away. Two of five is a minority, but the three elect by the first configuration, and all since is lost.
 If d or e is there, or c has heard of the growth, they wait.
@@ -11,4 +11,4 @@ If d or e is there, or c has heard of the growth, they wait.
 
 **What to do.** Delete the snapshots of servers' volumes after a reshape. To go back in time, [restore a backup](../docs/operate/disasters.md#restoring).
 
-**The test.** `TestOldDisksThatAreAMajorityOfAnEarlierConfigurationLoseNothing` in `internal/core/replica`.
+**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays this very story. It replaces a test that required no loss, and was expected to fail for ever.

@@ -1,6 +1,6 @@
 # resumed-memory-image: a server that is resumed from an old image of its memory votes on what it has forgotten
 
-**Open.** No fix is possible in the server. Found while the rule for restarts was being written.
+**A limit, which [the nodes detect](stamps.md).** No fix is possible in the server. Found while the rule for restarts was being written.
 
 **How it shows.** c is down, and the machine of b is imaged while it runs. a and b commit a write. a is away, b is resumed from the image, and c starts. b and c elect a leader that lacks the write. If a is there, it finds b out.
 
@@ -12,4 +12,4 @@ Some hypervisors change a generation id on such a resume, but Linux tells a proc
 
 **What to do.** Snapshot disks only, or reboot a machine before it rejoins the network after a resume.
 
-**The test.** `TestAMachineThatIsResumedFromAnOldImageOfItsMemoryLosesNothing` in `internal/core/replica`.
+**The test.** `TestAForkIsReportedUntilItsLossIsAccepted` in `verify/sim/world` plays a follower, and a leader, that is resumed. It replaces a test that required no loss, and was expected to fail for ever.

@@ -39,12 +39,13 @@ type curl struct {
 	tls *tls.Config
 }
 
-func (c curl) try(m *member, method, path, body string) (reply, error) {
+func (c curl) try(m *member, method, path, body string, stamps ...string) (reply, error) {
 	scheme := "http://"
 	if c.tls != nil {
 		scheme = "https://"
 	}
 	request := must(http.NewRequestWithContext(within(c.t, patience), method, scheme+m.httpAddress()+path, strings.NewReader(body)))
+	request.Header["Tenure-Stamp"] = stamps
 	response, err := (&http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return reply{}, err

@@ -109,3 +109,13 @@ func TestAcceptanceStatusPage(t *testing.T) {
 	followers[0].kill()
 	b.shows("#trouble", "This server does not answer")
 }
+
+func TestAcceptanceStatusPageShowsLostHistory(t *testing.T) {
+	c, b := newCluster(t).founded(), openBrowser(t)
+	c.settles(c.servers...)
+	c.losing(func() { c.holder("db<b>1</b>", time.Minute) })
+	b.do(chromedp.Navigate("http://" + c.servers[0].httpAddress() + "/"))
+	b.shows("#lost", `(?s)History is lost.*1 node is barred.*db<b>1</b>`)
+	c.tenure("cluster", "accept-loss").succeeds()
+	b.shows("#lost", `^$`)
+}

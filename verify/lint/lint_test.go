@@ -22,7 +22,7 @@ var (
 	// What core may import beside itself, with the packages below each.
 	harmless = []string{
 		"tenure/api", "go.etcd.io/raft/v3", "google.golang.org/protobuf",
-		"bytes", "cmp", "container", "encoding", "errors", "fmt", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
+		"bytes", "cmp", "container", "encoding", "errors", "fmt", "hash/crc32", "iter", "maps", "math", "slices", "sort", "strconv", "strings", "unicode",
 	}
 	// Of these they may use only the names given, none of which reads a clock, draws or writes by itself.
 	inPart = map[string][]string{

@@ -138,7 +138,7 @@ func (r *Record) TakeChanges() Changes {
 // Includes reports whether the stamp's history is a beginning of ours, as far as the marks can tell. A state that has yet
 // to apply all that is committed may lack a stamp, and have lost nothing.
 func (r *Record) Includes(s Stamp) bool {
-	if len(s) != stampBytes || !r.begun() || s.index() > r.tip().Index {
+	if !s.madeBy(r.cluster) || !r.begun() || s.index() > r.tip().Index {
 		return false
 	}
 	if recent := r.marks[everyEntry]; s.index() >= recent[0].Index {

@@ -24,7 +24,7 @@ func (o *Outlook) Foresee(e *raftpb.Entry, rules uint32) {
 
 // Includes is Record.Includes, as it will be if those entries commit.
 func (o *Outlook) Includes(s Stamp) bool {
-	if len(s) != stampBytes {
+	if !s.madeBy(o.record.cluster) {
 		return false
 	}
 	if digest, foreseen := o.digests[s.index()]; foreseen {

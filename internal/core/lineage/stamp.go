@@ -31,8 +31,10 @@ func (r *Record) Stamp(revision uint64) Stamp {
 }
 
 // IsOf reports whether the stamp is whole, and was made by the cluster with that id. Any other is no evidence of anything.
-func (s Stamp) IsOf(cluster string) bool {
-	return len(s) == stampBytes && binary.BigEndian.Uint32(s[checksumAt:]) == crc32.Update(digestOfCluster(cluster), castagnoli, s[:checksumAt])
+func (s Stamp) IsOf(cluster string) bool { return s.madeBy(digestOfCluster(cluster)) }
+
+func (s Stamp) madeBy(cluster uint32) bool {
+	return len(s) == stampBytes && binary.BigEndian.Uint32(s[checksumAt:]) == crc32.Update(cluster, castagnoli, s[:checksumAt])
 }
 
 // Revision is how far a whole stamp's history had got.

@@ -135,6 +135,8 @@ func (s *script) call(node string, c command) *pb.Call {
 			s.Server(name)
 		}
 		return &pb.Call{Request: &pb.Call_Reshape{Reshape: &pb.ReshapeRequest{Voters: args}}}
+	case "accept-loss":
+		return pb.CallOf(&pb.AcceptLossRequest{})
 	case "cancel":
 		return &pb.Call{Request: &pb.Call_Cancel{Cancel: &pb.CancelRequest{}}}
 	case "transfer": // SERVER

@@ -9,16 +9,23 @@ servers, number, failing, asked = ["a", "b", "c"], 1, set[str](), list[str]()
 described = threading.Semaphore(0)
 
 
-def urlopen(post: Any, *_: object, **__: object) -> io.StringIO:
+class Response(io.StringIO):
+    headers = {"tenure-stamp": "02"}
+
+
+def urlopen(post: Any, *_: object, **__: object) -> Response:
     server, _, path = getattr(post, "full_url", post).removeprefix("http://").partition("/v1/")
     if path == "lease/get":
         asked.append(server)
+        if (stamp := post.get_header("Tenure-stamp")) != "02":
+            sys.exit(f"it sends the stamp {stamp}, which is not the greatest that it was given")
+        Response.headers = {"tenure-stamp": "01"}
     if server in failing:
         raise OSError
     listed = [{"http_address": name} for name in servers]
     if path == "cluster/describe":
         described.release()
-    return io.StringIO(json.dumps({
+    return Response(json.dumps({
         "cluster/status": {"cluster_id": "ours", "config": number, "revision": "5", "servers": listed},
         "cluster/describe": {"configuration": {"number": number, "servers": listed}},
         "node/register": {"incarnation": "6"},

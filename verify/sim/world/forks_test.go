@@ -32,7 +32,6 @@ func newForkStory(t *testing.T, seed uint64) *forkStory {
 			t.Errorf("%v\n%s", s.Err(), trace)
 		}
 	})
-	s.Replica.Wall = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	s.Latency.Max = s.Draw(Range{time.Millisecond, 10 * time.Millisecond})
 	s.KeepEntries, s.LimitEntries = 20, 20 // So that a server which has been away gets the marks and the bars in a snapshot.
 	s.Found("s1", "s2", "s3")
@@ -100,7 +99,8 @@ var forks = map[string]func(s *forkStory, seed uint64){
 		image := resumed.Image()
 		s.makeHistory()
 		leader.PowerOff()
-		s.Fork()
+		resumed.PowerOff()
+		s.forkInSilence()
 		lagging.Start()
 		resumed.ResumeImage(image)
 	},
@@ -133,12 +133,18 @@ var forks = map[string]func(s *forkStory, seed uint64){
 	},
 }
 
+// forkInSilence waits until nothing is on its way from the lost history. That would show the servers what they lack, and they would not serve.
+func (s *forkStory) forkInSilence() {
+	s.Run(4 * s.Latency.Max)
+	s.Fork()
+}
+
 // putBack restarts the founders alone, the first of them on these disks.
 func (s *forkStory) putBack(disks []*Disk) {
 	for _, server := range s.Servers {
 		server.PowerOff()
 	}
-	s.Fork()
+	s.forkInSilence()
 	for i, server := range s.Servers[:3] {
 		if i < len(disks) {
 			server.RestoreBlocks(disks[i])
@@ -162,7 +168,6 @@ func TestAForkIsReportedUntilItsLossIsAccepted(t *testing.T) {
 
 // staysBarred has the node call at once, while the new leader's disks are slow, or only when the revision has passed all that it knows of.
 func (s *forkStory) staysBarred(overtaken bool) {
-	s.Run(4 * s.Latency.Max) // Answers from the lost history may still be on their way.
 	s.OnFlush = func(n *Node, fx *holder.Effects) {
 		for _, e := range fx.Leases {
 			if n.Name == "told" && e.Change != holder.Lapsed && e.Change != holder.Dropped {
@@ -225,5 +230,27 @@ func (s *forkStory) returnsOnceAccepted() {
 	}
 	if lost := s.status().LostHistory; lost != nil {
 		s.t.Errorf("the status still says {%v}", lost)
+	}
+}
+
+func TestANodeThatReturnsAfterTheLossWasAcceptedStartsAfreshWithNoAlarm(t *testing.T) {
+	s := newForkStory(t, 1)
+	away := s.join("away", nil)
+	s.Run(time.Second)
+	disks := []*Disk{s.Server("s1").Disk(), s.Server("s2").Disk(), s.Server("s3").Disk()}
+	s.makeHistory()
+	s.acquire(away, "own")
+	away.Pause()
+	s.putBack(disks)
+	s.Run(5 * time.Second)
+	s.reported("at first")
+	s.returnsOnceAccepted()
+
+	process := away.holder
+	away.Resume()
+	s.await("its process to end", 10*time.Second, func() bool { return errors.Is(process.Err(), holder.ErrHistoryLost) })
+	s.acquire(s.join("away", process.Stamp()), "own")
+	if lost := s.status().LostHistory; lost != nil {
+		t.Errorf("the status says {%v}", lost)
 	}
 }

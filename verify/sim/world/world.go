@@ -150,6 +150,7 @@ func (e *event) before(other *event) bool {
 func New(seed uint64) *World {
 	w := &World{Physics: Calm, Rand: rand.New(rand.NewPCG(seed, 0)), Overloads: map[string]int{}, excuses: map[act]bool{}}
 	w.Replica.MinTTL = MinTTL
+	w.Replica.Wall = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	w.Ledger = newLedger(w)
 	w.tenures = tenures{live: map[string]uint64{}, granted: map[uint64]grant{}, actors: map[string][]*Node{}}
 	w.answers = answers{lookups: map[int]string{}, effects: map[history.Value]int{}}

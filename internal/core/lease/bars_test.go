@@ -1,0 +1,72 @@
+package lease
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// barred returns an office that has been told of each revision by a node of its own.
+func barred(table *Table, seen ...uint64) *Office {
+	o := table.TakeOffice(0)
+	for i, revision := range seen {
+		for range 2 {
+			o.Bar(pb.CallOf(&pb.HeartbeatRequest{Node: fmt.Sprint("n", i)}), revision)
+		}
+	}
+	for _, cmd := range o.TakeProposals() {
+		o.Apply(0, cmd)
+	}
+	o.Leave()
+	return o
+}
+
+func TestAnAcceptedLossLeapsPastEveryRevisionThatCanHaveBeen(t *testing.T) {
+	wall := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	clock := uint64(wall.UnixMicro())
+	for name, c := range map[string]struct {
+		from uint64
+		seen []uint64
+		want uint64
+	}{
+		"the furthest node counts":            {10, []uint64{500, 900, 20}, 900 + leap},
+		"an impossible claim does not":        {10, []uint64{500, math.MaxUint64}, 500 + leap},
+		"no lie takes it past the clock":      {10, []uint64{clock - 1}, clock},
+		"nor does a cluster's being restored": {clock - 1e9, []uint64{clock - 1e9 + 5}, clock},
+	} {
+		o := barred(NewTable(&wire.Head{Revision: c.from}), c.seen...)
+		cmd, _ := o.AcceptanceOfLoss(&pb.AcceptLossRequest{}, wall)
+		if got := o.Apply(0, cmd).GetAcceptLoss(); got.Revision != c.want || int(got.Nodes) != len(c.seen) || o.LostHistory() != nil {
+			t.Errorf("%s: the answer is {%v}, want revision %d; {%v} are barred", name, got, c.want, o.LostHistory())
+		}
+		if stored := NewTable(o.Head(nil)); !stored.LossAccepted(c.want-1) || stored.LossAccepted(c.want) {
+			t.Errorf("%s: the acceptance does not end at revision %d", name, c.want)
+		}
+	}
+	if _, refusal := barred(NewTable(&wire.Head{Revision: clock}), 5).AcceptanceOfLoss(&pb.AcceptLossRequest{}, wall); refusal == nil {
+		t.Error("a leader whose clock has gone back accepts a loss")
+	}
+}
+
+func TestALateCopyAcceptsNoSecondLoss(t *testing.T) {
+	o := barred(NewTable(&wire.Head{}), 500)
+	cmd, _ := o.AcceptanceOfLoss(&pb.AcceptLossRequest{IfNoneSince: o.Revision()}, time.Unix(2e9, 0))
+	o.Apply(0, cmd)
+	o = barred(o.Table, o.Revision()+500)
+	if a := o.Apply(0, cmd); a.GetRefusal().GetReason() != pb.Reason_TOO_OLD || o.LostHistory() == nil {
+		t.Errorf("the copy is told {%v}, and {%v} are barred", a, o.LostHistory())
+	}
+}
+
+func TestBarsAreBoundedAndCostOneCommandEach(t *testing.T) {
+	table := NewTable(&wire.Head{})
+	table.limits.nodes = 20
+	before := table.Revision()
+	if lost := barred(table, make([]uint64, 30)...).LostHistory(); lost.Barred != 20 || len(lost.Nodes) != barredInStatus || table.Revision() != before+20 {
+		t.Errorf("%d commands have barred {%v}", table.Revision()-before, lost)
+	}
+}

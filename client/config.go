@@ -95,6 +95,12 @@ type Tuning struct {
 	// A longer one gains the outcome of a write whose commit takes over 1.9 s, which otherwise only a read can tell. It is off because 2 s
 	// is promised. Turn it on if a late answer is worth more than a refusal. See journal/bug-late-refusal-of-a-read.md.
 	CallTimeout time.Duration
+	// Inline calls Position and OnLease with the node locked, and not on goroutines of their own. They must then return at once,
+	// and must not call the Node, release a Lease or write through one.
+	//
+	// It gains a cheaper failover for a process that has thousands of nodes. It is off because a callback that waits would stop
+	// the node's renewals. Turn it on in a load generator. See journal/lab-at-scale.md.
+	Inline bool
 	// Observer is told of all that the node does.
 	//
 	// It gains a record that a run can be judged by; the lab's costs 224 ns a call. It is off because it runs with the node locked. Turn it

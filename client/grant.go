@@ -117,6 +117,9 @@ func (n *Node) beginLease(g *grant, e LeaseEvent) {
 	case n.cfg.OnLease == nil:
 		g.unclaimed = true
 		n.releaseUnlessClaimed(g)
+	case n.cfg.Tuning.Inline:
+		g.unclaimed = false
+		n.cfg.OnLease(g.current)
 	default:
 		n.handle(g)
 	}

@@ -271,6 +271,10 @@ func (n *Node) step(event func(now Instant)) {
 	defer n.mu.Unlock()
 	now := Now()
 	event(now)
+	n.flush(now)
+}
+
+func (n *Node) flush(now Instant) {
 	out := n.core.Flush(now)
 
 	n.observe(out)
@@ -281,9 +285,6 @@ func (n *Node) step(event func(now Instant)) {
 		n.wakeWaiter(op)
 	}
 	n.driveSessions(out)
-	for _, shard := range out.Canvass {
-		n.bid(shard)
-	}
 	if out.Save != nil {
 		n.servers = out.Save
 		n.cfg.Cluster.prepare(out.Save)
@@ -306,6 +307,7 @@ func (n *Node) step(event func(now Instant)) {
 	if err := n.core.Err(); err != nil {
 		n.end(err)
 	}
+	n.answerCanvass(now, out.Canvass) // Last, since it may flush again.
 }
 
 // saveStampEvery bounds how much a process that is killed forgets. Nearly every answer has a new stamp.

@@ -276,6 +276,28 @@ func TestACandidateForThousandsOfShardsGetsThemAll(t *testing.T) {
 	}
 }
 
+func TestInlineCallbacksBidAndAreGivenLeases(t *testing.T) {
+	c := newCluster(t)
+	leases := make(chan *client.Lease, 2)
+	asked := map[string]int{} // With no lock of its own, for the race detector to see.
+	node := c.join(t, client.Config{
+		Name: "a", Tuning: client.Tuning{Inline: true}, OnLease: func(l *client.Lease) { leases <- l },
+		Position: func(_ context.Context, shard string) (uint64, error) {
+			if asked[shard]++; shard == "broken" {
+				return 0, errors.New("no disk")
+			}
+			return 0, client.ErrNoPosition
+		},
+	})
+	check(t, node.Stand(patient(t), client.Candidacy{Shard: "broken"}, client.Candidacy{Shard: "sound"}))
+	l := receive(t, leases)
+	held := l.Held()
+	check(t, node.Close(patient(t)))
+	if l.Shard() != "sound" || !held || len(leases) != 0 || asked["sound"] == 0 {
+		t.Errorf("it was asked about %v, and given %s (held: %t) and %d more", asked, l.Shard(), held, len(leases))
+	}
+}
+
 func TestEveryServerIsReplaced(t *testing.T) {
 	c := newCluster(t)
 	ctx := patient(t)

@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/codec"
 	"tenure/internal/core/holder"
 	"tenure/internal/frame"
 	"tenure/internal/mailbox"
@@ -109,7 +109,7 @@ func readDelivery(in *bufio.Reader, buf []byte) (*pb.Delivery, error) {
 		return nil, err
 	}
 	delivery := &pb.Delivery{}
-	return delivery, proto.Unmarshal(payload, delivery)
+	return delivery, codec.Decode(payload, delivery)
 }
 
 func closer(conn net.Conn) func() { return func() { conn.Close() } }

@@ -5,8 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/mono"
 )
@@ -263,7 +261,7 @@ type parcel struct {
 }
 
 func (t *Table) pack(p *parcel, s *Stream, call *pb.Call) {
-	bytes := proto.Size(call)
+	bytes := call.SizeVT()
 	renewals := len(call.GetHeartbeat().GetTokens())
 	fits := p.stream == s && p.bytes+bytes <= maxPackBytes
 	if limit := t.cfg.RenewBatch; limit > 0 {

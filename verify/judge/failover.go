@@ -10,9 +10,10 @@ import (
 type Failover struct {
 	// Election lasts until the last new leader of the servers took office, and is zero if none did before the choice began.
 	Election time.Duration
-	// Count, in which the old lease runs out, lasts until the first candidate is asked whether it would take the shard.
+	// Count, in which the old lease runs out, lasts until a ttl has passed since the election and since the holder was lost. It ends
+	// sooner if a candidate is asked whether it would take the shard.
 	Count time.Duration
-	// Choice lasts until the next holder sends the request that wins it the lease.
+	// Choice lasts until the next holder sends the request that wins it the lease. It includes the shard's wait for its turn.
 	Choice time.Duration
 	// Grant lasts until it has the answer.
 	Grant time.Duration
@@ -20,7 +21,11 @@ type Failover struct {
 
 func (r *run) failover(shard int32, unled span, holdings []holding) Failover {
 	asked := unled.to
+	var counting history.Time // Since when.
 	for _, h := range holdings {
+		if h.from <= unled.from {
+			counting = min(h.to, unled.from)
+		}
 		if h.from == unled.to {
 			asked = max(unled.from, h.first.Sent)
 		}
@@ -31,13 +36,14 @@ func (r *run) failover(shard int32, unled span, holdings []holding) Failover {
 			canvassed = min(canvassed, op.Ended)
 		}
 	}
-	elected := unled.from
 	for _, at := range r.elections {
 		if at <= canvassed {
-			elected = max(elected, at)
+			counting = max(counting, at)
 		}
 	}
-	return Failover{Election: elected - unled.from, Count: canvassed - elected, Choice: asked - canvassed, Grant: unled.to - asked}
+	elected := max(unled.from, counting)
+	counted := min(canvassed, max(elected, counting+r.setup.TTL))
+	return Failover{Election: elected - unled.from, Count: counted - elected, Choice: asked - counted, Grant: unled.to - asked}
 }
 
 // electionsOf returns when the leader of each term was first heard of.

@@ -60,7 +60,6 @@ func failedOver() *story {
 	s.Ops = slices.DeleteFunc(s.Ops, func(op history.Op) bool { return op.Node == 0 && op.Due >= in(20) || op.Kind == history.Probe })
 	s.Add(history.NodeChange{At: in(20), Nodes: []int32{0}, Now: history.Killed},
 		history.Election{At: in(8), Term: 3}, history.Election{At: in(21), Term: 4}, history.Election{At: in(22), Term: 4})
-	s.hear(31.5, history.Op{Kind: history.Canvass, Node: 1})
 	s.hear(32, history.Op{Kind: history.Canvass, Node: 1})
 	s.ask(33, history.Op{Kind: history.Acquire, Node: 1, Token: 9})
 	for t := 34.0; t < 61; t += 3 {
@@ -76,10 +75,14 @@ func (s *story) hear(when float64, op history.Op) {
 }
 
 func TestAFailoverIsDividedIntoItsParts(t *testing.T) {
-	r := Run(&failedOver().Record)
-	want := Failover{Election: at(1), Count: at(10.5), Choice: at(1.5), Grant: 2 * time.Millisecond}
-	if got := r.Events[1].Failover; r.Verdict != Pass || got != want {
-		t.Errorf("got %+v with %v, want %+v", got, r.Violations, want)
+	for canvassed, count := range map[float64]float64{31.5: 10, 25: 4} {
+		s := failedOver()
+		s.hear(canvassed, history.Op{Kind: history.Canvass, Node: 1})
+		r := Run(&s.Record)
+		want := Failover{Election: at(1), Count: at(count), Choice: at(12 - count), Grant: 2 * time.Millisecond}
+		if got := r.Events[1].Failover; r.Verdict != Pass || got != want {
+			t.Errorf("canvassed at %v s: got %+v with %v, want %+v", canvassed, got, r.Violations, want)
+		}
 	}
 }
 

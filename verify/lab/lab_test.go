@@ -146,6 +146,38 @@ func TestRoutersFollowAFleetAndAWrongOneFailsTheRun(t *testing.T) {
 	}
 }
 
+// The rack has more tokens than one turn wakes, on any number of cores.
+func TestEachResumedNodeWritesWithEveryTokenAsItsTurnComes(t *testing.T) {
+	path, out := brief(t, 3, "{at_s: 0.5, do: pause, target: [rack], for_s: 0.5}"), t.TempDir()
+	amend(t, path, "shards: 60", "shards: 12000")
+	amend(t, path, "lease_ttl_s: 2", "lease_ttl_s: 60")
+	amend(t, path, "writes_per_s: 100, reads_per_s: 50, handovers_per_s: 5", "writes_per_s: 0, reads_per_s: 500, handovers_per_s: 0")
+	run(t, "run", path, "--out", out, "--style", "riding")
+	record, _ := judged(t, out)
+	resumed := map[int32]history.Time{}
+	for _, c := range record.NodeChanges {
+		for _, node := range c.Nodes {
+			if c.Now == history.Resumed {
+				resumed[node] = c.At
+			}
+		}
+	}
+	var held, written []uint64
+	for _, op := range record.Ops {
+		switch at, paused := resumed[op.Node]; {
+		case paused && op.Kind == history.Acquire && op.Outcome == history.OK:
+			held = append(held, op.Token)
+		case op.Kind == history.Write && op.Due == at: // One that was due any sooner would escape the test for a void run.
+			written = append(written, op.Token)
+		}
+	}
+	slices.Sort(held)
+	slices.Sort(written)
+	if len(held) == 0 || !slices.Equal(slices.Compact(held), written) || resumed[7] <= resumed[4] {
+		t.Errorf("the rack resumed at %v, and wrote with %d of %d tokens", resumed, len(written), len(held))
+	}
+}
+
 func TestServersFrozenForLongerThanALeaseFail(t *testing.T) {
 	out := t.TempDir()
 	// A lease that is handed over during the freeze is released and not lost, so there are no handovers.

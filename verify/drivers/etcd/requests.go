@@ -94,14 +94,12 @@ func (n *node) until(due history.Time) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(n.life, due+n.plan.LeaseTTL-n.host.Now())
 }
 
-func (n *node) Compose(requests ...*system.Request) (send func()) {
-	return func() {
-		for _, r := range requests {
-			go func() {
-				n.do(&r.Op)
-				r.Done()
-			}()
-		}
+func (n *node) Send(requests ...*system.Request) {
+	for _, r := range requests {
+		go func() {
+			n.do(&r.Op)
+			r.Done()
+		}()
 	}
 }
 

@@ -84,7 +84,7 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Position: n.position,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
-			CallTimeout: w.LeaseTTL, Observer: n,
+			CallTimeout: w.LeaseTTL, Observer: n, Inline: true,
 		},
 	}
 	if !t.riding {
@@ -204,23 +204,41 @@ func (n *node) submit(ops ...*client.Op) {
 	open.Wait()
 }
 
-func (n *node) Compose(requests ...*system.Request) (send func()) {
-	select {
-	case <-n.joined:
-		if n.err == nil {
-			return n.compose(requests...)
-		}
-	default:
+func (n *node) Send(requests ...*system.Request) {
+	if n.hasJoined() {
+		n.send(requests...)
+	} else {
+		go n.sendOnceJoined(requests)
 	}
-	return func() { go n.sendOnceJoined(requests) }
 }
 
-func (n *node) compose(requests ...*system.Request) (send func()) {
+func (n *node) hasJoined() bool {
+	select {
+	case <-n.joined:
+		return n.err == nil
+	default:
+		return false
+	}
+}
+
+// A freeze is the tag of an empty call. The client refuses that at once, and the observer then keeps it locked.
+type freeze struct{ frozen, thawed chan struct{} }
+
+func (n *node) Freeze() (thaw func()) {
+	f := freeze{make(chan struct{}), make(chan struct{})}
+	if n.hasJoined() {
+		go n.client.Submit(&client.Op{Call: &pb.Call{}, Tag: f})
+		<-f.frozen
+	}
+	return func() { close(f.thawed) }
+}
+
+func (n *node) send(requests ...*system.Request) {
 	ops := make([]*client.Op, len(requests))
 	for i, r := range requests {
 		ops[i] = &client.Op{Call: n.call(&r.Op), Shed: r.Flags&history.Shed != 0, Tag: r}
 	}
-	return func() { n.client.Submit(ops...) }
+	n.client.Submit(ops...)
 }
 
 // answered ends a request, unless it was refused for load. A workload's request waits across refusals, so one that may not
@@ -239,7 +257,7 @@ func (n *node) answered(r *system.Request, sent *client.Op) {
 		if n.host.Now() > r.Due+n.host.Plan().LeaseTTL {
 			end()
 		} else {
-			n.compose(r)()
+			n.send(r)
 		}
 	})
 }
@@ -249,7 +267,7 @@ func (n *node) sendOnceJoined(requests []*system.Request) {
 	ctx, cancel := context.WithTimeout(context.Background(), n.host.Plan().LeaseTTL)
 	defer cancel()
 	if n.Join(ctx) == nil {
-		n.compose(requests...)()
+		n.send(requests...)
 		return
 	}
 	for _, r := range requests {

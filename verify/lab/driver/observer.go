@@ -47,6 +47,9 @@ func (n *node) Finished(sent *client.Op) {
 	switch tag := sent.Tag.(type) {
 	case *system.Request:
 		n.answered(tag, sent)
+	case freeze:
+		close(tag.frozen)
+		<-tag.thawed
 	case *sync.WaitGroup:
 		tag.Done()
 	case []history.Pending:

@@ -2,9 +2,7 @@ package driver
 
 import (
 	"context"
-	"errors"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/certs"
 	"tenure/verify/lab/system"
@@ -22,24 +20,19 @@ func (t *tenure) Follow(ctx context.Context, view system.View) error {
 	defer conn.Close()
 	planned := view.Plan().Router(int(view.Number()))
 	prefix := string(appendDistrict(nil, t.Districts, planned.First, planned.Shards))
-	see := func(l *pb.Lease) {
-		if l.Holder == "" {
-			l.Token = 0
+	see := func(shard string, route client.Route) {
+		if shard := number(shardPrefix, shard); view.Keeps(shard) {
+			view.Sees(system.Lease{Shard: shard, Token: route.Token}, number(nodePrefix, route.Node))
 		}
-		view.Sees(system.Lease{Shard: number(shardPrefix, l.Shard), Token: l.Token}, number(nodePrefix, l.Holder))
 	}
-	for err = client.ErrRevisionGone; errors.Is(err, client.ErrRevisionGone); {
-		view.Anew()
-		err = conn.Watch(ctx, prefix, 0, func(m *pb.WatchResponse) error {
-			for _, l := range m.Holders {
-				see(l)
-			}
-			for _, change := range m.Changes {
-				see(change.Lease)
-			}
-			view.Knows(m.Revision)
-			return nil
-		})
-	}
-	return err
+	return conn.Follow(ctx, prefix, func(u *client.Update) error {
+		if u.Anew {
+			view.Anew()
+		}
+		err := u.Each(see)
+		if err == nil && u.Revision != 0 {
+			view.Knows(u.Revision) // A grant's token is its revision.
+		}
+		return err
+	})
 }

@@ -139,43 +139,6 @@ func (f *Fleet) fellSilent(b *block, w *worker) {
 	}
 }
 
-// Pause stops those of the nodes that run, until resume is called.
-func (f *Fleet) Pause(nodes []workload.Range) (resume func()) {
-	paused := map[*block]int{} // To the life that was paused.
-	var stopping []*worker
-	_ = f.each(nodes, func(b *block) error {
-		if b.killed {
-			return nil
-		}
-		paused[b] = b.lives
-		if b.pauses++; b.pauses == 1 && b.local {
-			f.note(b, history.Paused)
-			b.worker.tell(orders{Halt: pause})
-			stopping = append(stopping, b.worker)
-		}
-		return nil
-	})
-	for _, w := range stopping {
-		w.AwaitStopped(stopPatience) // A SIGCONT that came before the stop would be lost.
-	}
-	return func() {
-		_ = f.each(nodes, func(b *block) error {
-			if life, ok := paused[b]; ok && life == b.lives {
-				f.resume(b)
-			}
-			return nil
-		})
-	}
-}
-
-func (f *Fleet) resume(b *block) {
-	if b.pauses--; b.pauses > 0 || !b.local || b.dark || !b.worker.Running() {
-		return
-	}
-	b.worker.Signal(syscall.SIGCONT)
-	f.note(b, history.Resumed)
-}
-
 // Cut counts the nodes as not up, until mend is called. Dropping their packets is up to the caller.
 func (f *Fleet) Cut(nodes []workload.Range) (mend func()) {
 	count := func(by int, now history.Condition) {

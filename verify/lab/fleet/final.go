@@ -111,7 +111,7 @@ func (n *node) readFinal(p place) bool {
 		op.Kind, op.Key = history.Lookup, 0
 	}
 	outcome := make(chan history.Outcome, 1)
-	n.compose(outcome, op)(op.Due)
+	n.sendThen(func(o history.Outcome) { outcome <- o }, op)
 	return <-outcome == history.OK
 }
 

@@ -68,9 +68,11 @@ func (c Config) shareOf(n int) workload.Range {
 // perWorker is the most nodes, or routers, in one process. A large fleet has about one process for each core: with ten that
 // take turns on a core, a request costs twice as much.
 func (c Config) perWorker(nodes int) int {
-	cores := cmp.Or(len(c.Cores), runtime.NumCPU())
+	cores := c.coreCount()
 	return max(nodesPerWorker, min((nodes+cores-1)/cores, process.FileLimit()/filesPerNode))
 }
+
+func (c Config) coreCount() int { return cmp.Or(len(c.Cores), runtime.NumCPU()) }
 
 func (c Config) planPath() string { return filepath.Join(c.Settings.Dir, "plan") }
 
@@ -303,14 +305,17 @@ func (f *Fleet) each(ranges []workload.Range, apply func(*block) error) (err err
 }
 
 func (f *Fleet) note(b *block, now history.Condition) {
-	if !b.local || b.Len() == 0 {
-		return
+	if b.local && b.Len() > 0 {
+		f.rig.Note(history.NodeChange{At: f.rig.Now(), Nodes: numbers(b.Range), Now: now})
 	}
-	nodes := make([]int32, b.Len())
+}
+
+func numbers(r workload.Range) []int32 {
+	nodes := make([]int32, r.Len())
 	for i := range nodes {
-		nodes[i] = int32(b.First + i)
+		nodes[i] = int32(r.First + i)
 	}
-	f.rig.Note(history.NodeChange{At: f.rig.Now(), Nodes: nodes, Now: now})
+	return nodes
 }
 
 // Close ends every worker, and leaves their leases to run out.

@@ -29,13 +29,17 @@ func (c *crew) issueDue() history.Time {
 		return history.Never
 	}
 	now := c.Now()
-	c.issuedTo = now + 1
+	until := now
+	if first := c.arrivals.Next.Due; first < now-lookAhead {
+		until = first + lookAhead // A worker that is far behind must still hear when the load falls.
+	}
+	c.issuedTo = until + 1
 	for ; c.arrivals.Next.Due < c.Orders.End; c.arrivals.Take() {
 		switch r := c.arrivals.Next; {
-		case r.Due > now+lookAhead:
+		case r.Due > until+lookAhead:
 			return r.Due
 		case !c.mayBeOurs(r):
-		case r.Due > now:
+		case r.Due > until:
 			return r.Due
 		default:
 			c.dispatch(r, now)
@@ -67,7 +71,7 @@ func (c *crew) dispatch(r plan.Request, now history.Time) {
 	} else {
 		n = c.sender(r.Who)
 	}
-	if n == nil {
+	if n == nil || c.sleeps(n) {
 		return
 	}
 	switch r.Kind {
@@ -141,6 +145,9 @@ func (c *crew) sendStale(due history.Time, key int32) {
 		return
 	}
 	f := formers[int(due)%len(formers)]
+	if c.sleeps(f.node) {
+		return
+	}
 	op := history.Op{Shard: f.Shard, Token: f.Token, Due: due}
 	if op.Kind = []history.Kind{history.Write, history.Renew, history.Release}[c.stales%3]; op.Kind == history.Write {
 		op.Key = key

@@ -202,41 +202,29 @@ func (n *node) preload(ctx context.Context, shard, first, count int32) error {
 	return fmt.Errorf("load shard %d: %w", shard, err)
 }
 
-// send starts a request, and records it.
-func (n *node) send(op history.Op) { n.compose(nil, op)(op.Due) }
+// send starts requests, and records them.
+func (n *node) send(ops ...history.Op) { n.sendThen(func(history.Outcome) {}, ops...) }
 
-// compose gets requests ready, and returns what starts and records them once they are due. If there is a channel, it is told
-// how each has ended, and must have room.
-func (n *node) compose(outcomes chan<- history.Outcome, ops ...history.Op) (start func(due history.Time)) {
-	requests, recorded := make([]*system.Request, len(ops)), make([]history.Pending, len(ops))
+func (n *node) sendThen(ended func(history.Outcome), ops ...history.Op) {
+	n.crew.open.Add(int64(len(ops)))
+	requests, now := make([]*system.Request, len(ops)), n.Now()
 	for i, op := range ops {
-		if op.Node = n.number; op.Kind == history.Write {
-			op.Value = n.Journal().NewValue(n.number, n.Now())
+		op.Node, op.Sent = n.number, now
+		if op.Kind == history.Write {
+			op.Value = n.Journal().NewValue(n.number, now)
 		}
-		requests[i] = &system.Request{Op: op, Done: func() { n.ended(requests[i].Op, recorded[i], outcomes) }}
-	}
-	send := n.driver.Compose(requests...)
-	return func(due history.Time) {
-		n.crew.open.Add(int64(len(requests)))
-		now := n.Now()
-		for i, r := range requests {
-			r.Due, r.Sent = due, now
-			recorded[i] = n.Journal().Begin(r.Op)
+		r, pending := &system.Request{Op: op}, n.Journal().Begin(op)
+		r.Done = func() {
+			r.Ended = n.Now()
+			if pending.End(r.Op); r.Outcome == history.Unknown {
+				n.crew.givenUp.Add(1)
+			}
+			n.crew.open.Add(-1)
+			ended(r.Outcome)
 		}
-		send()
+		requests[i] = r
 	}
-}
-
-func (n *node) ended(op history.Op, recorded history.Pending, outcomes chan<- history.Outcome) {
-	op.Ended = n.Now()
-	recorded.End(op)
-	if op.Outcome == history.Unknown {
-		n.crew.givenUp.Add(1)
-	}
-	n.crew.open.Add(-1)
-	if outcomes != nil {
-		outcomes <- op.Outcome
-	}
+	n.driver.Send(requests...)
 }
 
 func (n *node) handOver(l system.Lease, due history.Time) { n.release(l, due, n.Now()+shunFor) }

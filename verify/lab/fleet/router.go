@@ -67,10 +67,10 @@ func (r *router) Anew() {
 	}
 }
 
+// Keeps is true also of a shard that the router never asked for, which the judge must see.
+func (r *router) Keeps(shard int32) bool { return r.Samples(shard) || !r.Follows(shard) }
+
 func (r *router) Sees(l system.Lease, holder int32) {
-	if r.Follows(l.Shard) && !r.Samples(l.Shard) { // A shard that it never asked for is for the judge to see.
-		return
-	}
 	if r.news == nil {
 		r.news = map[int32]route{}
 	}

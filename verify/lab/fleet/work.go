@@ -9,7 +9,6 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,6 +58,8 @@ type crew struct {
 	issuedTo history.Time // What of the present load fell due before it has been dealt with.
 	among    standing
 	stales   int
+	asleep   []func(due history.Time) // What wakes each of the last so many nodes, which are still paused.
+	waking   sync.WaitGroup
 
 	mu      sync.Mutex
 	formers []former
@@ -105,6 +106,8 @@ func Work(open func(system.Settings) (system.System, error)) error {
 
 	graceful, err := c.issue(readOrders(input), terminated, failed)
 	c.leaving.Store(true)
+	c.wake(waking{Nodes: len(c.asleep), At: c.Now()})
+	c.waking.Wait()
 	if graceful {
 		clock.Every(ctx, time.Millisecond, func() bool { return c.open.Load() > 0 })
 	} else {
@@ -206,10 +209,12 @@ func (c *crew) issue(all <-chan orders, terminated <-chan os.Signal, failed <-ch
 }
 
 func (c *crew) obey(o orders) error {
-	switch o.Halt {
-	case pause:
+	switch {
+	case o.Halt == pause:
 		c.pause()
-	case powerOff:
+	case o.Wake != nil:
+		c.wake(*o.Wake)
+	case o.Halt == powerOff:
 		if err := network.Deafen(); err != nil {
 			return err
 		}
@@ -244,31 +249,4 @@ func (c *crew) follow(o orders) {
 	}
 	c.among = standingOf(c.Nodes, o.Up)
 	c.Orders = o
-}
-
-// pause stops the process. When it resumes, each node does what the worst database would: it writes
-// with every token that it had, without a look at the clock.
-//
-// The writes are made ready beforehand. They are all due at one moment, and each real node would have a machine to itself.
-func (c *crew) pause() {
-	var starts []func(due history.Time)
-	for _, n := range c.nodes {
-		var writes []history.Op
-		for _, l := range n.leases() {
-			writes = append(writes, history.Op{Kind: history.Write, Shard: l.Shard, Token: l.Token})
-		}
-		starts = append(starts, n.compose(nil, writes...))
-	}
-	process.StopSelf()
-	now := c.Now()
-	c.comeUp()
-	var starting sync.WaitGroup
-	for some := range slices.Chunk(starts, 1+len(starts)/workerThreads) {
-		starting.Go(func() {
-			for _, start := range some {
-				start(now)
-			}
-		})
-	}
-	starting.Wait()
 }

@@ -35,8 +35,9 @@ type orders struct {
 	End                  history.Time
 	Up                   []workload.Range
 
-	// Halt, if it is set, is all that these orders say.
+	// Either of these, if it is set, is all that these orders say.
 	Halt halt
+	Wake *waking
 }
 
 // A worker stops itself, so that it knows when it has been away.

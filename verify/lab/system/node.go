@@ -34,16 +34,21 @@ type Node interface {
 	// Release gives up a lease, in a request that fell due at the given time, and waits for the answer.
 	Release(ctx context.Context, l Lease, due history.Time)
 
-	// Compose gets requests ready, and returns what sends them. Neither waits for the network. Each is a Write, Read or
-	// Lookup, or a Renew or Release with a dead token, and the lab records it. A token is passed on as given, since fencing
-	// is the system's job. A request is tried until it has a final answer or a ttl has passed since it was due, or only once
-	// if it is marked Shed. Due and Sent are filled in just before send is called.
-	Compose(...*Request) (send func())
+	// Send starts requests, and does not wait for the network. Each is a Write, Read or Lookup, or a Renew or Release with a
+	// dead token, and the lab records it. A token is passed on as given, since fencing is the system's job. A request
+	// is tried until it has a final answer or a ttl has passed, or only once if it is marked Shed.
+	Send(...*Request)
 	// Preload writes the first values of n keys, in whatever way is fastest. It is not recorded.
 	Preload(ctx context.Context, l Lease, first, n int32) error
 
 	// Close releases the node's leases and ends it. Once ctx has ended it only ends it.
 	Close(context.Context)
+}
+
+// A Freezer is a Node that can be kept still while its process runs, so that the nodes of one process can resume in turn.
+type Freezer interface {
+	// Freeze returns once the node decides nothing more, until thaw is called.
+	Freeze() (thaw func())
 }
 
 // A Host is the lab's side of a node. None of its methods blocks.

@@ -23,6 +23,8 @@ type View interface {
 
 	// Anew tells that a listing begins. A shard that it leaves out is vacant.
 	Anew()
+	// Keeps reports whether the view wants to be told of a shard.
+	Keeps(shard int32) bool
 	// Sees tells of a shard's holder, or with a zero token that it has none.
 	Sees(l Lease, holder int32)
 	// Knows tells that what has been seen is the whole map, with every grant up to that token and none after it.

@@ -32,6 +32,7 @@ const (
 	rewindingFile = "rewinding"
 	piecesFile    = "data/rewinding"
 	drainedFile   = "drained"
+	gaveWayFile   = "gave-way"
 	lockFile      = "lock"
 	doubtFile     = "doubt"
 	forkedFile    = "forked"

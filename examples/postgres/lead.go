@@ -56,6 +56,9 @@ func (n *node) muteHint(ctx context.Context, why error) (lsn, error) {
 }
 
 func (n *node) printPosition(ctx context.Context) error {
+	if givingWay() {
+		return errGivingWay
+	}
 	hint, err := n.hint(ctx)
 	if err == nil {
 		_, err = fmt.Println(hint)

@@ -127,7 +127,7 @@ func (c *commands) execute(ctx context.Context, command string) (err error) {
 	case "position":
 		return n.printPosition(ctx)
 	case "promote":
-		return n.promote(ctx, c.Promote.Token)
+		return n.promoteOrGiveWay(ctx, c.Promote.Token)
 	case "pids":
 		return n.printPids()
 	case "check":

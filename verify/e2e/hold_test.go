@@ -14,7 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"tenure/internal/certs"
 )
@@ -137,10 +136,28 @@ func TestAShardWhoseMoveFailsGoesBackToTheFurthestReplica(t *testing.T) {
 	a.prints("msg=leading")
 	c.holding("b", 0, "--promote", "false", "--demote", "true")
 	c.holding("c", 1)
-	time.Sleep(time.Second) // A shorter reign is followed by a rest.
 	c.tenure("lease", "move", "orders", "b", "--no-wait").succeeds()
 	eventually(t, "the next promotion", func() bool { return len(c.hooks()) >= 3 })
 	equal(t, c.hooks(), []string{"a promote", "a demote", "a promote"})
+}
+
+func TestHoldPromotesNoReplicaBeyondItsMaxLagUntilAnOperatorDoes(t *testing.T) {
+	c := newCluster(t).founded()
+	leaderIsAhead := fmt.Sprintf("if grep -q 'a promote' %s/hooks; then echo 1000; else echo 5; fi", c.dir)
+	a := c.holding("a", 0, "--max-lag=100", "--position", leaderIsAhead)
+	explains := func(text string) {
+		eventually(t, text, func() bool {
+			return strings.Contains(c.tenure("lease", "get", "orders").succeeds().stdout.String(), text)
+		})
+	}
+	explains("last known position is 1000")
+	b := c.holding("b", 5)
+	a.kill()
+	explains("more than max_lag (100) behind position 1000")
+	c.tenure("cluster", "status").succeeds("orders is unled: .*max_lag")
+	c.tenure("lease", "get", "orders", "--json").succeeds(`"candidates":\[{"node":"b","live":true,"position":"5"}\],"why_unled":`)
+	c.tenure("lease", "move", "orders", "b").succeeds()
+	b.prints("msg=leading")
 }
 
 func TestAKilledHoldsWatchdogReleasesUnderTheNodesCertificate(t *testing.T) {

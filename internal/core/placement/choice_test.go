@@ -116,6 +116,19 @@ func TestFailuresAreForgottenOnceAHolderLasts(t *testing.T) {
 	}
 }
 
+func TestAHandoverEndsARunOfFailures(t *testing.T) {
+	f := held(t)
+	for range restlessAfter {
+		f.release("a")
+		f.fill(9, 1, 1)
+	}
+	before := f.chooser.Progress(f.now).Unled
+	f.releaseAs(pb.ReleaseRequest_PLANNED)
+	if f.fill(9, 1, 1); before != 1 || f.chooser.Progress(f.now).Unled != 0 || f.explain().Candidates[0].Failures != 0 {
+		t.Errorf("%d were unled, and now: %v", before, f.explain())
+	}
+}
+
 func TestANodeThatDiesOfEachPromotionHasItsTries(t *testing.T) {
 	f := held(t)
 	tries := 0

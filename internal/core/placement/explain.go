@@ -107,8 +107,10 @@ func (c *Chooser) whyVacant(now mono.Instant, id lease.ShardID) string {
 		return "its candidates are coming back from an absence, and it waits a few seconds for one that may be further ahead"
 	case v.obstacle == noOffers && v.ignored:
 		return "its candidates are live, but do not answer when they are offered it"
-	case t != nil && (v.obstacle == pausing || t.total >= restlessAfter):
+	case t != nil && t.total >= restlessAfter:
 		return t.String()
+	case v.obstacle == pausing:
+		return "its best candidate has just failed again, and is tried after a pause"
 	case v.obstacle == noOffers:
 		return "the candidates that answer decline it"
 	case v.obstacle == recovering:

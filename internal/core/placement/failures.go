@@ -32,7 +32,7 @@ const (
 	restlessAfter = 3
 	minSettling   = 3 * time.Second
 
-	// A shard's failures are forgotten when it has not changed hands for this long: three times the default for a promotion under `tenure hold`.
+	// A shard's failures are forgotten when it has had none for this long: three times the default for a promotion under `tenure hold`.
 	forgetAfter = 3 * time.Minute
 	// Each troubled shard is looked at this often.
 	troubleEvery = 500 * time.Millisecond
@@ -49,9 +49,10 @@ type trouble struct {
 	name      string // The shard's id may be given to another.
 	failures  []failures
 	total     int
-	token     lease.Token  // The last that was seen to be granted...
-	changedAt mono.Instant // ...and when that was, or when it ended.
-	lastReign time.Duration
+	token     lease.Token   // The last that was seen to be granted...
+	changedAt mono.Instant  // ...and when that was, or when it ended.
+	failedAt  mono.Instant  // The last failure...
+	lastReign time.Duration // ...and how long that lease had lasted.
 }
 
 // failures are those of one candidate with one shard.
@@ -84,6 +85,10 @@ func (t *trouble) by(n lease.NodeID) failures {
 	return failures{node: n}
 }
 
+func (t *trouble) without(n lease.NodeID) []failures {
+	return slices.DeleteFunc(t.failures, func(f failures) bool { return f.node == n })
+}
+
 func (f failures) spent() bool { return f.strikes >= maxStrikes && f.last.Sub(f.first) >= minTrial }
 
 // pausedUntil is when the candidate may be invited again.
@@ -111,6 +116,17 @@ func (t *trouble) giveATurn(now mono.Instant, offers []offer) {
 	}
 	if oldest != nil && now.Sub(t.by(oldest.node).last) >= turnEvery {
 		oldest.standing = overdue
+	}
+}
+
+// noteEnding takes a shard that has just fallen vacant, and the token that it had.
+func (c *Chooser) noteEnding(now mono.Instant, id lease.ShardID, token lease.Token) {
+	switch s, t := c.office.Shard(id), c.trouble(id); {
+	case c.failed(now, id, token):
+		c.noteFailure(now, id, token)
+	case t != nil && s.Ending == lease.HandedOver: // A holder has led for as long as was wanted, which ends the run of failures.
+		t.failures = t.without(s.LastHolder)
+		t.total = 0
 	}
 }
 
@@ -162,6 +178,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 		t.changedAt = now // It was granted and ended in one step.
 	}
 	t.total++
+	t.failedAt = now
 	t.lastReign = now.Sub(t.changedAt)
 	t.changedAt = now
 
@@ -176,7 +193,7 @@ func (c *Chooser) noteFailure(now mono.Instant, id lease.ShardID, token lease.To
 	}
 	f.last = s.VacatedAt()
 	f.mayPass = s.Ending == lease.Released
-	t.failures = append(slices.DeleteFunc(t.failures, func(old failures) bool { return old.node == f.node }), f)
+	t.failures = append(t.without(f.node), f)
 }
 
 // noteReign keeps the count of restless shards true for one that has changed, or has had time to settle.
@@ -195,7 +212,7 @@ func (c *Chooser) noteReign(now mono.Instant, id lease.ShardID) {
 
 func (c *Chooser) reviewTroubles(now mono.Instant) {
 	for id := range due(&c.troubles.rounds, now, sliceSize/8) {
-		if now.Sub(c.troubles.of[id].changedAt) < forgetAfter {
+		if now.Sub(c.troubles.of[id].failedAt) < forgetAfter {
 			c.troubles.rounds.push(wait{id, now.Add(troubleEvery)})
 		} else {
 			delete(c.troubles.of, id)

@@ -95,8 +95,8 @@ func (c *Chooser) Changed(now mono.Instant, changes lease.Changes) {
 // already, and need not gather them. The token that has ended is zero if that was before this term.
 func (c *Chooser) review(now mono.Instant, id lease.ShardID, vacated bool, ended lease.Token) {
 	s := c.office.Shard(id)
-	if vacated && vacant(s) && c.failed(now, id, ended) {
-		c.noteFailure(now, id, ended)
+	if vacated && vacant(s) {
+		c.noteEnding(now, id, ended)
 	}
 	c.noteReign(now, id)
 	c.noteBound(now, id, c.vacancies.at(id) != nil)

@@ -36,6 +36,10 @@ const (
 	maxWork = 20 * time.Millisecond
 	// A core copies, encrypts and sends about this many bytes in a microsecond.
 	bytesPerMicrosecond = 1000
+
+	// See Portion.
+	maxPortion = 512 << 10
+	round      = 400 * time.Millisecond
 )
 
 // A Cost is time on a core, and bytes to send. The time to send the bytes is added.
@@ -156,6 +160,15 @@ func (b *Budget) price(class Class, cost Cost) time.Duration {
 		return price * newsPenalty
 	}
 	return price * bulkPenalty
+}
+
+// Portion is how many bytes of news to send in one turn. It is large, so that a watcher with much to hear gets no further behind than one
+// with little. But all who wait must have their turns within a round, or they would take the silence for a failure.
+func (b *Budget) Portion() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	whole := b.price(News, Cost{Bytes: maxPortion}) * time.Duration(len(b.lines[News].order)+1)
+	return int(maxPortion * min(whole, round) / whole)
 }
 
 // Used is how much of the budget a class has had. The budget is one second in each second.

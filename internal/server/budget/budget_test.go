@@ -90,3 +90,19 @@ func TestWorkTakesAQuarterOfTheCoresAndBulkHoldsUpNoNews(t *testing.T) {
 		}
 	})
 }
+
+func TestPortionsShrinkSoThatACrowdIsHeardFromInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waiting, rate = 1000, 50e6
+		b := New(Limits{Cores: 3, BytesPerSecond: rate, Behind: func() bool { return false }})
+		if b.Portion() != maxPortion {
+			t.Errorf("one that is alone may send %d bytes", b.Portion())
+		}
+		for who := range waiting {
+			go b.Wait(t.Context(), who, News, Cost{Time: time.Second})
+		}
+		if synctest.Wait(); b.Portion() != int(rate*round.Seconds()/waiting) {
+			t.Errorf("each of %d may send %d bytes", waiting, b.Portion())
+		}
+	})
+}

@@ -25,6 +25,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tenure/internal/certs"
 )
 
 const (
@@ -173,6 +175,14 @@ type claim struct {
 	level int
 }
 
+// stake is zero for a caller that has no lease to lose.
+func (c claim) stake() int {
+	if c.owner.role == certs.Reader {
+		return 0
+	}
+	return 1
+}
+
 // stack sets the level of each claim, from the first up.
 func stack(claims []claim, owner func(claim) key) {
 	levels := map[key]int{}
@@ -201,8 +211,8 @@ func (l *Ledger) shed(bound int, size func(*Conn) int) {
 		}
 		return key{}
 	})
-	// Of callers that have the same, the newcomer goes, so a fleet that is too large does not all take turns at being out.
-	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(b.level-a.level, newerFirst(a, b)) })
+	// Of callers that have the same, one that only reads goes first. Then the newcomer goes, so a fleet that is too large does not all take turns at being out.
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Or(b.level-a.level, a.stake()-b.stake(), newerFirst(a, b)) })
 	for _, c := range claims {
 		if total <= bound-bound/shedPart {
 			return

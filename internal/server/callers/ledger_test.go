@@ -102,6 +102,35 @@ func TestACallerGetsItsPaceHoweverManyConnectionsItOpensAndCloses(t *testing.T) 
 	})
 }
 
+func TestRoutersThatHaveEveryConnectionMakeWayForANode(t *testing.T) {
+	crowded(t, Limits{Connections: 34, Bytes: 1 << 30}, func(l *Ledger, nodes []*Conn) {
+		for name := 'a'; name <= 'z'; name++ {
+			from(l, "10.0.0.2").Greet(&certs.Caller{Role: certs.Reader, Name: string(name)})
+		}
+		if lost := closed(append(nodes, as(l, "newcomer"))...); lost > 0 || l.Totals().Evictions == 0 {
+			t.Errorf("%d nodes are among the %d that lost their connections", lost, l.Totals().Evictions)
+		}
+	})
+}
+
+func TestWhatTheBudgetHasPaidForIsNotChargedToTheCaller(t *testing.T) {
+	crowded(t, roomy, func(l *Ledger, _ []*Conn) {
+		c, message := as(l, "routers"), make([]byte, 1<<20)
+		for _, prepaid := range []bool{true, false} {
+			began := time.Now()
+			for range 1000 {
+				if prepaid {
+					c.Prepay(len(message))
+				}
+				c.Write(message)
+			}
+			if waited := time.Since(began); (waited == 0) != prepaid {
+				t.Errorf("prepaid is %v, and it waited for %v", prepaid, waited)
+			}
+		}
+	})
+}
+
 type chatterers struct{ net.Listener }
 
 func (chatterers) Accept() (net.Conn, error) { return chatterer{from: "10.0.0.2"}, nil }

@@ -15,8 +15,6 @@ import (
 const (
 	// How often a quiet watch is told that it is current.
 	plainPulse, packedPulse = 500 * time.Millisecond, 250 * time.Millisecond
-	// A message ends once it has this much, so that a watcher with a long backlog keeps the others waiting for little.
-	messageBytes = 128 << 10
 	// A watcher may hold a view of the store for this long while the server waits for it to read.
 	maxListTime = time.Minute
 
@@ -184,19 +182,22 @@ func (w *watcher) follow() error {
 // tell sends a backlog. If that is empty it sends a pulse, if one is due and there is a new confirmation for it.
 func (w *watcher) tell(next backlog, c *confirmation) error {
 	var pieces []piece
+	size := 0
 	for _, part := range next.parts {
 		of := subject{prefix: w.prefix, packed: w.packed, batch: part.last}
 		if !w.packed && part.first <= w.revision {
 			of.seen = w.revision
 		}
 		for _, p := range w.encoded(budget.News, of, func() encoding { return encodeBatch(part, of) }).pieces {
-			if sizeOf(pieces) >= messageBytes {
+			if len(pieces) > 0 && size >= w.hub.Budget.Portion() {
 				if err := w.sendNews(pieces, pieces[len(pieces)-1].through, c); err != nil {
 					return err
 				}
 				pieces = nil
+				size = 0
 			}
 			pieces = append(pieces, p)
+			size += len(p.bytes)
 		}
 	}
 	w.revision = next.through

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -197,5 +198,45 @@ func TestFollowEndsWithItsCallersErrorOrItsConn(t *testing.T) {
 		conn := dialHubs(t, watchtest.NewCluster(t))
 		wantError(t, conn.Follow(patient(t), "", func(*client.Update) error { return context.Canceled }), context.Canceled)
 		wantError(t, conn.Follow(patient(t), "", func(*client.Update) error { return conn.Close() }), client.ErrClosed)
+	})
+}
+
+// A slowWire delays all that it reads.
+type slowWire struct{ net.Conn }
+
+func (w slowWire) Read(b []byte) (int, error) {
+	n, err := w.Conn.Read(b)
+	time.Sleep(200 * time.Millisecond)
+	return n, err
+}
+
+// It moves from the leader, which is near, to a follower whose first message has been overtaken on its way.
+func TestFollowNeverGoesBackWhenItChangesServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := watchtest.NewCluster(t)
+		conn, err := client.Dial(client.Cluster{Servers: []string{"s1:1"}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, address)
+			if address != "s1:1" {
+				conn = slowWire{conn}
+			}
+			return conn, err
+		}})
+		check(t, err)
+		defer conn.Close()
+		var reached uint64
+		go conn.Follow(t.Context(), "", func(u *client.Update) error {
+			if u.Revision < reached {
+				t.Errorf("it went back from revision %d to %d", reached, u.Revision)
+			}
+			reached = u.Revision
+			return nil
+		})
+		for range 1000 {
+			c.Grant("a", "s")
+			time.Sleep(20 * time.Millisecond)
+		}
+		if c.Servers[0].Hub().Watchers() > 0 {
+			t.Error("it is still at the leader")
+		}
 	})
 }

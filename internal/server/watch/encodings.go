@@ -37,7 +37,7 @@ type subject struct {
 	after string
 }
 
-func encodeBatch(b batch, of subject) encoding {
+func encodeBatch(b part, of subject) encoding {
 	if of.packed {
 		return packBatch(b)
 	}
@@ -48,7 +48,7 @@ func encodeBatch(b batch, of subject) encoding {
 	return e
 }
 
-func packBatch(b batch) (e encoding) {
+func packBatch(b part) (e encoding) {
 	page := &routes.Writer{}
 	for i, c := range b.changes {
 		if overtaken := i+1 < len(b.changes) && b.changes[i+1].shard == c.shard; overtaken {

@@ -41,10 +41,15 @@ type Feed struct {
 	revision uint64
 }
 
-// A batch is the changes of a run of revisions, by shard and then by revision, so that those of a prefix are together.
-// It is never changed.
+// A batch is the changes of a run of revisions. They are sorted when they are first looked at, which a server with no watchers never does.
 type batch struct {
-	first, last uint64
+	part
+	sorting sync.Once
+}
+
+// A part is some of a batch's changes, by shard and then by revision, so that those of a prefix are together.
+type part struct {
+	first, last uint64 // The revisions of the whole batch.
 	changes     []change
 }
 
@@ -91,10 +96,7 @@ func (f *Feed) seal(sealed func(*batch)) {
 	f.added = nil
 	f.adding.Unlock()
 	for changes := range slices.Chunk(flatten(added), routes.PageShards) {
-		b := &batch{changes[0].revision, changes[len(changes)-1].revision, slices.Clone(changes)}
-		slices.SortFunc(b.changes, func(a, b change) int {
-			return cmp.Or(strings.Compare(a.shard, b.shard), cmp.Compare(a.revision, b.revision))
-		})
+		b := &batch{part: part{changes[0].revision, changes[len(changes)-1].revision, slices.Clone(changes)}}
 		f.advance(first, b.last, b)
 		sealed(b)
 	}
@@ -159,16 +161,26 @@ func (f *Feed) reach() (floor, revision uint64) {
 
 // A backlog is what comes next for one watcher.
 type backlog struct {
-	parts   []batch // What concerns it of each batch. The first may begin with changes that it has had.
+	parts   []part // What concerns it of each batch. The first may begin with changes that it has had.
 	through uint64
 	more    bool // The feed goes further.
 }
 
 func (f *Feed) after(revision uint64, prefix string) (backlog, *pb.Refusal) {
+	unseen, next, refusal := f.batchesAfter(revision)
+	for _, b := range unseen {
+		if changes := b.under(prefix); len(changes) > 0 {
+			next.parts = append(next.parts, part{b.first, b.last, changes})
+		}
+	}
+	return next, refusal
+}
+
+func (f *Feed) batchesAfter(revision uint64) ([]*batch, backlog, *pb.Refusal) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if revision < f.floor {
-		return backlog{}, pb.Refuse(pb.Reason_REVISION_GONE,
+		return nil, backlog{}, pb.Refuse(pb.Reason_REVISION_GONE,
 			"the changes after revision %d are gone, and this server's start after %d; watch from revision 0 to list again", revision, f.floor)
 	}
 	next := backlog{through: max(revision, f.revision)}
@@ -177,23 +189,23 @@ func (f *Feed) after(revision uint64, prefix string) (backlog, *pb.Refusal) {
 		unseen = unseen[:maxLooks]
 		next = backlog{through: unseen[maxLooks-1].last, more: true}
 	}
-	for _, b := range unseen {
-		if changes := b.under(prefix); len(changes) > 0 {
-			next.parts = append(next.parts, batch{b.first, b.last, changes})
-		}
-	}
-	return next, nil
+	return slices.Clone(unseen), next, nil
 }
 
 // under returns the changes to shards with the prefix.
 func (b *batch) under(prefix string) []change {
+	b.sorting.Do(func() {
+		slices.SortFunc(b.changes, func(a, b change) int {
+			return cmp.Or(strings.Compare(a.shard, b.shard), cmp.Compare(a.revision, b.revision))
+		})
+	})
 	from := b.changes[sort.Search(len(b.changes), func(i int) bool { return b.changes[i].shard >= prefix }):]
 	return from[:sort.Search(len(from), func(i int) bool { return !strings.HasPrefix(from[i].shard, prefix) })]
 }
 
 // since returns the changes after a revision, in their order.
-func (b *batch) since(revision uint64) []*pb.WatchResponse_Change {
-	unseen := slices.DeleteFunc(slices.Clone(b.changes), func(c change) bool { return c.revision <= revision })
+func (p part) since(revision uint64) []*pb.WatchResponse_Change {
+	unseen := slices.DeleteFunc(slices.Clone(p.changes), func(c change) bool { return c.revision <= revision })
 	slices.SortFunc(unseen, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
 	described := make([]*pb.WatchResponse_Change, len(unseen))
 	for i, c := range unseen {

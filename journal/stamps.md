@@ -49,7 +49,19 @@ It is now a file of 32 bytes beside it, overwritten in place.
 A stamp adds 35 bytes to an answer, and about 30 to a call. It is made once for each entry, and answers share it. On a busy machine, `BenchmarkIncludes` checks one in 31 ns with no allocation, which a call needs up to three times.
 `BenchmarkExtend` takes 1.4 µs for an entry of 16 KB.
 
+The lab ran 400 nodes, with 4,000 renewals and 5,000 writes a second, seven times each before and after, alternately. Servers and nodes shared three cores of a busy machine, and every run passed.
+
+| median (range) | before | after |
+|---|---|---|
+| the servers' cores | 1.12 (1.01 to 1.17) | 1.15 (1.11 to 1.22) |
+| a renewal's median wait, in ms | 6.7 (6.0 to 7.1) | 7.2 (6.6 to 7.7) |
+
+Six runs of one build ranged from 0.99 to 1.14 cores, so the cost in CPU is within the noise. The wait was longer in six pairs of seven, so some of that is probably real. A session could carry one stamp for each message
+and not for each call. That was not tried.
+
 ## Tests
 
 `TestAForkIsReportedUntilItsLossIsAccepted` plays four kinds of fork, and passed with `-forks 100`, which is 400 runs. At first 17 of 240 found no leader. In the two traces that were read, messages from the lost history were still on their way,
 and showed the servers their old disks, so there was no fork. The story now lets the network fall silent first. Every other simulation fails if any node or caller is told of lost history.
+
+Once, by a script, on real processes: servers of `6f57596e` were upgraded under a `tenure hold` of each version, with no lost lease and no alarm as leadership moved round. When all three disks were then put back, both nodes were barred.

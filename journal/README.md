@@ -14,9 +14,10 @@ in the words of the time. The last column names a commit that has the losing des
 | [accusations](accusations.md) | the accused sits out a moment, and a limit doubles only beyond what ill servers explain | stands |  |
 | [interim](interim.md) | a new leader renews before its first commit, unless its log has a warning | stands | a small window and memtable, `1bc2f20` |
 | [stamps](stamps.md) | nodes carry a digest of the history that they were told, and a cluster that lacks it bars them | stands | a revision alone, `6f57596e` |
-| [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by recovery |  |
-| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | the rule of `--restart=majority`; the default is in [old-disk-votes](bug-old-disk-votes.md) | giving up on a stuck server, `cdf1e9e` |
-| [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | in part; see [two-old-disks](bug-two-old-disks.md) |  |
+| [restarts](restarts.md) | look for evidence against a disk, and on any give up the id | stands; extended by runs-in-the-log |  |
+| [recovery](recovery.md) | a restarted server votes as if it had acknowledged what the others hold | replaced by runs-in-the-log | giving up on a stuck server, `cdf1e9e` |
+| [in-flight](in-flight.md) | a vote counts only once a majority has stored its term | replaced by runs-in-the-log |  |
+| [runs-in-the-log](runs-in-the-log.md) | the log says which run of each server counts, and a census stands in after a power cut | stands | notes in gossip, `6f57596e` |
 | [links](links.md) | pulses tell a cut link from a slow one | stands |  |
 
 ## Leases
@@ -192,8 +193,10 @@ One page for each: how it showed, its cause, the fix and its test, what that cos
 | [two-majorities](bug-two-majorities.md) | two of five elected a leader by a configuration that had ended | fixed |
 | [old-disk-votes](bug-old-disk-votes.md) | by default one rolled-back disk lost writes while the other holder was away | fixed |
 | [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md) | a disk voted at once, though a snapshot of it had run on another machine | fixed |
-| [original-returns](bug-original-returns.md) | a server that was only frozen voted at once, though a snapshot of its disk had stood in for it | partly fixed |
-| [down-during-a-reshape](bug-down-during-a-reshape.md) | a voter that was stopped during a reshape came back as if it had rebooted | partly fixed |
+| [lost-voter-notes-nothing](bug-lost-voter-notes-nothing.md) | undoing a migration of two servers lost confirmed writes | fixed |
+| [ready-while-behind](bug-ready-while-behind.md) | `/readyz` said yes a minute behind | fixed |
+| [original-returns](bug-original-returns.md) | a server that was only frozen voted at once, though a snapshot of its disk had stood in for it | fixed |
+| [down-during-a-reshape](bug-down-during-a-reshape.md) | a voter that was stopped during a reshape came back as if it had rebooted | fixed |
 | [handover-replaces-a-later-run](bug-handover-replaces-a-later-run.md) | a reshape put an earlier run back over the note of a snapshot | fixed |
 | [spare-with-a-used-id](bug-spare-with-a-used-id.md) | a reshape admitted a spare that had the id of a removed voter | fixed |
 | [census-of-four](bug-census-of-four.md) | three of four voters did not wait for the fourth, and lost a write to two old disks of five | fixed |

@@ -1,6 +1,6 @@
 # down-during-a-reshape: a voter that was stopped during a reshape came back as if it had rebooted
 
-**Partly fixed.** Found by two testers who had not written the code. It was the price of [our own fix](bug-witness-vouches-for-the-id.md), and lost no data.
+**Fixed** by [runs in the log](runs-in-the-log.md), which replaced the partial fix below. Found by two testers who had not written the code. It was the price of [our own fix](bug-witness-vouches-for-the-id.md), and lost no data.
 
 **How it showed.** c is stopped, and a is replaced by d. Then b dies, and c is started on the same machine and disk. c and d are a majority, but served nothing until `tenure cluster accept-risk`.
 

@@ -1,6 +1,6 @@
 # original-returns: a server that was only frozen voted at once, though a snapshot of its disk had stood in for it
 
-**Partly fixed.** Found by a tester who had not written the code. It is a sibling of [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md).
+**Fixed** by [runs in the log](runs-in-the-log.md), which replaced the partial fix below. Found by a tester who had not written the code. It is a sibling of [witness-vouches-for-the-id](bug-witness-vouches-for-the-id.md).
 
 **How it showed.** The machine of b drops off the network. A snapshot of its volume is started at its address, and acknowledges a write while c is down. Then a and the snapshot go, and the first machine comes back with its process still running.
 b and c elected. The write was lost, and two nodes held the shard under one token.

@@ -1,6 +1,6 @@
 # What a restarted server may have forgotten
 
-This is now the rule of `--restart=majority`. For the default, see [old-disk-votes](bug-old-disk-votes.md).
+This has been replaced by [runs in the log](runs-in-the-log.md). What is left of it guards an accepted risk.
 
 ## The problem
 

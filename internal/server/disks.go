@@ -100,12 +100,6 @@ func (h *host) writeLog(appends []replica.Append) error {
 	return nil
 }
 
-func (h *host) beginTestimony() {
-	if err := h.dir.CaughtUp(); err != nil {
-		h.fail("tell the witness", err)
-	}
-}
-
 // passOn gives what has been applied to the store and to the watchers. It is committed, so they need not wait for the store.
 func (h *host) passOn(updates []*state.Update) {
 	h.updates.Put(updates...)

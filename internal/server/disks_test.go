@@ -70,10 +70,10 @@ func afterPowerCut(t *testing.T, mem *vfs.MemFS) *host {
 
 func TestADiskThatNoWitnessVouchesForIsNotTrustedAfterARestart(t *testing.T) {
 	mem := vfs.NewCrashableMem()
-	if !stillVoter(t, mem).replica.Sure() {
+	if !stillVoter(t, mem).replica.Status().Seated {
 		t.Error("it doubts an id that it has just drawn")
 	}
-	if afterPowerCut(t, mem).replica.Sure() {
+	if afterPowerCut(t, mem).replica.Status().Seated {
 		t.Error("it is sure of a disk that may be an older one")
 	}
 }

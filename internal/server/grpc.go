@@ -90,11 +90,8 @@ func (s *server) reportHealth(ctx context.Context, checks *health.Server) {
 	}
 }
 
-// ready reports whether a call sent here would be served or redirected.
-func (s *server) ready() bool {
-	status := s.status.Load()
-	return status.View.Serving && status.Description.Stage == pb.Description_MEMBER && status.Description.Leader != ""
-}
+// ready reports whether a call sent here would be served or redirected, and the next server of a rolling restart may be stopped.
+func (s *server) ready() bool { return s.status.Load().Ready }
 
 var errExpired = pb.Refuse(pb.Reason_UNAUTHENTICATED, "the caller's certificate has expired; renew it and connect again")
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
-	"tenure/internal/core/replica/lifecycle"
 	"tenure/internal/core/state"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
@@ -68,8 +66,6 @@ type host struct {
 
 	refetchFrom atomic.Uint64 // The least index of the state that is being fetched in place of a damaged one, or 0.
 
-	runs          []uint64 // Of the directory, as the replica began.
-	sure          bool     // The directory knows that it is, or is being told.
 	publishedAt   mono.Instant
 	shardsChanged int // Since the last intake.
 }
@@ -101,12 +97,9 @@ func (s *server) nextHost() (*host, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("load the state: %w", err)
 	}
-	h.sure, h.runs = s.dir.Sure(), s.dir.Runs()
-	image.Runs = h.runs
-	if last := s.host.Load(); last != nil && (!h.sure || slices.Equal(last.runs, h.runs)) {
+	image.Run, image.Witnessed = s.dir.Run()
+	if last := s.host.Load(); last != nil {
 		image.Trust = last.replica.Trust()
-	} else if h.sure {
-		image.Trust = lifecycle.Witnessed(h.runs)
 	}
 	if err := s.dir.Testify(); err != nil { // A snapshot is acknowledged without another write.
 		return nil, err
@@ -154,8 +147,6 @@ func (s *server) settle(e *ending) error {
 		return e.fault
 	case e.End != nil && e.Quarantined:
 		s.dir.Quarantine(e.Reason)
-	case e.End != nil && e.Superseded:
-		s.Log.Warn("this server has been run elsewhere meanwhile, so it must catch up before it takes part again", "reason", e.Reason)
 	case e.End != nil:
 		s.Log.Info("becoming a spare again", "reason", e.Reason)
 		return s.dir.Discard()
@@ -274,10 +265,6 @@ func (h *host) tick(stoppingSince mono.Instant) {
 	h.replica.Late(h.links.Lateness())
 	h.replica.Tick(now)
 	h.links.ExpectPauses(h.replica.OwnPause())
-	if !h.sure && h.replica.Sure() {
-		h.sure = true
-		h.workers.Go(h.beginTestimony)
-	}
 	h.sessions.credit.Store(h.replica.Credit())
 	if now.Sub(h.publishedAt) >= publishEvery {
 		h.publish()
@@ -340,8 +327,8 @@ func (h *host) fail(doing string, err error) {
 }
 
 func (h *host) carryOut(out replica.Effects) {
-	if out.Identity != nil {
-		if err := h.dir.Hear(out.Identity); err != nil {
+	if out.NewRun != 0 {
+		if err := h.dir.BeginRun(out.NewRun); err != nil {
 			h.finish(&ending{fault: fmt.Errorf("tell the witness: %w", err)})
 			out.Sends = nil
 		}

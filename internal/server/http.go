@@ -46,7 +46,7 @@ func (s *server) startHTTP(listener net.Listener) (stop func()) {
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if d := s.description(); !s.ready() {
-			http.Error(w, fmt.Sprintf("not ready: stage %v, leader %q", d.Stage, d.Leader), http.StatusServiceUnavailable)
+			http.Error(w, fmt.Sprintf("not ready until it keeps up with a leader: stage %v, leader %q, applied %d", d.Stage, d.Leader, d.AppliedIndex), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

@@ -65,6 +65,12 @@ func (r *run) require(promise string, limit time.Duration, done func() bool) {
 		if leader := r.Leader(); leader != nil {
 			r.Logf(leader.Name, "reports %v", leader.Status().Cluster.Progress)
 		}
+		for _, s := range r.Servers {
+			if s.Up() {
+				d := s.Status().Description
+				r.Logf(s.Name, "is %v in term %d, has applied %d of %d, and awaits %v; seated: %t", d.Stage, d.Term, d.AppliedIndex, s.Disk().Last(), d.Awaits, s.Seated())
+			}
+		}
 		r.Violate(promise, "not within %v, in the phase %q of configuration %d, with %v healed", limit, r.Phase(), r.Config().Number, r.healed)
 	}
 }

@@ -32,7 +32,7 @@ func (r *run) endWaiting() {
 }
 
 func (r *run) lacksWitnesses(set []*pb.Server) bool {
-	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.BorneOut(r.healed) })
+	sure := slices.DeleteFunc(r.intact(set), func(s *world.Server) bool { return !slices.Contains(r.healed, s) || !s.Seated() })
 	return 2*len(sure) <= len(set)
 }
 
@@ -40,7 +40,7 @@ func (r *run) lacksWitnesses(set []*pb.Server) bool {
 func (r *run) acceptRisk() {
 	mustServe := r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished)
 	for _, s := range r.healed {
-		if !s.Up() || !s.Intact(s.ID()) || s.BorneOut(r.healed) {
+		if !s.Up() || !s.Intact(s.ID()) || s.Seated() {
 			continue
 		}
 		awaited := s.Status().Description.Awaits
@@ -54,7 +54,7 @@ func (r *run) acceptRisk() {
 // vanished reports whether a voter has gone, and left no spare in its place that could say what became of it.
 func (r *run) vanished(listed *pb.Server) bool {
 	s := r.Server(listed.Name)
-	return s.ID() != listed.Id && !s.HasSetAside(listed.Id)
+	return s.ID() != listed.Id && (!s.HasSetAside(listed.Id) || s.HasSetAsideACopy(listed.Id))
 }
 
 // justLeft reports whether the last change has removed a voter, which has since gone. Until that change's last barrier is known to be

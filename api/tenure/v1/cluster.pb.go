@@ -2241,8 +2241,10 @@ type Aside struct {
 	Term      uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Index     uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	// The id that it was kept under, and the number of the newest configuration that it had heard of. Damage may hide either.
-	ServerId      uint64 `protobuf:"fixed64,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
-	Config        uint64 `protobuf:"varint,7,opt,name=config,proto3" json:"config,omitempty"`
+	ServerId uint64 `protobuf:"fixed64,6,opt,name=server_id,json=serverId,proto3" json:"server_id,omitempty"`
+	Config   uint64 `protobuf:"varint,7,opt,name=config,proto3" json:"config,omitempty"`
+	// It is a copy of a directory, so the original may be whole and elsewhere.
+	Copied        bool `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2326,13 @@ func (x *Aside) GetConfig() uint64 {
 		return x.Config
 	}
 	return 0
+}
+
+func (x *Aside) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 type AcceptRiskRequest struct {
@@ -2842,7 +2851,7 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\tVERIFYING\x10\x03\x12\n" +
 	"\n" +
 	"\x06MEMBER\x10\x04\x12\v\n" +
-	"\aRETIRED\x10\x05\"\xbb\x01\n" +
+	"\aRETIRED\x10\x05\"\xd3\x01\n" +
 	"\x05Aside\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -2851,7 +2860,8 @@ const file_tenure_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\tserver_id\x18\x06 \x01(\x06R\bserverId\x12\x16\n" +
-	"\x06config\x18\a \x01(\x04R\x06config\"\x13\n" +
+	"\x06config\x18\a \x01(\x04R\x06config\x12\x16\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\"\x13\n" +
 	"\x11AcceptRiskRequest\"\x14\n" +
 	"\x12AcceptRiskResponse\"P\n" +
 	"\x0eReserveRequest\x12>\n" +

@@ -64,7 +64,7 @@ type ClusterServiceClient interface {
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
-	// writes are lost if that disk is old. It holds until the server's process ends.
+	// writes are lost if that disk is old. It holds until the server has its vote back, or its process ends.
 	AcceptRisk(ctx context.Context, in *AcceptRiskRequest, opts ...grpc.CallOption) (*AcceptRiskResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,
@@ -259,7 +259,7 @@ type ClusterServiceServer interface {
 	// Describe is one server's account of itself. Any server answers, and it may be out of date.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
 	// AcceptRisk has the server that is asked settle for a bare majority's word on its disk, if it awaits others. Acknowledged
-	// writes are lost if that disk is old. It holds until the server's process ends.
+	// writes are lost if that disk is old. It holds until the server has its vote back, or its process ends.
 	AcceptRisk(context.Context, *AcceptRiskRequest) (*AcceptRiskResponse, error)
 	// Reserve and Found are the two halves of `tenure cluster init`. Reserve durably binds a spare to
 	// a first configuration that lists its id. Found, sent once every listed server is reserved,

@@ -1,81 +1,44 @@
 package hosting
 
-import (
-	"slices"
+import "tenure/internal/core/membership"
 
-	"google.golang.org/protobuf/proto"
-
-	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/wire"
-)
-
-// A disk cannot show that it is not an older self, since all that it could show is in the older one too. So the machine keeps a
-// witness outside the volume, in memory that a restart of the process leaves alone and a reboot clears. The host keeps four rules:
+// A server's run lasts for as long as it can have forgotten nothing. A disk cannot show that it is not an older self, since all that it
+// could show is in the older one too. So the machine keeps a witness outside the volume, in memory that a restart of the process leaves
+// alone and a reboot clears. The run is kept there, and never on the disk. The host keeps three rules:
 //
-//  1. It begins a testimony only for a disk that is sure: one whose id it has just drawn, or whose replica has caught up.
+//  1. At a start it records what Begin returns, and then saves NextStart on the disk, before the replica runs.
 //  2. It brings the testimony up to date after each sync of the log, and before anything is said of that sync.
-//  3. At a start it erases a testimony that does not vouch for the disk, before the replica can promise anything unwitnessed.
-//  4. It adds the runs that the replica has heard of to the testimony before it sends anything more, and restores them at a start.
+//  3. When the replica begins a new run, it records that before it sends anything more.
 //
-// A testimony only ever spares a server a wait. Without one, or with one that does not fit, it recovers like any other.
-// It speaks only of this disk. Whether the id has been used on another meanwhile is for the other servers to say (lifecycle/runs.go).
+// A testimony only ever spares a server a wait. Without one, or with one that does not fit, it starts in a new run.
 
 // A Testimony is what a witness has seen of a disk.
 type Testimony struct {
-	// Each start draws a run and saves it on the disk, so the disk has one of these two unless it has been started
+	// Each start draws a number and saves it on the disk, so the disk has one of these two unless it has been started
 	// out of this witness's sight. They differ while a start is saving its own.
-	Run, NextRun uint64
+	Start, NextStart uint64
 	// How many writes the log had synced.
 	Writes uint64
-	Heard  Heard
+	Run    uint64
 }
 
-// Heard has the run in which each other server was last heard. The identity has those too, but nothing waits for it to be saved.
-type Heard struct {
-	Notes [2 * pb.MaxVoters]struct{ Server, Run uint64 }
-	Under uint64 // The configuration that they have been held against.
+// Vouches reports whether a disk holds all that has been promised in the run.
+func (t Testimony) Vouches(start, writes uint64) bool {
+	return start != 0 && (start == t.Start || start == t.NextStart) && writes >= t.Writes
 }
 
-// HeardIn takes those of the members.
-func HeardIn(identity *wire.Identity) (heard Heard) {
-	heard.Under = identity.NotedUnder
-	n := 0
-	for _, mark := range identity.HighWater {
-		if mark.Run != 0 && identity.Configuration.Server(mark.Server) != nil && n < len(heard.Notes) {
-			heard.Notes[n].Server, heard.Notes[n].Run = mark.Server, mark.Run
-			n++
-		}
+// Begin returns the testimony for a process that starts on a disk, and whether that goes on with the same run.
+func (t Testimony) Begin(start, writes uint64, random func() uint64) (next Testimony, vouched bool) {
+	next = Testimony{Start: start, NextStart: random() | 1, Writes: writes, Run: t.Run}
+	if vouched = t.Vouches(start, writes); !vouched {
+		next.Start = next.NextStart
+		next.Run = membership.NewRun(random())
 	}
-	return heard
+	return next, vouched
 }
 
-// Restore returns an identity with these runs in place of the older ones that it may have.
-func (h Heard) Restore(saved *wire.Identity) *wire.Identity {
-	identity := proto.CloneOf(saved)
-	identity.NotedUnder = max(identity.NotedUnder, h.Under)
-	for _, note := range h.Notes {
-		i := slices.IndexFunc(identity.HighWater, func(mark *wire.HighWater) bool { return mark.Server == note.Server })
-		if i >= 0 {
-			identity.HighWater[i].Run = note.Run
-		} else if note.Run != 0 {
-			identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: note.Server, Run: note.Run})
-		}
-	}
-	return identity
-}
-
-// Vouches reports whether a disk holds all that has been promised from it.
-func (t Testimony) Vouches(run, writes uint64) bool {
-	return run != 0 && (run == t.Run || run == t.NextRun) && writes >= t.Writes
-}
-
-// A peer that has been away for more starts than this takes the disk for another, which costs a wait.
-const maxRuns = 100
-
-// WithRun adds a run to those that a disk has had, which the replica holds against what the other servers have heard.
-func WithRun(runs []uint64, run uint64) []uint64 {
-	if run == 0 {
-		return runs
-	}
-	return append(slices.Clip(runs[max(0, len(runs)+1-maxRuns):]), run)
+// Synced takes the log's count of writes, once the disk has the number of this start.
+func (t *Testimony) Synced(writes uint64) {
+	t.Start = t.NextStart
+	t.Writes = writes
 }

@@ -1,14 +1,14 @@
 package membership
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -63,9 +63,8 @@ func TestVerified(t *testing.T) {
 		{swap.Config(), []uint64{2, 4, 5}, afterGrace},
 		{swap.Config(), []uint64{2, 3, 4, 5}, atOnce},
 	} {
-		verdict := func(waited time.Duration) bool { return Verified(c.config, 1, among(c.confirmed...), waited) }
-		got := [...]bool{verdict(0), verdict(timing.RestartGrace - 1), verdict(timing.RestartGrace)}
-		if now := c.want == atOnce; got != [...]bool{now, now, c.want != never} {
+		verdict := func(settles bool) bool { return Verified(c.config, 1, among(c.confirmed...), settles) }
+		if got := [...]bool{verdict(false), verdict(true)}; got != [...]bool{c.want == atOnce, c.want != never} {
 			t.Errorf("s1 of %v, confirmed by %v, should take part %s: %v", ids(c.config.Servers), c.confirmed, c.want, got)
 		}
 	}
@@ -74,9 +73,11 @@ func TestVerified(t *testing.T) {
 // Whichever majority has decided, and whichever minority of disks is old, a sound disk of that majority is among those heard.
 func TestThoseHeardIncludeASoundDiskOfEveryMajority(t *testing.T) {
 	for size := pb.MinVoters; size <= pb.MaxVoters; size++ {
-		config := founded([]uint64{1, 2, 3, 4, 5, 6, 7}[:size]...).Config()
+		members := founded([]uint64{1, 2, 3, 4, 5, 6, 7}[:size]...)
 		for heard := range uint(1) << size {
-			enough := len(Unheard(config, func(s *pb.Server) bool { return heard>>(s.Id-1)&1 == 1 })) == 0
+			census := answeredBy(slices.Repeat([]uint64{rebooted}, size)...)
+			maps.DeleteFunc(census.Answers, func(id uint64, _ *wire.CensusAnswer) bool { return heard>>(id-1)&1 == 0 })
+			enough := census.Closes(Outlook{members, members}, censusEnd, noHearsay)
 			if all := heard == 1<<size-1; all && !enough {
 				t.Errorf("all %d voters are not enough", size)
 			}

@@ -1,6 +1,6 @@
 // Package membership decides who the servers are: the numbered configurations, the steps that take a
-// reshape from one set of voters to another, when a newcomer may be counted on, and whether a
-// restarted server's disk may be.
+// reshape from one set of voters to another, when a newcomer may be counted on, and which run of
+// each server counts (seats.go, census.go).
 //
 // Every reshape goes through joint consensus, in this order, which any new leader resumes:
 //
@@ -123,7 +123,16 @@ func (s State) Apply(step *wire.Step) (next State, ok bool) {
 
 // At returns the state with the configuration entry that it has just applied.
 func (s State) At(entry *wire.EntryID) State {
-	return State{&wire.Membership{Configurations: s.Configurations, Changes: s.Changes, Entry: entry}}
+	return State{&wire.Membership{Configurations: s.Configurations, Changes: s.Changes, Entry: entry, Seats: s.Seats, Seated: s.Seated}}
+}
+
+// After returns the state once it has applied a configuration entry.
+func (s State) After(step *wire.Step, entry *wire.EntryID) State {
+	if step.Kind == wire.Step_SEAT {
+		return s.At(entry).seat(step.Seats)
+	}
+	next, _ := s.Apply(step)
+	return next.At(entry)
 }
 
 func (s State) begin(step *wire.Step) State {
@@ -147,6 +156,7 @@ func (s State) configured(servers []*pb.Server, joint bool) State {
 	next := s.At(s.Entry)
 	next.Configurations = remember(s.Configurations,
 		&pb.Configuration{ClusterId: s.Config().ClusterId, Number: s.Config().Number + 1, Servers: servers, Joint: joint})
+	next.Seats = slices.DeleteFunc(slices.Clone(s.Seats), func(seat *wire.Seat) bool { return !contains(servers, seat.Server) })
 	return next
 }
 

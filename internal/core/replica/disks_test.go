@@ -77,18 +77,6 @@ func (s *script) servesBeside(aside *pb.Aside) bool {
 	return s.RunUntil(time.Second, func() bool { return s.Leader() != nil })
 }
 
-// Its log in memory has caught up, and its disk has not. A kill now must not leave it vouched for.
-func TestAServerIsNotWitnessedUntilWhatItCaughtUpOnIsSynced(t *testing.T) {
-	s := played(t, "off s3", "ask s1 put k v", "start s3", "stall s3 part=log", "run 300ms")
-	if s.Server("s3").Witnessed() {
-		t.Error("it is, with its log stalled")
-	}
-	s.Server("s3").Free()
-	if s.Run(300 * time.Millisecond); !s.Server("s3").Witnessed() {
-		t.Error("it is not, with its log synced")
-	}
-}
-
 func TestAMemberWantsOnlyASnapshotThatIsAheadOfItsCommitIndex(t *testing.T) {
 	s := played(t, "ask s1 put k v", "run 100ms")
 	committed, wants := s.Committed(), map[uint64]bool{}
@@ -106,13 +94,13 @@ func TestAMemberWantsOnlyASnapshotThatIsAheadOfItsCommitIndex(t *testing.T) {
 }
 
 // s2 has restarted with the reshape in its log, and is slow to apply it.
-func TestAServerAnswersNoCensusUntilItHasAppliedItsConfiguration(t *testing.T) {
+func TestARebootedServerWaitsBesideOneThatHasNotAppliedItsConfiguration(t *testing.T) {
 	s := played(t, "off s3", "stall s2 part=state", "send s1 put k v pad=1000000 every=20ms", "run 1200ms")
 	s.play(parse("ask s1 reshape s1 s2 s3 s4"))
 	for _, line := range []string{"run 100ms", "off s1", "start s3", "run 300ms"} {
 		s.play(parse(line))
 	}
-	if awaited := s.Server("s3").Status().Description.Awaits; s.Err() != nil || !slices.Contains(awaited, "s2") {
+	if awaited := s.Server("s3").Status().Description.Awaits; s.Err() != nil || s.Leader() != nil || !slices.Contains(awaited, "s1") {
 		t.Errorf("s3 awaits %v (%v)", awaited, s.Err())
 	}
 }
@@ -138,14 +126,10 @@ func TestAllReturnFromAPowerCutAndServeThoughOneVoterHasVanished(t *testing.T) {
 
 // The power goes before the change's last barrier is committed, and in an election. A server that has left may have won that.
 func TestAllReturnFromAPowerCutAndServeThoughOneThatLeftHasGone(t *testing.T) {
-	bug := known.Bug(t, "power-cut-beside-a-vanished-voter")
 	s := played(t, "ask s1 reshape s1 s3 s4", "drop from=s1 after=LEAVE", "until phase left", "run 50ms",
 		"drop kind=MsgVoteResp", "off s1 s2", "until sent kind=MsgVote", "run 50ms", "off s3 s4", "heal", "start s1 s3 s4")
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		bug.Errorf("s1 awaits %v", s.Server("s1").Status().Description.Awaits)
-	}
-	if s.Server("s2").Start(); !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		t.Errorf("nobody leads once it is back (%v)", s.Err())
+		t.Errorf("s1 awaits %v (%v)", s.Server("s1").Status().Description.Awaits, s.Err())
 	}
 }
 
@@ -180,7 +164,7 @@ func TestALeaderAbandonsNoTermThatItStillLeads(t *testing.T) {
 	abandoned := false
 	s.Intercept = func(m *world.Message) world.Fate {
 		g := m.Envelope.Gossip
-		for _, a := range g.GetAbandoned() {
+		for _, a := range g.GetCensus().GetAnswers()[m.From.ID()].GetAbandoned() {
 			if abandoned = true; a.Term == g.LeaderTerm {
 				t.Fatalf("%v abandons the term %d while it is in office", m.From, a.Term)
 			}
@@ -209,64 +193,44 @@ func TestTwoFrozenRunsOfOneServerLoseNothingInASwap(t *testing.T) {
 	}
 }
 
-func TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerMissesTheHandover(t *testing.T) {
-	if bug, err := known.Bug(t, "original-returns"), thawBothAfterASwap(t, "drop from=s3 to=s5 kind=gossip"); err != nil {
-		bug.Errorf("%v", err)
-	}
-}
-
-// s2 gossips no runs, as before they existed, while a newcomer joins and reboots.
-func TestAServerOfAnEarlierVersionIsNotLeftInDoubt(t *testing.T) {
-	s := played(t, "run 1s")
-	s2 := s.Server("s2")
-	s.Intercept = func(m *world.Message) world.Fate {
-		if m.Envelope.Gossip != nil && m.From == s2 {
-			m.Envelope.Gossip.Run = 0
-		}
-		return world.Pass
-	}
-	for _, line := range []string{"ask s1 reshape s1 s2 s4", "until settled within=10s", "off s4", "start s4", "run 1s", "off s1 s3", "kill s2"} {
-		s.play(parse(line))
-	}
-	s.Intercept = nil
-	s2.Start()
-	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		t.Errorf("after its upgrade s2 awaits %v", s2.Status().Description.Awaits)
+func TestTwoFrozenRunsOfOneServerLoseNothingThoughANewcomerHearsFewOfTheOldVoters(t *testing.T) {
+	if err := thawBothAfterASwap(t, "drop from=s3 to=s5 kind=gossip"); err != nil {
+		t.Error(err)
 	}
 }
 
 // s3 has slept through a swap, and s2 restarts as it wakes.
 func TestARestartedServerServesBesideAVoterThatHasSleptThroughASwap(t *testing.T) {
-	bug := known.Bug(t, "down-during-a-reshape")
 	s := played(t, "run 1s", "kill s3", "ask s1 reshape s2 s3 s4", "until settled within=10s", "run 1s", "off s1 s4", "kill s2", "start s2 s3")
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		bug.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
+		t.Errorf("s2 awaits %v", s.Server("s2").Status().Description.Awaits)
 	}
 }
 
-// s4 is down as its swap ends, and nobody hands over a note of a newcomer.
+// s4 is down as its swap ends.
 func TestANewcomerThatWasDownAsItsSwapEndedServesBesideADeadServer(t *testing.T) {
-	bug := known.Bug(t, "down-during-a-reshape")
 	s := played(t, "run 1s", "ask s1 reshape s1 s2 s4", "until phase joint within=10s", "kill s4", "pause s2", "run 1s", "resume s2", "until settled within=10s", "run 1s", "off s1 s3", "start s4")
 	if !s.RunUntil(world.Promptly, func() bool { return s.Leader() != nil }) {
-		bug.Errorf("s4 awaits %v", s.Server("s4").Status().Description.Awaits)
+		t.Errorf("s4 awaits %v", s.Server("s4").Status().Description.Awaits)
 	}
 }
 
-// The snapshot of s2 is noted by s3 alone, which then takes the earlier run from the other old voters.
-func TestASnapshotCountsNoNoteThatAHandoverMayHaveReplaced(t *testing.T) {
+// The snapshot of s2 is heard by s3 alone before a shrink, and by s1 alone after it.
+func TestASnapshotThatOneServerAtATimeHasHeardLeavesItsOriginalNoSeat(t *testing.T) {
 	s := played(t, "ask s1 reshape s1 s2 s3 s4 s5", "until settled within=10s", "run 2s", "drop from=s2 to=s1,s4,s5", "move s2", "run 200ms", "pause s2",
-		"drop to=s2", "ask s1 reshape s1 s2 s3", "until settled within=10s", "run 1s", "off s4 s5", "heal", "drop from=s2 to=s3", "drop from=s3 to=s2", "resume s2", "run 1s")
-	if s.Server("s2").Status().Description.Stage == pb.Description_MEMBER {
-		t.Error("it takes part, though s3 would bear out the disk that was left")
+		"drop to=s2", "ask s1 reshape s1 s2 s3", "until settled within=10s", "run 1s", "off s4 s5", "heal", "drop from=s2 to=s3", "drop from=s3 to=s2", "resume s2", "run 1s",
+		"kill s3", "ask s1 put k acknowledged", "off s1", "heal", "move-back s2", "start s2 s3", "run 2s")
+	if s.Err() != nil || s.Leader() != nil {
+		t.Errorf("%v leads (%v)", s.Leader(), s.Err())
 	}
 }
 
-// The snapshot of s2 catches up in the joint configuration, and is frozen until that has ended.
-func TestAHandoverReplacesNoLaterRun(t *testing.T) {
+// The snapshot of s2 starts in the joint configuration, and is frozen until that has ended. It then acknowledges a write.
+func TestASnapshotThatStartsInAJointConfigurationLeavesItsOriginalNoSeat(t *testing.T) {
 	s := played(t, "run 2s", "ask s1 reshape s1 s2 s4", "until phase joint within=10s", "drop kind=MsgApp entry=LEAVE", "move s2", "run 200ms", "pause s2 s4",
-		"heal", "run 1s", "resume s4", "until settled within=10s", "run 1s", "off s1 s3", "move-back s2", "start s2", "run 1s")
-	if s.Server("s2").Status().Description.Stage == pb.Description_MEMBER {
-		t.Error("the disk that was left takes part")
+		"heal", "run 1s", "resume s4", "until settled within=10s", "resume s2", "run 1s", "kill s4", "ask s1 put k acknowledged via=session",
+		"off s1 s3", "move-back s2", "start s2 s4", "run 2s")
+	if s.Err() != nil || s.Leader() != nil {
+		t.Errorf("%v leads (%v)", s.Leader(), s.Err())
 	}
 }

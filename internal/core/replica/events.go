@@ -81,7 +81,7 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 		return
 	}
 	m := r.raft.Decode(p.ID, encoded)
-	if m == nil {
+	if m == nil || !r.raft.OfTheRightRun(m) {
 		return
 	}
 	r.life.Examine(m, r.lead.InOffice())
@@ -89,7 +89,7 @@ func (r *Replica) step(p *peers.Peer, encoded []byte) {
 		r.standDown()
 		return
 	}
-	if !r.life.Admits(p) || !r.life.Screen(m) || !r.raft.Takes(m) {
+	if !r.life.Screen(m) || !r.raft.Takes(m) {
 		return
 	}
 	r.life.NoteSynced(m)
@@ -215,11 +215,8 @@ func (r *Replica) Wants(now mono.Instant, index uint64) bool {
 	return r.life.Wants(index)
 }
 
-// Trust is for the replica that starts from that snapshot, or after this one has been superseded.
+// Trust is for the next replica in this process, such as the one that starts from that snapshot.
 func (r *Replica) Trust() lifecycle.Trust { return r.life.Trust() }
-
-// Sure reports whether the disk holds all that has been promised under its id, so that a witness may vouch for it from now on.
-func (r *Replica) Sure() bool { return r.life.Sure() }
 
 // AcceptRisk has a restarted server that awaits others settle for a bare majority.
 func (r *Replica) AcceptRisk(now mono.Instant) {
@@ -234,7 +231,7 @@ func (r *Replica) Stop() {
 }
 
 // Idle reports whether stopping now would cost nobody anything.
-func (r *Replica) Idle() bool { return r.lead == nil && r.requests.Empty() }
+func (r *Replica) Idle() bool { return r.lead == nil && r.requests.Empty() && !r.life.SeatWanted() }
 
 // Close refuses every open call, and returns the last effects.
 func (r *Replica) Close(now mono.Instant) Effects {

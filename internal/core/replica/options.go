@@ -53,10 +53,11 @@ type Disk struct {
 	consensus.Log
 	// How long the disk took over a sync just now.
 	SyncTime time.Duration
-	// From a witness, or from the replica before in this same process.
+	// The server's run, and whether that began before this process did (package hosting).
+	Run       uint64
+	Witnessed bool
+	// From the replica before in this same process.
 	Trust lifecycle.Trust
-	// The last runs that the disk has had (package hosting), which end with this one.
-	Runs []uint64
 }
 
 // What a host and a replica pass to each other.

@@ -9,7 +9,7 @@
 //	consensus   the Raft library, and the log in memory
 //	applier     the state in memory, and its way to the store
 //	latency     how slow each server's disk is
-//	lifecycle   may this disk take part, and whom may it vote for?
+//	lifecycle   may this disk take part, and in which run?
 //	election    whom to back, and when to campaign
 //	requests    open calls: admit, forward, and answer exactly once
 //	leader      one term as leader: ReadIndex batches, proposals, reshapes and transfers
@@ -65,7 +65,7 @@ type Replica struct {
 }
 
 func New(now mono.Instant, opts Options, disk Disk) *Replica {
-	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Rand: opts.Rand, Now: now}
+	env := &effects.Env{ID: disk.Identity.Id, Boot: opts.Rand.Uint64() | 1, Run: disk.Run, Rand: opts.Rand, Now: now}
 	r := &Replica{env: env, self: opts.Self, tickedAt: now}
 	timeout := cmp.Or(opts.ElectionTimeout, timing.ElectionTimeout)
 	var members *membership.State
@@ -78,7 +78,7 @@ func New(now mono.Instant, opts Options, disk Disk) *Replica {
 		r.state = applier.New(env, disk.State)
 	}
 	r.disks = latency.New(env, r.peers, r.raft, r.state, disk.SyncTime)
-	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, Strict: !opts.BareMajority, Trust: disk.Trust, Runs: disk.Runs})
+	r.life = lifecycle.New(env, r.peers, r.raft, r.state, r.disks, disk.Identity, lifecycle.Options{Self: opts.Self, BareMajority: opts.BareMajority, Witnessed: disk.Witnessed, Trust: disk.Trust})
 	r.requests = requests.New(env, r.peers, r.life, r.disks, r.state, opts.Self.Name, cmp.Or(opts.Bounds, backpressure.DefaultBounds))
 	r.requests.MinTTL = cmp.Or(opts.MinTTL, pb.MinTTL)
 	if r.raft != nil {
@@ -130,11 +130,13 @@ func (r *Replica) Flush(now mono.Instant) Effects {
 	r.env.Now = now
 	if r.life.Applying() {
 		r.flushRaft()
+	} else {
+		r.life.KeepRun()
 	}
 	if r.raft != nil {
 		r.raft.TakeFetches()
 	}
-	if !r.life.Ended() && r.peers.Gossip(r.life.Member() || r.life.Asking(), r.tell) {
+	if !r.life.Ended() && r.peers.Gossip(r.life.Applying(), r.tell) {
 		r.life.Join()
 	}
 	r.peers.Seal()
@@ -155,7 +157,7 @@ func (r *Replica) flushRaft() {
 		if r.life.Member() {
 			r.raft.UseCommitHint(r.peers.Hint())
 		}
-		r.life.CheckCaughtUp(r.lead.InOffice())
+		r.life.KeepRun()
 		r.elect()
 	}
 	r.env.Out.More = r.state.Tired()
@@ -228,7 +230,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) {
 		calls := r.lead.Applying(e)
 		answers := r.state.ApplyEntry(e, calls != nil)
 		if r.state.Members != before {
-			r.reconfigure(before.Config())
+			r.reconfigure(before)
 		}
 		if r.lead != nil {
 			writes = append(writes, r.lead.Applied(e, calls, answers)...)
@@ -248,13 +250,13 @@ func (r *Replica) resumeApplying() {
 }
 
 // reconfigure puts in force what an entry has done to the membership.
-func (r *Replica) reconfigure(before *pb.Configuration) {
+func (r *Replica) reconfigure(before membership.State) {
 	r.peers.GossipNow()
+	r.raft.Reconfigure(before)
 	config := r.state.Members.Config()
-	if config == before {
+	if config == before.Config() {
 		return
 	}
-	r.raft.Reconfigure(before, config)
 	r.life.Learn(config)
 	r.env.Note(slog.LevelInfo, "applied a configuration", "config", config.Number, "joint", config.Joint, "servers", len(config.Servers))
 }

@@ -121,6 +121,9 @@ func (s *script) play(c command) {
 		for _, name := range c.words {
 			s.say("%s awaits %v", name, s.Server(name).Status().Description.Awaits)
 		}
+	case "ready": // What /readyz says.
+		ready := slices.DeleteFunc(slices.Clone(s.Servers), func(server *world.Server) bool { return !server.Up() || !server.Status().Ready })
+		s.say("ready: %v", ready)
 	case "history":
 		for _, change := range s.Changes() {
 			s.say("%s", describeChange(change))
@@ -178,6 +181,8 @@ func (s *script) befall(server *world.Server, c command) {
 	switch c.verb {
 	case "off":
 		server.PowerOff()
+	case "crash": // The process ends, and nobody is told.
+		server.Crash()
 	case "kill":
 		server.Kill()
 	case "stop":
@@ -222,6 +227,10 @@ func (s *script) befall(server *world.Server, c command) {
 		server.RestoreBlocks(s.backups[server.Name])
 	case "move": // To another machine, by a snapshot of its disk.
 		s.left[server.Name] = server.Move()
+	case "image": // Of the whole machine, with its memory.
+		s.left[server.Name] = server.Image()
+	case "resume-image":
+		server.ResumeImage(s.left[server.Name])
 	case "move-back":
 		server.MoveBack(s.left[server.Name])
 	case "return": // The same, but the process on the first machine was only frozen.
@@ -277,6 +286,9 @@ func (s *script) status(names []string) {
 		line := strings.ToLower(cmp.Or(d.Server.Role, d.Stage.String()))
 		if d.Stage == pb.Description_MEMBER {
 			line += fmt.Sprintf(" in configuration %d, term %d", d.History[len(d.History)-1].Number, d.Term)
+		}
+		if d.Stage == pb.Description_MEMBER && !status.Seated && !s.NoWitnesses {
+			line += ", with no seat"
 		}
 		if status.Cluster != nil {
 			line += ", in office"

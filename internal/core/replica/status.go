@@ -17,9 +17,13 @@ type Status struct {
 	// With its history.
 	Description *pb.Description
 	View        *pb.View
+	// Its run counts, as far as it knows.
+	Seated bool
 	// Nil unless this server is the leader in office.
 	Cluster *pb.StatusResponse
 	Stalled bool
+	// It counts towards a majority and keeps up, so another server may be stopped.
+	Ready bool
 	// How long a call may stay open at present.
 	CallTimeout time.Duration
 	Counts      Counts
@@ -60,8 +64,9 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Description: r.describe(), View: r.view(), Stalled: r.disks.Wait() > timing.Stall || r.disks.Hung(r.env.ID),
 		CallTimeout: r.requests.PausedTimeout(), Counts: Counts{Leaders: r.leaders.terms, Ahead: r.post.Ahead()},
-		Load: r.requests.Load(),
+		Load: r.requests.Load(), Seated: r.raft != nil && r.raft.Counts(r.env.ID),
 	}
+	s.Ready = s.View.Serving && r.life.KeepsUp(r.lead.InOffice())
 	if r.state != nil {
 		s.Needed = r.peers.Needed(r.state.StoredIndex())
 		s.Bans = r.state.Bans

@@ -151,12 +151,11 @@ func (m *Memory) Apply(now mono.Instant, e *raftpb.Entry, awaited bool) ([]*pb.A
 	m.stamp = nil
 	m.Applied = &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
 	if e.GetType() == raftpb.EntryConfChangeV2 {
-		step, err := decodeStep(e)
+		step, err := StepIn(e)
 		if err != nil {
 			return nil, err
 		}
-		m.Members, _ = m.Members.Apply(step)
-		m.Members = m.Members.At(m.Applied)
+		m.Members = m.Members.After(step, m.Applied)
 		return nil, nil
 	}
 	m.noteProposal(proposalOf(e, batch))
@@ -189,6 +188,9 @@ func (m *Memory) ban(c *pb.Call) *pb.Answer {
 	return &pb.Answer{}
 }
 
+// JustSeated reports whether the last entry applied was a SEAT.
+func (m *Memory) JustSeated() bool { return m.Applied.Index == m.Members.Seated.GetIndex() }
+
 // TakeUpdate returns what the entries applied since the last call have done.
 func (m *Memory) TakeUpdate() *Update {
 	u := &Update{
@@ -209,34 +211,29 @@ func (m *Memory) TakeUpdate() *Update {
 	return u
 }
 
-// ConfChange wraps a step as a configuration entry. The library looks at the changes only to tell a
-// leave from the rest; the real ones come from membership.ConfChanges.
+// ConfChange wraps a step as a configuration entry. The library wants no changes in it while the configuration
+// is joint, and some at other times; the real ones come from membership.ConfChanges.
 func ConfChange(step *wire.Step) *raftpb.ConfChangeV2 {
 	cc := &raftpb.ConfChangeV2{Context: wire.Encode(step)}
-	if step.Kind != wire.Step_LEAVE {
+	if joint := step.Phase == pb.Change_JOINT || step.Phase == pb.Change_HANDING_OVER; !joint && step.Kind != wire.Step_LEAVE {
 		cc.Changes = []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode.Enum()}}
 	}
 	return cc
-}
-
-// EntersJoint reports whether a configuration entry gives newcomers their votes.
-func EntersJoint(e *raftpb.Entry) bool {
-	step, err := decodeStep(e)
-	return err == nil && step.Kind == wire.Step_ENTER
 }
 
 // SteppedFrom returns the newest configuration that any of the entries is a step from, or zero. It has been in force.
 func SteppedFrom(entries []*raftpb.Entry) (config uint64) {
 	for _, e := range entries {
 		if e.GetType() == raftpb.EntryConfChangeV2 {
-			step, _ := decodeStep(e)
+			step, _ := StepIn(e)
 			config = max(config, step.GetConfig())
 		}
 	}
 	return config
 }
 
-func decodeStep(e *raftpb.Entry) (*wire.Step, error) {
+// StepIn decodes a configuration entry.
+func StepIn(e *raftpb.Entry) (*wire.Step, error) {
 	var cc raftpb.ConfChangeV2
 	var step wire.Step
 	if err := errors.Join(proto.Unmarshal(e.Data, &cc), proto.Unmarshal(cc.Context, &step)); err != nil {

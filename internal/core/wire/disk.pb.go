@@ -34,6 +34,8 @@ const (
 	Step_ENTER    Step_Kind = 4
 	Step_BARRIER  Step_Kind = 5
 	Step_LEAVE    Step_Kind = 6
+	// Give some servers' seats to other runs. The configuration and its number stay as they are.
+	Step_SEAT Step_Kind = 7
 )
 
 // Enum value maps for Step_Kind.
@@ -46,6 +48,7 @@ var (
 		4: "ENTER",
 		5: "BARRIER",
 		6: "LEAVE",
+		7: "SEAT",
 	}
 	Step_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -55,6 +58,7 @@ var (
 		"ENTER":            4,
 		"BARRIER":          5,
 		"LEAVE":            6,
+		"SEAT":             7,
 	}
 )
 
@@ -1071,7 +1075,7 @@ func (*LiftEmbargo) Descriptor() ([]byte, []int) {
 }
 
 // A Step moves a reshape on. It names the configuration, change and phase that it expects, and does
-// nothing if the state has moved since.
+// nothing if the state has moved since. A SEAT is no part of a reshape, and always takes effect.
 type Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Step_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=tenure.wire.Step_Kind" json:"kind,omitempty"`
@@ -1081,6 +1085,7 @@ type Step struct {
 	To            []*v1.Server           `protobuf:"bytes,5,rep,name=to,proto3" json:"to,omitempty"`
 	By            string                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
 	Repair        bool                   `protobuf:"varint,7,opt,name=repair,proto3" json:"repair,omitempty"`
+	Seats         []*Seat                `protobuf:"bytes,8,rep,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1169,66 @@ func (x *Step) GetRepair() bool {
 	return false
 }
 
+func (x *Step) GetSeats() []*Seat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+// A Seat names the one run of a server whose votes and acknowledgements count.
+type Seat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Server        uint64                 `protobuf:"fixed64,1,opt,name=server,proto3" json:"server,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seat) Reset() {
+	*x = Seat{}
+	mi := &file_wire_disk_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seat) ProtoMessage() {}
+
+func (x *Seat) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_disk_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seat.ProtoReflect.Descriptor instead.
+func (*Seat) Descriptor() ([]byte, []int) {
+	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Seat) GetServer() uint64 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
+func (x *Seat) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 type EntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1174,7 +1239,7 @@ type EntryID struct {
 
 func (x *EntryID) Reset() {
 	*x = EntryID{}
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1251,7 @@ func (x *EntryID) String() string {
 func (*EntryID) ProtoMessage() {}
 
 func (x *EntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[15]
+	mi := &file_wire_disk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1264,7 @@ func (x *EntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryID.ProtoReflect.Descriptor instead.
 func (*EntryID) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{15}
+	return file_wire_disk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EntryID) GetIndex() uint64 {
@@ -1237,7 +1302,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1314,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[16]
+	mi := &file_wire_disk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1327,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{16}
+	return file_wire_disk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Head) GetApplied() *EntryID {
@@ -1320,14 +1385,18 @@ type Membership struct {
 	Configurations []*v1.Configuration `protobuf:"bytes,1,rep,name=configurations,proto3" json:"configurations,omitempty"`
 	Changes        []*v1.Change        `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The newest configuration entry applied, whether or not its step took effect.
-	Entry         *EntryID `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry *EntryID `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// In order of server. A member that is not listed is seated in its first run.
+	Seats []*Seat `protobuf:"bytes,4,rep,name=seats,proto3" json:"seats,omitempty"`
+	// The newest SEAT applied.
+	Seated        *EntryID `protobuf:"bytes,5,opt,name=seated,proto3" json:"seated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1408,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[17]
+	mi := &file_wire_disk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1421,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{17}
+	return file_wire_disk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetConfigurations() []*v1.Configuration {
@@ -1372,6 +1441,20 @@ func (x *Membership) GetChanges() []*v1.Change {
 func (x *Membership) GetEntry() *EntryID {
 	if x != nil {
 		return x.Entry
+	}
+	return nil
+}
+
+func (x *Membership) GetSeats() []*Seat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+func (x *Membership) GetSeated() *EntryID {
+	if x != nil {
+		return x.Seated
 	}
 	return nil
 }
@@ -1408,7 +1491,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1503,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[18]
+	mi := &file_wire_disk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1516,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetName() string {
@@ -1559,7 +1642,7 @@ type Forgotten struct {
 
 func (x *Forgotten) Reset() {
 	*x = Forgotten{}
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1654,7 @@ func (x *Forgotten) String() string {
 func (*Forgotten) ProtoMessage() {}
 
 func (x *Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[19]
+	mi := &file_wire_disk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1667,7 @@ func (x *Forgotten) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
 func (*Forgotten) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{19}
+	return file_wire_disk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forgotten) GetRevision() uint64 {
@@ -1626,7 +1709,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1721,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[20]
+	mi := &file_wire_disk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1734,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{20}
+	return file_wire_disk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Shard) GetName() string {
@@ -1760,7 +1843,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1855,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[21]
+	mi := &file_wire_disk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1868,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{21}
+	return file_wire_disk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Known) GetPosition() uint64 {
@@ -1829,7 +1912,7 @@ type CandidacyPage struct {
 
 func (x *CandidacyPage) Reset() {
 	*x = CandidacyPage{}
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1924,7 @@ func (x *CandidacyPage) String() string {
 func (*CandidacyPage) ProtoMessage() {}
 
 func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[22]
+	mi := &file_wire_disk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1937,7 @@ func (x *CandidacyPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidacyPage.ProtoReflect.Descriptor instead.
 func (*CandidacyPage) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{22}
+	return file_wire_disk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CandidacyPage) GetNode() string {
@@ -1886,16 +1969,14 @@ type Identity struct {
 	Configuration *v1.Configuration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Retired       bool              `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The most that it has known each other member's disk to hold.
-	HighWater []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
-	// The number of the last configuration that the runs in those have been held against.
-	NotedUnder    uint64 `protobuf:"varint,5,opt,name=noted_under,json=notedUnder,proto3" json:"noted_under,omitempty"`
+	HighWater     []*HighWater `protobuf:"bytes,4,rep,name=high_water,json=highWater,proto3" json:"high_water,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1988,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[23]
+	mi := &file_wire_disk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2001,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{23}
+	return file_wire_disk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Identity) GetId() uint64 {
@@ -1951,13 +2032,6 @@ func (x *Identity) GetHighWater() []*HighWater {
 	return nil
 }
 
-func (x *Identity) GetNotedUnder() uint64 {
-	if x != nil {
-		return x.NotedUnder
-	}
-	return 0
-}
-
 // HighWater is what a server has been known to hold on disk. A disk with less has forgotten.
 type HighWater struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1967,15 +2041,15 @@ type HighWater struct {
 	Voted bool `protobuf:"varint,3,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Its log reached this index, and the entry there is committed.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// The run in which its id was last used, on whatever disk, or zero if that is not known. One less if there may have been a later.
-	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	// Its log reached a SEAT at this index. A disk that lacks no more than that is old, but has lost nothing of any caller's.
+	Seated        uint64 `protobuf:"varint,6,opt,name=seated,proto3" json:"seated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HighWater) Reset() {
 	*x = HighWater{}
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2061,7 @@ func (x *HighWater) String() string {
 func (*HighWater) ProtoMessage() {}
 
 func (x *HighWater) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[24]
+	mi := &file_wire_disk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2074,7 @@ func (x *HighWater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighWater.ProtoReflect.Descriptor instead.
 func (*HighWater) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{24}
+	return file_wire_disk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HighWater) GetServer() uint64 {
@@ -2031,9 +2105,9 @@ func (x *HighWater) GetIndex() uint64 {
 	return 0
 }
 
-func (x *HighWater) GetRun() uint64 {
+func (x *HighWater) GetSeated() uint64 {
 	if x != nil {
-		return x.Run
+		return x.Seated
 	}
 	return 0
 }
@@ -2051,7 +2125,7 @@ type Bans struct {
 
 func (x *Bans) Reset() {
 	*x = Bans{}
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2137,7 @@ func (x *Bans) String() string {
 func (*Bans) ProtoMessage() {}
 
 func (x *Bans) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[25]
+	mi := &file_wire_disk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2150,7 @@ func (x *Bans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bans.ProtoReflect.Descriptor instead.
 func (*Bans) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{25}
+	return file_wire_disk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Bans) GetBans() []*v1.Ban {
@@ -2107,7 +2181,7 @@ type Reached_Shard struct {
 
 func (x *Reached_Shard) Reset() {
 	*x = Reached_Shard{}
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2193,7 @@ func (x *Reached_Shard) String() string {
 func (*Reached_Shard) ProtoMessage() {}
 
 func (x *Reached_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[26]
+	mi := &file_wire_disk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2249,7 @@ type Node_Registration struct {
 
 func (x *Node_Registration) Reset() {
 	*x = Node_Registration{}
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2261,7 @@ func (x *Node_Registration) String() string {
 func (*Node_Registration) ProtoMessage() {}
 
 func (x *Node_Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_disk_proto_msgTypes[27]
+	mi := &file_wire_disk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2274,7 @@ func (x *Node_Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node_Registration.ProtoReflect.Descriptor instead.
 func (*Node_Registration) Descriptor() ([]byte, []int) {
-	return file_wire_disk_proto_rawDescGZIP(), []int{18, 0}
+	return file_wire_disk_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Node_Registration) GetRequestId() uint64 {
@@ -2293,7 +2367,7 @@ const file_wire_disk_proto_rawDesc = "" +
 	"AcceptLoss\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\"\n" +
 	"\rif_none_since\x18\x02 \x01(\x04R\vifNoneSince\"\x13\n" +
-	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xc2\x02\n" +
+	"\vLiftEmbargoJ\x04\b\x01\x10\x02\"\xf5\x02\n" +
 	"\x04Step\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tenure.wire.Step.KindR\x04kind\x12\x16\n" +
 	"\x06config\x18\x02 \x01(\x04R\x06config\x12\x16\n" +
@@ -2301,7 +2375,8 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\x0e2\x17.tenure.v1.Change.PhaseR\x05phase\x12!\n" +
 	"\x02to\x18\x05 \x03(\v2\x11.tenure.v1.ServerR\x02to\x12\x0e\n" +
 	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
-	"\x06repair\x18\a \x01(\bR\x06repair\"d\n" +
+	"\x06repair\x18\a \x01(\bR\x06repair\x12'\n" +
+	"\x05seats\x18\b \x03(\v2\x11.tenure.wire.SeatR\x05seats\"n\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05BEGIN\x10\x01\x12\f\n" +
@@ -2310,7 +2385,11 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x06CANCEL\x10\x03\x12\t\n" +
 	"\x05ENTER\x10\x04\x12\v\n" +
 	"\aBARRIER\x10\x05\x12\t\n" +
-	"\x05LEAVE\x10\x06\"3\n" +
+	"\x05LEAVE\x10\x06\x12\b\n" +
+	"\x04SEAT\x10\a\"0\n" +
+	"\x04Seat\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"3\n" +
 	"\aEntryID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8c\x02\n" +
@@ -2321,12 +2400,14 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\x14backup_taken_at_unix\x18\x04 \x01(\x03R\x11backupTakenAtUnix\x12%\n" +
 	"\x0efirst_revision\x18\x05 \x01(\x04R\rfirstRevision\x12\x1c\n" +
 	"\tforgotten\x18\x1e \x01(\x04R\tforgotten\x12(\n" +
-	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\"\xa7\x01\n" +
+	"\x10loss_accepted_at\x18( \x01(\x04R\x0elossAcceptedAt\"\xfe\x01\n" +
 	"\n" +
 	"Membership\x12@\n" +
 	"\x0econfigurations\x18\x01 \x03(\v2\x18.tenure.v1.ConfigurationR\x0econfigurations\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.tenure.v1.ChangeR\achanges\x12*\n" +
-	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\"\xb6\x05\n" +
+	"\x05entry\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x05entry\x12'\n" +
+	"\x05seats\x18\x04 \x03(\v2\x11.tenure.wire.SeatR\x05seats\x12,\n" +
+	"\x06seated\x18\x05 \x01(\v2\x14.tenure.wire.EntryIDR\x06seated\"\xb6\x05\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -2378,21 +2459,19 @@ const file_wire_disk_proto_rawDesc = "" +
 	"\rCandidacyPage\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\rR\x04page\x126\n" +
-	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xcc\x01\n" +
+	"\vcandidacies\x18\x03 \x03(\v2\x14.tenure.v1.CandidacyR\vcandidacies\"\xb1\x01\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
 	"\aretired\x18\x03 \x01(\bR\aretired\x125\n" +
 	"\n" +
-	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWater\x12\x1f\n" +
-	"\vnoted_under\x18\x05 \x01(\x04R\n" +
-	"notedUnder\"u\n" +
+	"high_water\x18\x04 \x03(\v2\x16.tenure.wire.HighWaterR\thighWaterJ\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\tHighWater\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x06R\x06server\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05voted\x18\x03 \x01(\bR\x05voted\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"F\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06seated\x18\x06 \x01(\x04R\x06seatedJ\x04\b\x05\x10\x06\"F\n" +
 	"\x04Bans\x12\"\n" +
 	"\x04bans\x18\x01 \x03(\v2\x0e.tenure.v1.BanR\x04bans\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevisionB\x1bZ\x19tenure/internal/core/wireb\x06proto3"
@@ -2410,7 +2489,7 @@ func file_wire_disk_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_disk_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_wire_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_wire_disk_proto_goTypes = []any{
 	(Step_Kind)(0),            // 0: tenure.wire.Step.Kind
 	(*Batch)(nil),             // 1: tenure.wire.Batch
@@ -2428,31 +2507,32 @@ var file_wire_disk_proto_goTypes = []any{
 	(*AcceptLoss)(nil),        // 13: tenure.wire.AcceptLoss
 	(*LiftEmbargo)(nil),       // 14: tenure.wire.LiftEmbargo
 	(*Step)(nil),              // 15: tenure.wire.Step
-	(*EntryID)(nil),           // 16: tenure.wire.EntryID
-	(*Head)(nil),              // 17: tenure.wire.Head
-	(*Membership)(nil),        // 18: tenure.wire.Membership
-	(*Node)(nil),              // 19: tenure.wire.Node
-	(*Forgotten)(nil),         // 20: tenure.wire.Forgotten
-	(*Shard)(nil),             // 21: tenure.wire.Shard
-	(*Known)(nil),             // 22: tenure.wire.Known
-	(*CandidacyPage)(nil),     // 23: tenure.wire.CandidacyPage
-	(*Identity)(nil),          // 24: tenure.wire.Identity
-	(*HighWater)(nil),         // 25: tenure.wire.HighWater
-	(*Bans)(nil),              // 26: tenure.wire.Bans
-	(*Reached_Shard)(nil),     // 27: tenure.wire.Reached.Shard
-	(*Node_Registration)(nil), // 28: tenure.wire.Node.Registration
-	(*v1.Call)(nil),           // 29: tenure.v1.Call
-	(*v1.BarredNode)(nil),     // 30: tenure.v1.BarredNode
-	(v1.Change_Phase)(0),      // 31: tenure.v1.Change.Phase
-	(*v1.Server)(nil),         // 32: tenure.v1.Server
-	(*v1.Configuration)(nil),  // 33: tenure.v1.Configuration
-	(*v1.Change)(nil),         // 34: tenure.v1.Change
-	(*v1.Candidacy)(nil),      // 35: tenure.v1.Candidacy
-	(*v1.Ban)(nil),            // 36: tenure.v1.Ban
+	(*Seat)(nil),              // 16: tenure.wire.Seat
+	(*EntryID)(nil),           // 17: tenure.wire.EntryID
+	(*Head)(nil),              // 18: tenure.wire.Head
+	(*Membership)(nil),        // 19: tenure.wire.Membership
+	(*Node)(nil),              // 20: tenure.wire.Node
+	(*Forgotten)(nil),         // 21: tenure.wire.Forgotten
+	(*Shard)(nil),             // 22: tenure.wire.Shard
+	(*Known)(nil),             // 23: tenure.wire.Known
+	(*CandidacyPage)(nil),     // 24: tenure.wire.CandidacyPage
+	(*Identity)(nil),          // 25: tenure.wire.Identity
+	(*HighWater)(nil),         // 26: tenure.wire.HighWater
+	(*Bans)(nil),              // 27: tenure.wire.Bans
+	(*Reached_Shard)(nil),     // 28: tenure.wire.Reached.Shard
+	(*Node_Registration)(nil), // 29: tenure.wire.Node.Registration
+	(*v1.Call)(nil),           // 30: tenure.v1.Call
+	(*v1.BarredNode)(nil),     // 31: tenure.v1.BarredNode
+	(v1.Change_Phase)(0),      // 32: tenure.v1.Change.Phase
+	(*v1.Server)(nil),         // 33: tenure.v1.Server
+	(*v1.Configuration)(nil),  // 34: tenure.v1.Configuration
+	(*v1.Change)(nil),         // 35: tenure.v1.Change
+	(*v1.Candidacy)(nil),      // 36: tenure.v1.Candidacy
+	(*v1.Ban)(nil),            // 37: tenure.v1.Ban
 }
 var file_wire_disk_proto_depIdxs = []int32{
 	3,  // 0: tenure.wire.Batch.commands:type_name -> tenure.wire.Command
-	29, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
+	30, // 1: tenure.wire.Command.call:type_name -> tenure.v1.Call
 	4,  // 2: tenure.wire.Command.expire:type_name -> tenure.wire.Expire
 	5,  // 3: tenure.wire.Command.suspect:type_name -> tenure.wire.Suspect
 	8,  // 4: tenure.wire.Command.clear:type_name -> tenure.wire.Clear
@@ -2464,27 +2544,30 @@ var file_wire_disk_proto_depIdxs = []int32{
 	11, // 10: tenure.wire.Command.evict:type_name -> tenure.wire.Evict
 	6,  // 11: tenure.wire.Command.remind:type_name -> tenure.wire.Remind
 	10, // 12: tenure.wire.Command.reached:type_name -> tenure.wire.Reached
-	30, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
+	31, // 13: tenure.wire.Command.bar:type_name -> tenure.v1.BarredNode
 	13, // 14: tenure.wire.Command.accept_loss:type_name -> tenure.wire.AcceptLoss
-	27, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
+	28, // 15: tenure.wire.Reached.shards:type_name -> tenure.wire.Reached.Shard
 	0,  // 16: tenure.wire.Step.kind:type_name -> tenure.wire.Step.Kind
-	31, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
-	32, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
-	16, // 19: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
-	33, // 20: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
-	34, // 21: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
-	16, // 22: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
-	28, // 23: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
-	22, // 24: tenure.wire.Shard.known:type_name -> tenure.wire.Known
-	35, // 25: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
-	33, // 26: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
-	25, // 27: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
-	36, // 28: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	32, // 17: tenure.wire.Step.phase:type_name -> tenure.v1.Change.Phase
+	33, // 18: tenure.wire.Step.to:type_name -> tenure.v1.Server
+	16, // 19: tenure.wire.Step.seats:type_name -> tenure.wire.Seat
+	17, // 20: tenure.wire.Head.applied:type_name -> tenure.wire.EntryID
+	34, // 21: tenure.wire.Membership.configurations:type_name -> tenure.v1.Configuration
+	35, // 22: tenure.wire.Membership.changes:type_name -> tenure.v1.Change
+	17, // 23: tenure.wire.Membership.entry:type_name -> tenure.wire.EntryID
+	16, // 24: tenure.wire.Membership.seats:type_name -> tenure.wire.Seat
+	17, // 25: tenure.wire.Membership.seated:type_name -> tenure.wire.EntryID
+	29, // 26: tenure.wire.Node.registrations:type_name -> tenure.wire.Node.Registration
+	23, // 27: tenure.wire.Shard.known:type_name -> tenure.wire.Known
+	36, // 28: tenure.wire.CandidacyPage.candidacies:type_name -> tenure.v1.Candidacy
+	34, // 29: tenure.wire.Identity.configuration:type_name -> tenure.v1.Configuration
+	26, // 30: tenure.wire.Identity.high_water:type_name -> tenure.wire.HighWater
+	37, // 31: tenure.wire.Bans.bans:type_name -> tenure.v1.Ban
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_wire_disk_proto_init() }
@@ -2508,14 +2591,14 @@ func file_wire_disk_proto_init() {
 		(*Command_Bar)(nil),
 		(*Command_AcceptLoss)(nil),
 	}
-	file_wire_disk_proto_msgTypes[26].OneofWrappers = []any{}
+	file_wire_disk_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_disk_proto_rawDesc), len(file_wire_disk_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

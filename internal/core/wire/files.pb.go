@@ -33,9 +33,7 @@ type IdentityFile struct {
 	// How many writes the log had synced. A log that knows of fewer has lost its end.
 	LogWrites uint64 `protobuf:"varint,4,opt,name=log_writes,json=logWrites,proto3" json:"log_writes,omitempty"`
 	// Drawn anew by each process that opens the directory, so that a witness can tell whether any has since its own.
-	Run uint64 `protobuf:"fixed64,10,opt,name=run,proto3" json:"run,omitempty"`
-	// Some of the runs before that, oldest first.
-	EarlierRuns []uint64 `protobuf:"fixed64,12,rep,packed,name=earlier_runs,json=earlierRuns,proto3" json:"earlier_runs,omitempty"`
+	Start uint64 `protobuf:"fixed64,10,opt,name=start,proto3" json:"start,omitempty"`
 	// The newest joint configuration that the log has a step to leave. It repeats the note beside this file.
 	SteppedFrom   uint64 `protobuf:"varint,11,opt,name=stepped_from,json=steppedFrom,proto3" json:"stepped_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -100,18 +98,11 @@ func (x *IdentityFile) GetLogWrites() uint64 {
 	return 0
 }
 
-func (x *IdentityFile) GetRun() uint64 {
+func (x *IdentityFile) GetStart() uint64 {
 	if x != nil {
-		return x.Run
+		return x.Start
 	}
 	return 0
-}
-
-func (x *IdentityFile) GetEarlierRuns() []uint64 {
-	if x != nil {
-		return x.EarlierRuns
-	}
-	return nil
 }
 
 func (x *IdentityFile) GetSteppedFrom() uint64 {
@@ -488,17 +479,16 @@ var File_wire_files_proto protoreflect.FileDescriptor
 
 const file_wire_files_proto_rawDesc = "" +
 	"\n" +
-	"\x10wire/files.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x0fwire/disk.proto\"\xe7\x01\n" +
+	"\x10wire/files.proto\x12\vtenure.wire\x1a\x17tenure/v1/cluster.proto\x1a\x0fwire/disk.proto\"\xce\x01\n" +
 	"\fIdentityFile\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.tenure.wire.IdentityR\bidentity\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x17\n" +
 	"\aborn_ns\x18\x03 \x01(\x03R\x06bornNs\x12\x1d\n" +
 	"\n" +
-	"log_writes\x18\x04 \x01(\x04R\tlogWrites\x12\x10\n" +
-	"\x03run\x18\n" +
-	" \x01(\x06R\x03run\x12!\n" +
-	"\fearlier_runs\x18\f \x03(\x06R\vearlierRuns\x12!\n" +
-	"\fstepped_from\x18\v \x01(\x04R\vsteppedFrom\"D\n" +
+	"log_writes\x18\x04 \x01(\x04R\tlogWrites\x12\x14\n" +
+	"\x05start\x18\n" +
+	" \x01(\x06R\x05start\x12!\n" +
+	"\fstepped_from\x18\v \x01(\x04R\vsteppedFromJ\x04\b\f\x10\r\"D\n" +
 	"\tAsideNote\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vonly_copied\x18\x02 \x01(\bR\n" +

@@ -51,23 +51,14 @@ func (m *IdentityFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.EarlierRuns) > 0 {
-		for iNdEx := len(m.EarlierRuns) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierRuns[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EarlierRuns)*8))
-		i--
-		dAtA[i] = 0x62
-	}
 	if m.SteppedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteppedFrom))
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Run != 0 {
+	if m.Start != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Run))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Start))
 		i--
 		dAtA[i] = 0x51
 	}
@@ -449,14 +440,11 @@ func (m *IdentityFile) SizeVT() (n int) {
 	if m.LogWrites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogWrites))
 	}
-	if m.Run != 0 {
+	if m.Start != 0 {
 		n += 9
 	}
 	if m.SteppedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SteppedFrom))
-	}
-	if len(m.EarlierRuns) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EarlierRuns)*8)) + len(m.EarlierRuns)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -715,13 +703,13 @@ func (m *IdentityFile) UnmarshalVT(dAtA []byte) error {
 			}
 		case 10:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Start", wireType)
 			}
-			m.Run = 0
+			m.Start = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Run = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Start = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 11:
 			if wireType != 0 {
@@ -741,58 +729,6 @@ func (m *IdentityFile) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
-			}
-		case 12:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.EarlierRuns = append(m.EarlierRuns, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.EarlierRuns) == 0 {
-					m.EarlierRuns = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.EarlierRuns = append(m.EarlierRuns, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierRuns", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -267,19 +267,27 @@ type Gossip struct {
 	CommitHint *EntryID             `protobuf:"bytes,4,opt,name=commit_hint,json=commitHint,proto3" json:"commit_hint,omitempty"`
 	Stage      v1.Description_Stage `protobuf:"varint,5,opt,name=stage,proto3,enum=tenure.v1.Description_Stage" json:"stage,omitempty"`
 	// What the sender's disk holds, and how far its state has got.
-	Own           *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
-	Applied       *EntryID     `protobuf:"bytes,34,opt,name=applied,proto3" json:"applied,omitempty"`
-	Stored        uint64       `protobuf:"varint,7,opt,name=stored,proto3" json:"stored,omitempty"`
-	AppliedConfig uint64       `protobuf:"varint,8,opt,name=applied_config,json=appliedConfig,proto3" json:"applied_config,omitempty"`
-	Download      *v1.Download `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
+	Own      *HighWater   `protobuf:"bytes,6,opt,name=own,proto3" json:"own,omitempty"`
+	Applied  *EntryID     `protobuf:"bytes,34,opt,name=applied,proto3" json:"applied,omitempty"`
+	Stored   uint64       `protobuf:"varint,7,opt,name=stored,proto3" json:"stored,omitempty"`
+	Download *v1.Download `protobuf:"bytes,9,opt,name=download,proto3" json:"download,omitempty"`
 	// What the receiver's disk has held, as of hearing from its replica heard_boot.
 	Yours     *HighWater `protobuf:"bytes,11,opt,name=yours,proto3" json:"yours,omitempty"`
 	HeardBoot uint64     `protobuf:"fixed64,12,opt,name=heard_boot,json=heardBoot,proto3" json:"heard_boot,omitempty"`
-	// The run in which the sender uses its id, unless it has yet to check its witness's word.
+	// The sender's present run.
 	Run uint64 `protobuf:"fixed64,71,opt,name=run,proto3" json:"run,omitempty"`
-	// The receiver's note of the sender, which that run may replace.
-	Replaces uint64    `protobuf:"fixed64,82,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Handover *Handover `protobuf:"bytes,83,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The run that has the receiver's seat in the state that the sender has applied, if that lists the receiver.
+	YourSeat *uint64 `protobuf:"fixed64,84,opt,name=your_seat,json=yourSeat,proto3,oneof" json:"your_seat,omitempty"`
+	// The sender's log, to its very end, seats the run that the receiver last gave.
+	SeatsYou bool `protobuf:"varint,85,opt,name=seats_you,json=seatsYou,proto3" json:"seats_you,omitempty"`
+	// The census that the sender has answered, with all the answers that it knows, until the log has seats from it.
+	Census *Census `protobuf:"bytes,86,opt,name=census,proto3" json:"census,omitempty"`
+	// It knows of no leader or candidate that has not failed.
+	Adrift bool `protobuf:"varint,87,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	// Its disk has been shown to be an old one.
+	Old bool `protobuf:"varint,88,opt,name=old,proto3" json:"old,omitempty"`
+	// An operator has said that its disk is not.
+	AcceptsRisk bool `protobuf:"varint,89,opt,name=accepts_risk,json=acceptsRisk,proto3" json:"accepts_risk,omitempty"`
 	// The servers that the sender has lately heard from.
 	Hears []uint64 `protobuf:"fixed64,40,rep,packed,name=hears,proto3" json:"hears,omitempty"`
 	// Those of them whose probes do not come, and whether it sends the receiver its own.
@@ -303,23 +311,11 @@ type Gossip struct {
 	LogEnd *EntryID `protobuf:"bytes,24,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
 	// Its disk would not let it vote for the receiver, even if that had the longer log.
 	Refuses bool `protobuf:"varint,25,opt,name=refuses,proto3" json:"refuses,omitempty"`
-	// It has restarted, and not yet caught up with a leader.
-	Recovering bool `protobuf:"varint,32,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// The number of the question that it is putting to the others about that, and of the receiver's that this answers.
-	Question uint64 `protobuf:"varint,45,opt,name=question,proto3" json:"question,omitempty"`
-	Answers  uint64 `protobuf:"varint,46,opt,name=answers,proto3" json:"answers,omitempty"`
-	// With an answer: its log enters a joint configuration that it has not applied, and these servers are on their way out.
-	Entering bool         `protobuf:"varint,48,opt,name=entering,proto3" json:"entering,omitempty"`
-	Leavers  []*v1.Server `protobuf:"bytes,49,rep,name=leavers,proto3" json:"leavers,omitempty"`
-	// It has started and has had no leader since, so it would take the rest of the receiver's log, recovering or not.
+	// It has no seat, or has had no leader since it started, so it would take the rest of the receiver's log.
 	TakesTail bool `protobuf:"varint,47,opt,name=takes_tail,json=takesTail,proto3" json:"takes_tail,omitempty"`
 	// It can neither be elected nor give the receiver its log, so there is no use in waiting for it.
-	OutOfReach bool `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
-	// It is recovering, and will vote for no log that lacks an entry of this term, which its own does.
-	AwaitsTerm uint64 `protobuf:"varint,50,opt,name=awaits_term,json=awaitsTerm,proto3" json:"awaits_term,omitempty"`
-	// For a receiver that is recovering: the terms that the sender has ceased to lead.
-	Abandoned []*Abandoned `protobuf:"bytes,51,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
-	Claim     Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
+	OutOfReach bool         `protobuf:"varint,26,opt,name=out_of_reach,json=outOfReach,proto3" json:"out_of_reach,omitempty"`
+	Claim      Gossip_Claim `protobuf:"varint,27,opt,name=claim,proto3,enum=tenure.wire.Gossip_Claim" json:"claim,omitempty"`
 	// The term in which it would vote for the receiver, if that is the server that it backs.
 	PreVote uint64 `protobuf:"varint,42,opt,name=pre_vote,json=preVote,proto3" json:"pre_vote,omitempty"`
 	// The order in which servers are backed, the lowest first. One that has never been accused is left out.
@@ -329,10 +325,10 @@ type Gossip struct {
 	UsualCommitNanos int64 `protobuf:"varint,31,opt,name=usual_commit_nanos,json=usualCommitNanos,proto3" json:"usual_commit_nanos,omitempty"`
 	// Its term, once it is in office.
 	LeaderTerm uint64 `protobuf:"varint,13,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	// The last entry of this leader's log that the receiver has acknowledged.
+	// The last entry of this leader's log that the receiver has acknowledged, in the run of its replica heard_boot.
 	Matched *EntryID `protobuf:"bytes,29,opt,name=matched,proto3" json:"matched,omitempty"`
-	// A majority has confirmed this leader since it heard from the receiver's replica heard_boot.
-	Vouches bool `protobuf:"varint,30,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	// That replica counts, and is not behind.
+	KeepsUp bool `protobuf:"varint,90,opt,name=keeps_up,json=keepsUp,proto3" json:"keeps_up,omitempty"`
 	// The last entry cut from the leader's log, if the receiver seems to need it.
 	Trimmed uint64 `protobuf:"varint,15,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
 	// Some of the nodes that it has not heard from in its term, and that have missed a heartbeat.
@@ -429,13 +425,6 @@ func (x *Gossip) GetStored() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetAppliedConfig() uint64 {
-	if x != nil {
-		return x.AppliedConfig
-	}
-	return 0
-}
-
 func (x *Gossip) GetDownload() *v1.Download {
 	if x != nil {
 		return x.Download
@@ -464,18 +453,46 @@ func (x *Gossip) GetRun() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetReplaces() uint64 {
-	if x != nil {
-		return x.Replaces
+func (x *Gossip) GetYourSeat() uint64 {
+	if x != nil && x.YourSeat != nil {
+		return *x.YourSeat
 	}
 	return 0
 }
 
-func (x *Gossip) GetHandover() *Handover {
+func (x *Gossip) GetSeatsYou() bool {
 	if x != nil {
-		return x.Handover
+		return x.SeatsYou
+	}
+	return false
+}
+
+func (x *Gossip) GetCensus() *Census {
+	if x != nil {
+		return x.Census
 	}
 	return nil
+}
+
+func (x *Gossip) GetAdrift() bool {
+	if x != nil {
+		return x.Adrift
+	}
+	return false
+}
+
+func (x *Gossip) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
+}
+
+func (x *Gossip) GetAcceptsRisk() bool {
+	if x != nil {
+		return x.AcceptsRisk
+	}
+	return false
 }
 
 func (x *Gossip) GetHears() []uint64 {
@@ -569,41 +586,6 @@ func (x *Gossip) GetRefuses() bool {
 	return false
 }
 
-func (x *Gossip) GetRecovering() bool {
-	if x != nil {
-		return x.Recovering
-	}
-	return false
-}
-
-func (x *Gossip) GetQuestion() uint64 {
-	if x != nil {
-		return x.Question
-	}
-	return 0
-}
-
-func (x *Gossip) GetAnswers() uint64 {
-	if x != nil {
-		return x.Answers
-	}
-	return 0
-}
-
-func (x *Gossip) GetEntering() bool {
-	if x != nil {
-		return x.Entering
-	}
-	return false
-}
-
-func (x *Gossip) GetLeavers() []*v1.Server {
-	if x != nil {
-		return x.Leavers
-	}
-	return nil
-}
-
 func (x *Gossip) GetTakesTail() bool {
 	if x != nil {
 		return x.TakesTail
@@ -616,20 +598,6 @@ func (x *Gossip) GetOutOfReach() bool {
 		return x.OutOfReach
 	}
 	return false
-}
-
-func (x *Gossip) GetAwaitsTerm() uint64 {
-	if x != nil {
-		return x.AwaitsTerm
-	}
-	return 0
-}
-
-func (x *Gossip) GetAbandoned() []*Abandoned {
-	if x != nil {
-		return x.Abandoned
-	}
-	return nil
 }
 
 func (x *Gossip) GetClaim() Gossip_Claim {
@@ -681,9 +649,9 @@ func (x *Gossip) GetMatched() *EntryID {
 	return nil
 }
 
-func (x *Gossip) GetVouches() bool {
+func (x *Gossip) GetKeepsUp() bool {
 	if x != nil {
-		return x.Vouches
+		return x.KeepsUp
 	}
 	return false
 }
@@ -709,29 +677,32 @@ func (x *Gossip) GetUnheard() *Unheard {
 	return nil
 }
 
-// The runs that a server had noted when a configuration gave way to a joint one.
-type Handover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Runs          map[uint64]uint64      `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+// A Census finds runs to count when those that have the seats cannot commit.
+type Census struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The runs that were there when it was opened, by server. Only those may answer.
+	Asked map[uint64]uint64 `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The term in which the log of the server that opened it ended. A SEAT of a later term ends the census.
+	Term          uint64                   `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Answers       map[uint64]*CensusAnswer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Handover) Reset() {
-	*x = Handover{}
+func (x *Census) Reset() {
+	*x = Census{}
 	mi := &file_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Handover) String() string {
+func (x *Census) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Handover) ProtoMessage() {}
+func (*Census) ProtoMessage() {}
 
-func (x *Handover) ProtoReflect() protoreflect.Message {
+func (x *Census) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -743,23 +714,112 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
-func (*Handover) Descriptor() ([]byte, []int) {
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
 	return file_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Handover) GetFrom() uint64 {
+func (x *Census) GetAsked() map[uint64]uint64 {
 	if x != nil {
-		return x.From
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Census) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
 
-func (x *Handover) GetRuns() map[uint64]uint64 {
+func (x *Census) GetAnswers() map[uint64]*CensusAnswer {
 	if x != nil {
-		return x.Runs
+		return x.Answers
 	}
 	return nil
+}
+
+// A CensusAnswer is the last word of a run.
+type CensusAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run that has taken its place.
+	Run uint64 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The latest term that it had heard of.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Where its log ended, synced or not. Absent at a server with no state.
+	End *EntryID `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The terms that it had led.
+	Abandoned []*Abandoned `protobuf:"bytes,4,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// Its disk had been shown to be an old one.
+	Old           bool `protobuf:"varint,5,opt,name=old,proto3" json:"old,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusAnswer) Reset() {
+	*x = CensusAnswer{}
+	mi := &file_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusAnswer) ProtoMessage() {}
+
+func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusAnswer.ProtoReflect.Descriptor instead.
+func (*CensusAnswer) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CensusAnswer) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *CensusAnswer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CensusAnswer) GetEnd() *EntryID {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CensusAnswer) GetAbandoned() []*Abandoned {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *CensusAnswer) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
 }
 
 // For how long a node has been silent while the cluster served, under this leader and those just before it.
@@ -773,7 +833,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +845,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +858,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -828,7 +888,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +900,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +913,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -888,7 +948,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +960,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +973,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -946,7 +1006,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1018,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1031,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -1023,7 +1083,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1095,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1108,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1102,7 +1162,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1174,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1187,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1184,7 +1244,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1256,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1269,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1249,7 +1309,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
-	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\x9f\x0f\n" +
+	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xbd\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1259,15 +1319,18 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05stage\x18\x05 \x01(\x0e2\x1c.tenure.v1.Description.StageR\x05stage\x12(\n" +
 	"\x03own\x18\x06 \x01(\v2\x16.tenure.wire.HighWaterR\x03own\x12.\n" +
 	"\aapplied\x18\" \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12\x16\n" +
-	"\x06stored\x18\a \x01(\x04R\x06stored\x12%\n" +
-	"\x0eapplied_config\x18\b \x01(\x04R\rappliedConfig\x12/\n" +
+	"\x06stored\x18\a \x01(\x04R\x06stored\x12/\n" +
 	"\bdownload\x18\t \x01(\v2\x13.tenure.v1.DownloadR\bdownload\x12,\n" +
 	"\x05yours\x18\v \x01(\v2\x16.tenure.wire.HighWaterR\x05yours\x12\x1d\n" +
 	"\n" +
 	"heard_boot\x18\f \x01(\x06R\theardBoot\x12\x10\n" +
-	"\x03run\x18G \x01(\x06R\x03run\x12\x1a\n" +
-	"\breplaces\x18R \x01(\x06R\breplaces\x121\n" +
-	"\bhandover\x18S \x01(\v2\x15.tenure.wire.HandoverR\bhandover\x12\x14\n" +
+	"\x03run\x18G \x01(\x06R\x03run\x12 \n" +
+	"\tyour_seat\x18T \x01(\x06H\x00R\byourSeat\x88\x01\x01\x12\x1b\n" +
+	"\tseats_you\x18U \x01(\bR\bseatsYou\x12+\n" +
+	"\x06census\x18V \x01(\v2\x13.tenure.wire.CensusR\x06census\x12\x16\n" +
+	"\x06adrift\x18W \x01(\bR\x06adrift\x12\x10\n" +
+	"\x03old\x18X \x01(\bR\x03old\x12!\n" +
+	"\faccepts_risk\x18Y \x01(\bR\vacceptsRisk\x12\x14\n" +
 	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +
 	"\x06misses\x185 \x03(\x06R\x06misses\x12\x16\n" +
 	"\x06probes\x186 \x01(\bR\x06probes\x12\x1f\n" +
@@ -1281,24 +1344,14 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\vpause_nanos\x18) \x01(\x03R\n" +
 	"pauseNanos\x12%\n" +
 	"\x0elateness_nanos\x184 \x01(\x03R\rlatenessNanos\x12\x17\n" +
-	"\x04room\x18< \x01(\x12H\x00R\x04room\x88\x01\x01\x12\x12\n" +
+	"\x04room\x18< \x01(\x12H\x01R\x04room\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x15 \x01(\x04R\x04term\x12-\n" +
 	"\alog_end\x18\x18 \x01(\v2\x14.tenure.wire.EntryIDR\x06logEnd\x12\x18\n" +
-	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1e\n" +
-	"\n" +
-	"recovering\x18  \x01(\bR\n" +
-	"recovering\x12\x1a\n" +
-	"\bquestion\x18- \x01(\x04R\bquestion\x12\x18\n" +
-	"\aanswers\x18. \x01(\x04R\aanswers\x12\x1a\n" +
-	"\bentering\x180 \x01(\bR\bentering\x12+\n" +
-	"\aleavers\x181 \x03(\v2\x11.tenure.v1.ServerR\aleavers\x12\x1d\n" +
+	"\arefuses\x18\x19 \x01(\bR\arefuses\x12\x1d\n" +
 	"\n" +
 	"takes_tail\x18/ \x01(\bR\ttakesTail\x12 \n" +
 	"\fout_of_reach\x18\x1a \x01(\bR\n" +
-	"outOfReach\x12\x1f\n" +
-	"\vawaits_term\x182 \x01(\x04R\n" +
-	"awaitsTerm\x124\n" +
-	"\tabandoned\x183 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12/\n" +
+	"outOfReach\x12/\n" +
 	"\x05claim\x18\x1b \x01(\x0e2\x19.tenure.wire.Gossip.ClaimR\x05claim\x12\x19\n" +
 	"\bpre_vote\x18* \x01(\x04R\apreVote\x124\n" +
 	"\x05turns\x18+ \x03(\v2\x1e.tenure.wire.Gossip.TurnsEntryR\x05turns\x12\x1d\n" +
@@ -1307,8 +1360,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x12usual_commit_nanos\x18\x1f \x01(\x03R\x10usualCommitNanos\x12\x1f\n" +
 	"\vleader_term\x18\r \x01(\x04R\n" +
 	"leaderTerm\x12.\n" +
-	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x18\n" +
-	"\avouches\x18\x1e \x01(\bR\avouches\x12\x18\n" +
+	"\amatched\x18\x1d \x01(\v2\x14.tenure.wire.EntryIDR\amatched\x12\x19\n" +
+	"\bkeeps_up\x18Z \x01(\bR\akeepsUp\x12\x18\n" +
 	"\atrimmed\x18\x0f \x01(\x04R\atrimmed\x120\n" +
 	"\bsilences\x18= \x03(\v2\x14.tenure.wire.SilenceR\bsilences\x12.\n" +
 	"\aunheard\x18F \x01(\v2\x14.tenure.wire.UnheardR\aunheard\x1a8\n" +
@@ -1322,15 +1375,28 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\tELECTABLE\x10\x02\x12\r\n" +
 	"\tCANDIDATE\x10\x03\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x04B\a\n" +
-	"\x05_roomJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b\x10\x10\x11\"\x8c\x01\n" +
-	"\bHandover\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x123\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1f.tenure.wire.Handover.RunsEntryR\x04runs\x1a7\n" +
-	"\tRunsEntry\x12\x10\n" +
+	"\x06LEADER\x10\x04B\f\n" +
+	"\n" +
+	"_your_seatB\a\n" +
+	"\x05_roomJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\x9f\x02\n" +
+	"\x06Census\x124\n" +
+	"\x05asked\x18\x01 \x03(\v2\x1e.tenure.wire.Census.AskedEntryR\x05asked\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
+	"\aanswers\x18\x03 \x03(\v2 .tenure.wire.Census.AnswersEntryR\aanswers\x1a8\n" +
+	"\n" +
+	"AskedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"A\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aU\n" +
+	"\fAnswersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tenure.wire.CensusAnswerR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\fCensusAnswer\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
+	"\x03end\x18\x03 \x01(\v2\x14.tenure.wire.EntryIDR\x03end\x124\n" +
+	"\tabandoned\x18\x04 \x03(\v2\x16.tenure.wire.AbandonedR\tabandoned\x12\x10\n" +
+	"\x03old\x18\x05 \x01(\bR\x03old\"A\n" +
 	"\aSilence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\"M\n" +
@@ -1378,65 +1444,68 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
 	(*Gossip)(nil),            // 2: tenure.wire.Gossip
-	(*Handover)(nil),          // 3: tenure.wire.Handover
-	(*Silence)(nil),           // 4: tenure.wire.Silence
-	(*Unheard)(nil),           // 5: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 6: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 7: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 8: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 9: tenure.wire.Greeting
-	(*Welcome)(nil),           // 10: tenure.wire.Welcome
-	nil,                       // 11: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 12: tenure.wire.Handover.RunsEntry
-	(*Bans)(nil),              // 13: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 14: tenure.v1.Configuration
-	(*EntryID)(nil),           // 15: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 16: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 17: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 18: tenure.v1.Download
-	(*v1.Server)(nil),         // 19: tenure.v1.Server
-	(*v1.Call)(nil),           // 20: tenure.v1.Call
-	(*v1.Answer)(nil),         // 21: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 22: tenure.v1.Notice
-	(*v1.Description)(nil),    // 23: tenure.v1.Description
+	(*Census)(nil),            // 3: tenure.wire.Census
+	(*CensusAnswer)(nil),      // 4: tenure.wire.CensusAnswer
+	(*Silence)(nil),           // 5: tenure.wire.Silence
+	(*Unheard)(nil),           // 6: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 7: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 8: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 9: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 10: tenure.wire.Greeting
+	(*Welcome)(nil),           // 11: tenure.wire.Welcome
+	nil,                       // 12: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 13: tenure.wire.Census.AskedEntry
+	nil,                       // 14: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 15: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 16: tenure.v1.Configuration
+	(*EntryID)(nil),           // 17: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 18: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 19: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 20: tenure.v1.Download
+	(*v1.Call)(nil),           // 21: tenure.v1.Call
+	(*v1.Answer)(nil),         // 22: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 23: tenure.v1.Notice
+	(*v1.Description)(nil),    // 24: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	7,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	8,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	13, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	14, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	15, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	16, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	17, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	15, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	18, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	17, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
-	3,  // 11: tenure.wire.Gossip.handover:type_name -> tenure.wire.Handover
-	15, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
-	19, // 13: tenure.wire.Gossip.leavers:type_name -> tenure.v1.Server
-	6,  // 14: tenure.wire.Gossip.abandoned:type_name -> tenure.wire.Abandoned
-	0,  // 15: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	11, // 16: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	15, // 17: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	4,  // 18: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	5,  // 19: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	12, // 20: tenure.wire.Handover.runs:type_name -> tenure.wire.Handover.RunsEntry
-	15, // 21: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	20, // 22: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	21, // 23: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	22, // 24: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	23, // 25: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	9,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	15, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	16, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	17, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	18, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	19, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	17, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	20, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	19, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	3,  // 11: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
+	17, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
+	12, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	17, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	5,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	6,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	13, // 18: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	14, // 19: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	17, // 20: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	7,  // 21: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	17, // 22: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	21, // 23: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	22, // 24: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	23, // 25: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	24, // 26: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	4,  // 27: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1452,7 +1521,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,7 +13,7 @@ import (
 
 // Version is the version of what servers send each other. A peer's greeting carries it, and one that
 // differs is refused. A data directory and a backup have numbers of their own.
-const Version = 7
+const Version = 8
 
 // Rules is what a leader puts in each Batch. A change to what a command does needs a new number, and must leave the
 // batches that have an earlier one doing as they did.

@@ -207,7 +207,8 @@ func (d *Dir) readNote(name string) *wire.AsideNote {
 // survey finds how far an aside reaches. It cannot fail, since no aside may keep a server from starting.
 // What is damaged is beyond a recovery too, but a part that the system refused to read may hold anything.
 func (d *Dir) survey(name string) aside {
-	a := aside{Aside: &pb.Aside{Directory: name, Reason: d.readNote(name).Reason}}
+	note := d.readNote(name)
+	a := aside{Aside: &pb.Aside{Directory: name, Reason: note.Reason, Copied: note.OnlyCopied}}
 	if a.Config, a.refused = d.notedStep(name); a.refused != nil {
 		return a
 	}

@@ -94,7 +94,7 @@ func OpenWitnessed(d disk.Disk, path string, witness Witness) (*Dir, error) {
 	if err := dir.upgrade(); err != nil {
 		return nil, errors.Join(err, dir.lock.Close())
 	}
-	dir.watch.witness = cmp.Or[Witness](witness, noWitness{})
+	dir.watch.witness = cmp.Or[Witness](witness, ownMemory{})
 	err = dir.start()
 	if errors.Is(err, disk.ErrCorrupt) || dir.Doubt(err) {
 		// Only in memory: a directory that is a copy can still be vouched for.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// Format is the version of what this program writes in a data directory.
-	Format = 7
+	Format = 8
 	// Those from oldestFormat on are read too. The entries of its log have no links, and stay as they are until they are cut.
 	oldestFormat = 5
 

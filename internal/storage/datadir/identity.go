@@ -141,7 +141,7 @@ func (d *Dir) notedStep(home string) (config uint64, err error) {
 }
 
 func (d *Dir) saveIdentity(identity *wire.Identity) error {
-	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Run: d.watch.run, EarlierRuns: d.watch.earlier, SteppedFrom: d.steppedFrom.Load()}
+	file := &wire.IdentityFile{Identity: identity, LogWrites: d.Log().SyncedWrites(), Start: d.watch.start(), SteppedFrom: d.steppedFrom.Load()}
 	if err := d.writeIdentity(d.path(dataDir), file); err != nil {
 		return fmt.Errorf("save the identity: %w", err)
 	}
@@ -194,7 +194,7 @@ func (d *Dir) becomeSpare() error {
 	if err := d.openData(); err != nil {
 		return err
 	}
-	return d.CaughtUp() // A new id has promised nothing.
+	return d.beginFirstRun()
 }
 
 // claimExisting is claim, for commands that must not make a data directory out of a mistyped path.

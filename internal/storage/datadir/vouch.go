@@ -91,7 +91,7 @@ func (d *Dir) reseal(home string) (*wire.Identity, error) {
 	if err := d.disk.SyncTree(d.root); err != nil {
 		return nil, fmt.Errorf("sync %s, and keep the original until that succeeds: %w", d.root, err)
 	}
-	file.Run = 0 // No witness has seen where the copy has been.
+	file.Start = 0 // No witness has seen where the copy has been.
 	return file.Identity, d.writeIdentity(d.path(home), file)
 }
 

@@ -3,13 +3,14 @@ package datadir
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/wire"
 	"tenure/internal/storage/disk"
 	"tenure/internal/storage/disk/disktest"
@@ -38,17 +39,21 @@ func (m *machine) Record(id uint64, t hosting.Testimony) error {
 type volume struct {
 	t  *testing.T
 	fs *vfs.MemFS
+	// The runs that it has been started in.
+	runs []uint64
 }
 
 func (v *volume) disk() disk.Disk   { return disktest.On(v.fs) }
 func (v *volume) image() *vfs.MemFS { return v.fs.CrashClone(vfs.CrashCloneCfg{}) }
 
-// run starts a process on a machine, and says whether it was sure of the disk.
+// run starts a process on a machine, and says whether that is in the volume's first run.
 func (v *volume) run(m *machine, work func(*Dir)) (sure bool) {
 	v.t.Helper()
 	dir, err := OpenWitnessed(v.disk(), "dir", m)
 	must(v.t, err)
-	sure = dir.Sure()
+	run, _ := dir.Run()
+	v.runs = append(v.runs, run)
+	sure = run == membership.FirstRun
 	if work != nil {
 		work(dir)
 	}
@@ -81,7 +86,6 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 		}},
 		"a reboot":                   {false, func(_ *volume, m *machine) { clear(m.testimonies) }},
 		"a reboot and a restart":     {false, func(v *volume, m *machine) { clear(m.testimonies); v.run(m, v.promise) }},
-		"a reboot, and catching up":  {true, func(v *volume, m *machine) { clear(m.testimonies); v.run(m, func(d *Dir) { must(v.t, d.CaughtUp()) }) }},
 		"a run on another machine":   {false, func(v *volume, _ *machine) { v.run(newMachine(), v.promise) }},
 		"a copy that is vouched for": {false, func(v *volume, _ *machine) { _, err := Vouch(v.disk(), "dir"); must(v.t, err) }},
 		"a rollback of one write": {false, func(v *volume, m *machine) {
@@ -125,7 +129,7 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v, m := &volume{t, vfs.NewCrashableMem()}, newMachine()
+			v, m := &volume{t: t, fs: vfs.NewCrashableMem()}, newMachine()
 			if !v.run(m, func(dir *Dir) { must(t, dir.Found(writeState(1, 1, 1))); v.promise(dir) }) {
 				t.Fatal("a new id is in doubt")
 			}
@@ -139,7 +143,7 @@ func TestAWitnessVouchesOnlyForADiskThatHasForgottenNothing(t *testing.T) {
 
 // The other servers go by this, to tell a voter that has lost its data from one that was removed.
 func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testing.T) {
-	v := &volume{t, vfs.NewCrashableMem()}
+	v := &volume{t: t, fs: vfs.NewCrashableMem()}
 	dir := member(t, v.disk(), "dir")
 	step := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(1)), Type: raftpb.EntryConfChangeV2.Enum()}
 	must(t, errors.Join(dir.Log().Append(nil, []*raftpb.Entry{step}, true), dir.Close()))
@@ -152,21 +156,17 @@ func TestAnAsideSaysWhichConfigurationItKnewThoughItsIdentityIsDamaged(t *testin
 	}
 }
 
-func TestARunThatWasHeardOfOutlivesAKillBeforeItIsSaved(t *testing.T) {
-	v, m := &volume{t, vfs.NewCrashableMem()}, newMachine()
-	var first []uint64
-	v.run(m, func(dir *Dir) {
-		first = dir.Runs()
-		must(t, dir.Hear(&wire.Identity{
-			Configuration: &pb.Configuration{Servers: []*pb.Server{{Id: 7}}}, HighWater: []*wire.HighWater{{Server: 7, Run: 9}},
-		}))
-	})
-	v.run(m, func(dir *Dir) {
-		if marks := dir.Identity().HighWater; len(marks) != 1 || marks[0].Server != 7 || marks[0].Run != 9 {
-			t.Errorf("its marks are %v", marks)
-		}
-		if runs := dir.Runs(); len(first) != 1 || len(runs) != 2 || runs[0] != first[0] {
-			t.Errorf("its runs were %x, and are %x", first, runs)
-		}
-	})
+func TestARunOutlivesARestartAndNoReboot(t *testing.T) {
+	v, m := &volume{t: t, fs: vfs.NewCrashableMem()}, newMachine()
+	v.run(m, func(dir *Dir) { must(t, dir.BeginRun(7)) })
+	v.run(m, nil)
+	for range 2 {
+		clear(m.testimonies)
+		v.run(m, v.promise)
+		v.run(m, nil)
+	}
+	a, b := v.runs[2], v.runs[4]
+	if !slices.Equal(v.runs, []uint64{membership.FirstRun, 7, a, a, b, b}) || a == 7 || a == b {
+		t.Errorf("its runs were %x", v.runs)
+	}
 }

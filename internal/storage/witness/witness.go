@@ -1,6 +1,6 @@
 // Package witness keeps a server's testimony (see package hosting) in a file outside its volume, as a rule in a file system in memory.
 //
-//	FOLDER/tenure-UID/ID:  run | next run | writes | 14 × (server | run) | configuration | SHA-256 of those, of the id, and of the setting
+//	FOLDER/tenure-UID/ID:  start | next start | writes | run | SHA-256 of those, of the id, and of the setting
 //
 // The setting is the kernel's boot and the mount of the data directory's volume. So a file is worth nothing after a reboot, wherever
 // it was kept, nor once the volume has been unmounted, as it must be to go elsewhere or to have its blocks rolled back. Nothing is ever synced.
@@ -100,11 +100,7 @@ func name(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // numbers lists a testimony's fields in the order of the file.
 func numbers(t *hosting.Testimony) []*uint64 {
-	fields := []*uint64{&t.Run, &t.NextRun, &t.Writes}
-	for i := range t.Heard.Notes {
-		fields = append(fields, &t.Heard.Notes[i].Server, &t.Heard.Notes[i].Run)
-	}
-	return append(fields, &t.Heard.Under)
+	return []*uint64{&t.Start, &t.NextStart, &t.Writes, &t.Run}
 }
 
 func (f *Folder) encode(id uint64, t hosting.Testimony) (body []byte) {
@@ -119,21 +115,19 @@ func (f *Folder) seal(id uint64, body []byte) []byte {
 	return slices.Concat(body, sum[:])
 }
 
-// Recall takes a file that is damaged, or from another setting, for none.
+// Recall takes a file that is damaged, of another length, or from another setting, for none.
 func (f *Folder) Recall(id uint64) hosting.Testimony {
 	if info, err := f.root.Lstat(name(id)); err != nil || !info.Mode().IsRegular() {
 		return hosting.Testimony{}
 	}
 	data, err := f.root.ReadFile(name(id))
 	body := data[:max(0, len(data)-sha256.Size)]
-	if err != nil || !bytes.Equal(data, f.seal(id, body)) {
-		return hosting.Testimony{}
-	}
 	var t hosting.Testimony
+	if err != nil || len(body) != 8*len(numbers(&t)) || !bytes.Equal(data, f.seal(id, body)) {
+		return t
+	}
 	for i, n := range numbers(&t) {
-		if len(body) >= 8*(i+1) { // An earlier version wrote only the first three.
-			*n = binary.BigEndian.Uint64(body[8*i:])
-		}
+		*n = binary.BigEndian.Uint64(body[8*i:])
 	}
 	return t
 }

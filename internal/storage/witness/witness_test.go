@@ -16,7 +16,7 @@ import (
 var (
 	must     = disktest.Must
 	own      = fmt.Sprint("tenure-", os.Geteuid())
-	recorded = hosting.Testimony{Run: 3, NextRun: 5, Writes: 7}
+	recorded = hosting.Testimony{Start: 3, NextStart: 5, Writes: 7, Run: 9}
 )
 
 func open(t *testing.T, folder string) *Folder {
@@ -68,7 +68,7 @@ func TestATestimonyThatCannotBeReplacedIsErased(t *testing.T) {
 	f := open(t, t.TempDir())
 	must(t, f.Record(1, recorded))
 	must(t, f.file.Close())
-	must(t, f.Record(1, hosting.Testimony{Run: 3, NextRun: 3, Writes: 8}))
+	must(t, f.Record(1, hosting.Testimony{Start: 3, NextStart: 3, Writes: 8, Run: 9}))
 	if got := f.Recall(1); got == recorded {
 		t.Error("the earlier one is still there")
 	}

@@ -22,9 +22,8 @@ type Disk struct {
 	Base     *wire.EntryID // The last entry cut from the log.
 	Entries  []*raftpb.Entry
 
-	run, writes uint64 // For the witness.
-	runs        []uint64
-	asides      []*pb.Aside
+	start, writes uint64 // For the witness.
+	asides        []*pb.Aside
 
 	state *store // As last flushed; nil until one is installed.
 	// It came from a backup. The directory's seal gives away a copy of the files, but not of the blocks.
@@ -83,7 +82,7 @@ func (d *Disk) install(s *store) {
 
 // load reads what a replica starts from.
 func (d *Disk) load() replica.Disk {
-	loaded := replica.Disk{Identity: d.Identity, Runs: d.runs}
+	loaded := replica.Disk{Identity: d.Identity}
 	if d.state == nil {
 		return loaded
 	}

@@ -51,7 +51,6 @@ type host struct {
 	reminders
 
 	stirred, ticking    bool
-	sure                bool
 	bootedAt            Time
 	tickedAt            Time
 	lostTime            time.Duration // To pauses.
@@ -72,6 +71,7 @@ func (s *Server) boot(disk replica.Disk) {
 		h.loop, h.poller = &loop{h: h}, newPoller(h)
 	}
 	h.latestTerm = s.disk.Hard.GetTerm()
+	disk.Run = s.witness.Run
 	h.replica, s.host = replica.New(s.Clock(), opts, disk), h
 	h.testify()
 	if s.disk.state != nil {
@@ -142,9 +142,6 @@ func (h *host) flush() {
 
 func (h *host) tick() {
 	h.watchPresence()
-	if !h.sure {
-		h.testify()
-	}
 	if gap := h.w.now - h.tickedAt; gap > 2*timing.Tick || h.Timeless {
 		h.lostTime += gap
 	}
@@ -176,8 +173,8 @@ func (h *host) carryOut(fx replica.Effects) {
 		h.latestTerm = max(h.latestTerm, a.Hard.GetTerm())
 	}
 	h.w.observe(h, &fx)
-	if fx.Identity != nil {
-		h.hear(fx.Identity)
+	if fx.NewRun != 0 {
+		h.witness.Run = fx.NewRun
 	}
 	for _, send := range fx.Sends {
 		h.w.send(&Message{h.Server, h.w.serverAt(send.Address), send.Lane, send.Envelope})
@@ -322,16 +319,8 @@ func (h *host) close() {
 	h.saveIdentity()
 }
 
-// end puts a spare in the place of a replica that must not use its id again, and else another on the same disk.
+// end puts a spare in the place of a replica that must not use its id again.
 func (h *host) end(end *replica.End) {
-	if end.Superseded {
-		h.logf("starts again: %s", end.Reason)
-		h.close()
-		disk := h.disk.load()
-		disk.Trust = h.replica.Trust()
-		h.boot(disk)
-		return
-	}
 	h.logf("gives up the id %x: %s", h.ID(), end.Reason)
 	h.w.ended(h.Server, end)
 	stopping := h.stopAskedAt != 0

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
 	"tenure/internal/core/wire"
@@ -68,7 +69,7 @@ type Ledger struct {
 	revision    uint64
 
 	configurations []*pb.Configuration // By number.
-	changes        []*pb.Change
+	members        membership.State
 	phase          Phase
 }
 
@@ -94,6 +95,7 @@ func newLedger(w *World) Ledger {
 
 func (l *Ledger) found(first *pb.Configuration) {
 	l.committed, l.configurations = []commitment{{}, {term: 1}}, []*pb.Configuration{nil, first}
+	l.members = membership.Founded(first)
 }
 
 // Committed is the index of the last entry committed.
@@ -108,12 +110,12 @@ func (l *Ledger) ConfigurationsSince(number uint64) []*pb.Configuration {
 }
 
 // Changes returns the recent changes as last committed, oldest first.
-func (l *Ledger) Changes() []*pb.Change { return l.changes }
+func (l *Ledger) Changes() []*pb.Change { return l.members.GetChanges() }
 
 // Change returns the change in flight, or nil.
 func (l *Ledger) Change() *pb.Change {
-	if n := len(l.changes); n > 0 && l.changes[n-1].InFlight() {
-		return l.changes[n-1]
+	if n := len(l.members.GetChanges()); n > 0 && l.members.GetChanges()[n-1].InFlight() {
+		return l.members.GetChanges()[n-1]
 	}
 	return nil
 }
@@ -356,7 +358,7 @@ func (l *Ledger) advance(h *host, u *state.Update) {
 	l.revision = u.Head.Revision
 	if u.Membership != nil {
 		before := l.Change()
-		l.changes = u.Membership.Changes
+		l.members = membership.State{Membership: u.Membership}
 		// Only a repair that is still catching up yields to another change.
 		if c := l.Change(); before != nil && c != nil && c.Id != before.Id && !(before.Repair && before.Phase == pb.Change_CATCHING_UP) {
 			l.world.Violate(oneSequence, "change %d begins while change %d is in flight", c.Id, before.Id)

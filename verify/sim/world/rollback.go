@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/replica/consensus"
 	"tenure/internal/core/wire"
 	"tenure/verify/sim/spec"
 )
@@ -211,7 +210,7 @@ func (h *host) judgeForgetful(m *Message) {
 		case sent.GetReject():
 		case kind == raftpb.MsgVote:
 			vote(h.Server)
-		case kind == raftpb.MsgVoteResp && consensus.Binding(sent):
+		case kind == raftpb.MsgVoteResp:
 			vote(m.To)
 		case kind == raftpb.MsgAppResp, kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgApp: // A leader counts itself among its followers.
 			h.judge(act{followed, term}, term < lost.term && !h.remindedOfTerm())

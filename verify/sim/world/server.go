@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "tenure/api/tenure/v1"
-	"tenure/internal/core/hosting"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/state"
@@ -26,14 +25,13 @@ type Server struct {
 	SlowFetches Range
 	lateness    time.Duration // The longest of Saturate.
 
-	cpu       cpu
-	disk      *Disk
-	witness   witness
-	heard     hosting.Heard // By its process.
-	ids, runs uint64        // How many it has had.
-	host      *host         // Nil while it is down.
-	sessions  []*session
-	off       bool // The machine is down too, so nothing refuses a connection.
+	cpu        cpu
+	disk       *Disk
+	witness    witness
+	ids, draws uint64 // How many ids it has had, and how many numbers for its witness.
+	host       *host  // Nil while it is down.
+	sessions   []*session
+	off        bool // The machine is down too, so nothing refuses a connection.
 
 	slowness Range         // Added to each sync.
 	slowest  time.Duration // The most that has ever been.
@@ -145,13 +143,12 @@ func (s *Server) Start() {
 	}
 	s.logf("starts as %x, with a log to %d; witnessed: %t", s.ID(), s.disk.Last(), s.Witnessed())
 	s.off = false
-	if s.disk.run == 0 && !s.disk.rolledBack {
+	if s.disk.start == 0 && !s.disk.rolledBack {
 		s.startSpare()
 		return
 	}
-	trust := s.beginRun()
 	disk := s.disk.load()
-	disk.Trust = trust
+	disk.Witnessed = s.beginRun()
 	s.boot(disk)
 }
 
@@ -160,6 +157,13 @@ func (s *Server) PowerOff() {
 	s.logf("loses power")
 	s.off = true
 	s.witness = witness{}
+	s.halt()
+}
+
+// Crash ends the process without a word to anyone. All that was not synced is lost, but the machine keeps its witness.
+func (s *Server) Crash() {
+	s.logf("crashes")
+	s.off = true
 	s.halt()
 }
 
@@ -239,7 +243,7 @@ func (s *Server) setAside() {
 	s.disk.asides = old.asides
 	if c := old.Identity.Configuration; old.state != nil {
 		config := max(c.GetNumber(), state.SteppedFrom(old.Entries))
-		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config})
+		s.disk.asides = append(slices.Clip(old.asides), &pb.Aside{ClusterId: c.GetClusterId(), ServerId: old.Identity.Id, Config: config, Copied: old.copied})
 	}
 }
 
@@ -251,6 +255,11 @@ func (s *Server) Old(id uint64) bool {
 // HasSetAside reports whether the server is a spare that keeps the data of that id.
 func (s *Server) HasSetAside(id uint64) bool {
 	return s.disk.Identity.Configuration == nil && slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id })
+}
+
+// HasSetAsideACopy reports whether that data is a copy of the directory, which says nothing of what became of the original.
+func (s *Server) HasSetAsideACopy(id uint64) bool {
+	return slices.ContainsFunc(s.disk.asides, func(a *pb.Aside) bool { return a.ServerId == id && a.Copied })
 }
 
 func (s *Server) mount(d *Disk) {

@@ -1,13 +1,10 @@
 package world
 
 import (
-	"slices"
-
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/hosting"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/replica/lifecycle"
-	"tenure/internal/core/wire"
 )
 
 // A witness is what a machine remembers of its server's disk until it loses power. This file keeps the rules of package hosting.
@@ -16,50 +13,36 @@ type witness struct {
 	of uint64 // The id.
 }
 
-// beginRun is for a process that starts on the disk, and says what is known of that.
-func (s *Server) beginRun() (trust lifecycle.Trust) {
-	witnessed := s.Witnessed()
-	if witnessed {
-		s.disk.Identity = s.witness.Heard.Restore(s.disk.Identity)
+// beginRun is for a process that starts on the disk, and reports whether it goes on with the run that the last one had.
+func (s *Server) beginRun() (witnessed bool) {
+	var recalled hosting.Testimony
+	if s.Witnessed() {
+		recalled = s.witness.Testimony
 	}
-	s.heard = hosting.HeardIn(s.disk.Identity)
-	s.witness = witness{}
-	s.runs++
-	s.disk.run = 2*s.runs + 1
-	s.disk.runs = hosting.WithRun(s.disk.runs, s.disk.run)
-	if witnessed {
-		trust = lifecycle.Witnessed(s.disk.runs)
-	}
-	return trust
+	s.witness.of = s.ID()
+	s.witness.Testimony, witnessed = recalled.Begin(s.disk.start, s.disk.writes, func() uint64 { s.draws++; return 2 * s.draws })
+	s.disk.start = s.witness.NextStart
+	return witnessed
 }
 
 // Witnessed reports whether the machine would vouch for the disk, were its process to start again.
 func (s *Server) Witnessed() bool {
-	return !s.w.NoWitnesses && s.witness.of == s.ID() && s.witness.Vouches(s.disk.run, s.disk.writes)
+	return !s.w.NoWitnesses && s.witness.of == s.ID() && s.witness.Vouches(s.disk.start, s.disk.writes)
+}
+
+// Seated reports whether the log has committed a seat to the run that the server is in, or would be in if it were started.
+func (s *Server) Seated() bool {
+	return (s.Up() || s.Witnessed()) && s.witness.Run == s.w.members.Seat(s.ID())
 }
 
 // testify comes between each sync and the news of it.
-func (h *host) testify() {
-	if h.sure = h.sure || h.replica.Sure(); h.sure {
-		h.witness = witness{hosting.Testimony{Run: h.disk.run, NextRun: h.disk.run, Writes: h.disk.writes, Heard: h.heard}, h.ID()}
-	}
-}
-
-// hear comes before anything is sent.
-func (h *host) hear(identity *wire.Identity) {
-	if h.heard = hosting.HeardIn(identity); h.sure {
-		h.witness.Heard = h.heard
-	}
-}
+func (h *host) testify() { h.witness.Synced(h.disk.writes) }
 
 // startSpare starts a replica under an id that this very process has drawn.
 func (s *Server) startSpare() {
 	s.beginRun()
-	disk := s.disk.load()
-	if !s.w.NoWitnesses {
-		disk.Trust = lifecycle.Witnessed(disk.Runs)
-	}
-	s.boot(disk)
+	s.witness.Run = membership.FirstRun
+	s.boot(s.disk.load())
 }
 
 // AcceptRisk is `tenure cluster accept-risk`, at one server.
@@ -74,12 +57,7 @@ func (s *Server) AcceptRisk() {
 type Image struct {
 	disk    *Disk
 	witness witness
-	process *process // If it was running when the server moved.
-}
-
-type process struct {
-	trust lifecycle.Trust
-	heard hosting.Heard
+	process *lifecycle.Trust // If it was running when the server moved.
 }
 
 func (s *Server) Image() Image { return Image{disk: s.Disk(), witness: s.witness} }
@@ -94,9 +72,9 @@ func (s *Server) ResumeImage(image Image) {
 
 // Freeze takes the server's machine out of the world, which stays on, and returns it.
 func (s *Server) Freeze() Image {
-	var running *process
+	var running *lifecycle.Trust
 	if h := s.host; h != nil {
-		running = &process{h.replica.Trust(), s.heard}
+		running = new(h.replica.Trust())
 		h.land(len(h.appends))
 	}
 	s.Kill()
@@ -128,33 +106,11 @@ func (s *Server) Return(first Image) {
 		return
 	}
 	s.logf("thaws on its first machine")
-	s.off, s.heard = false, first.process.heard
-	s.disk.Identity = s.heard.Restore(s.disk.Identity)
+	s.off = false
 	disk := s.disk.load()
-	disk.Trust = first.process.trust
+	disk.Trust = *first.process
 	s.boot(disk)
-}
-
-// BorneOut reports whether the server is witnessed, and no other has a note that is not of one of its disk's runs. Until it takes part,
-// none of those that it will meet may be about to find that it has slept through a change of voters, or through too much to tell.
-func (s *Server) BorneOut(meets []*Server) bool {
-	checked := s.Up() && s.Status().Description.Stage == pb.Description_MEMBER
-	return s.Witnessed() && !slices.ContainsFunc(s.w.Servers, func(other *Server) bool {
-		return !checked && other != s && slices.Contains(meets, other) && other.hasSlept() || slices.ContainsFunc(other.heard.Notes[:], func(note struct{ Server, Run uint64 }) bool {
-			return note.Server == s.ID() && !slices.Contains(s.disk.runs, note.Run)
-		})
-	})
 }
 
 // LoseSaves is for a server that has been killed before its identity was saved again after a backup.
 func (s *Server) LoseSaves(backup *Disk) { s.disk.Identity = backup.Identity }
-
-func (s *Server) hasSlept() bool {
-	last := s.heard.Under
-	newest := s.w.Config().Number
-	ended := func(c *pb.Configuration) bool {
-		matters := slices.ContainsFunc(c.GetServers(), (*pb.Server).GetLeaving) || c.Server(s.ID()).GetJoining()
-		return c.GetJoint() && matters && last <= c.Number && c.Number < newest
-	}
-	return last != 0 && s.w.Config().Server(s.ID()).GetRole() == pb.Voter && (newest > last+4 || slices.ContainsFunc(s.w.configurations, ended))
-}

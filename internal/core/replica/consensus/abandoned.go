@@ -17,23 +17,19 @@ func (n *Node) noteLed(term uint64) {
 	n.led = append(n.led[max(0, len(n.led)+1-maxAbandoned):], term)
 }
 
-// Abandoned returns the terms that we have led and no longer do, and that no later commit has overtaken.
+// Abandoned returns the terms that we have led, and that no later commit has overtaken. We must have resigned, and have had the Ready
+// that followed, or the commit index could still move.
 func (n *Node) Abandoned() (abandoned []*wire.Abandoned) {
-	if n.HasReady() { // The commit index may have moved.
-		return nil
-	}
-	status := n.Status()
 	for _, term := range n.led {
-		leads := status.GetTerm() == term && status.Lead == n.env.ID
-		if after := n.Kept(term); after != nil && !leads {
+		if after := n.kept(term); after != nil {
 			abandoned = append(abandoned, &wire.Abandoned{Term: term, After: after})
 		}
 	}
 	return abandoned
 }
 
-// Kept returns the last entry that would have to outlast a term of ours, were that to end now, or nil if the term is past mattering.
-func (n *Node) Kept(term uint64) *wire.EntryID {
+// kept returns the last entry that would have to outlast a term of ours, were that to end now, or nil if the term is past mattering.
+func (n *Node) kept(term uint64) *wire.EntryID {
 	committed := n.log.idAt(n.log.hard.GetCommit())
 	first := slices.IndexFunc(n.log.terms, func(t *wire.EntryID) bool { return t.Term == term })
 	switch {
@@ -45,7 +41,7 @@ func (n *Node) Kept(term uint64) *wire.EntryID {
 	// What we found in our log an earlier leader may have committed, unless we were that leader too.
 	found := n.log.idAt(n.log.terms[first].Index - 1)
 	if slices.Contains(n.led, found.Term) {
-		return cmp.Or(n.Kept(found.Term), found)
+		return cmp.Or(n.kept(found.Term), found)
 	}
 	return found
 }

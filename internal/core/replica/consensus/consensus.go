@@ -15,7 +15,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/backpressure"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
@@ -71,8 +70,8 @@ type Node struct {
 	applyAcks []*raftpb.Message // Held back to pause applying.
 
 	ballots     []*raftpb.Message // Our requests for votes, once they may be sent.
-	binding     binding
-	readIndexes uint64 // How many we have begun in this term.
+	census      membership.Census // One that has closed; see seats.go.
+	readIndexes uint64            // How many we have begun in this term.
 	polls       polls
 	streams     map[uint64]stream
 }
@@ -237,9 +236,17 @@ func (n *Node) FetchWait() time.Duration {
 	return n.env.Since(n.fetchedAt)
 }
 
-// Reconfigure puts in force a configuration that has just been applied.
-func (n *Node) Reconfigure(from, to *pb.Configuration) {
-	for _, change := range membership.ConfChanges(from, to) {
+// Reconfigure puts in force what the entry that has just been applied has done to the membership.
+func (n *Node) Reconfigure(before membership.State) {
+	if config := n.peers.Applied(); config != before.Config() {
+		n.change(membership.ConfChanges(before.Config(), config))
+	} else {
+		n.forgetProgress(before)
+	}
+}
+
+func (n *Node) change(changes []*raftpb.ConfChangeV2) {
+	for _, change := range changes {
 		n.raft.ApplyConfChange(change)
 	}
 }

@@ -28,7 +28,7 @@ type memoryLog struct {
 	initial *raftpb.ConfState
 	base    *wire.EntryID   // The last entry cut from the disk.
 	terms   []*wire.EntryID // Where each term starts.
-	steps   []uint64        // Where the configuration entries are.
+	steps   []step          // The configuration entries.
 	last    uint64
 
 	tail      []*raftpb.Entry // Ends at last.

@@ -61,7 +61,7 @@ func (n *Node) AcknowledgesUnsent(m *raftpb.Message) bool {
 
 // Takes reports whether Raft can be given a message. If not it is treated as lost, which is always safe.
 func (n *Node) Takes(m *raftpb.Message) bool {
-	return !n.AcknowledgesUnsent(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.Backlogged())
+	return !n.AcknowledgesUnsent(m) && !n.votesForAnotherLog(m) && !n.acknowledgesOther(m) && (m.GetType() != raftpb.MsgApp || len(m.Entries) == 0 || !n.Backlogged())
 }
 
 // acknowledgesOther reports whether a follower has another entry than ours at the index that it acknowledges. The library answers
@@ -88,9 +88,7 @@ func (n *Node) Step(m *raftpb.Message) {
 		n.countPoll(m)
 		return
 	}
-	if n.counts(m) {
-		_ = n.raft.Step(m) // It fails only for a response from a server that is no longer a member.
-	}
+	_ = n.raft.Step(m) // It fails only for a response from a server that is no longer a member.
 }
 
 // FromLeader reports whether a message that Raft has been given came from the leader that we follow.
@@ -124,12 +122,16 @@ func (n *Node) send(m *raftpb.Message) {
 		lane = wire.Entries
 	case acknowledges(m):
 		m.LogTerm = new(n.log.idAt(m.GetIndex()).Term) // The library reads this only in a rejection.
+	case grantsVote(m):
+		m.Index, m.LogTerm = new(n.log.last), new(n.End().Term) // See votesForAnotherLog.
 	case t == raftpb.MsgVote && m.GetTerm() == n.role.Term:
 		if !slices.Contains(n.ballots, m) {
 			n.ballots = append(n.ballots, m)
 		}
 	}
-	n.markBinding(m)
+	if !n.nameRun(m) {
+		return
+	}
 	e := n.peers.Envelope(m.GetTo(), lane, SizeOf(m.Entries...))
 	e.Raft = append(e.Raft, wire.Encode(m))
 }

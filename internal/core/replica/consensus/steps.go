@@ -6,7 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tenure/internal/core/membership"
 	"tenure/internal/core/state"
+	"tenure/internal/core/wire"
 )
 
 // A server counts votes by the configuration that it has applied, and campaigns only once it has applied all that it knows to
@@ -16,6 +18,11 @@ import (
 //
 // A leader proposes nothing after such an entry until it has applied it. So a later entry is itself the proof that the
 // earlier is committed, and entries that come without a leader's commit index (a tail, or the disk) are read for that proof.
+
+type step struct {
+	*wire.Step
+	at *wire.EntryID
+}
 
 // provenBy returns the last configuration entry that the given entries would prove committed, were they put in the log, or zero.
 func (l *memoryLog) provenBy(entries []*raftpb.Entry) (proven uint64) {
@@ -39,8 +46,8 @@ func isStep(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange
 // lastStepThrough returns the last configuration entry up to an index, or zero if that was applied before we started.
 func (l *memoryLog) lastStepThrough(index uint64) uint64 {
 	for _, step := range slices.Backward(l.steps) {
-		if step <= index {
-			return step
+		if step.at.Index <= index {
+			return step.at.Index
 		}
 	}
 	return 0
@@ -51,19 +58,32 @@ func (l *memoryLog) noteSteps(entries []*raftpb.Entry) {
 	if proven := l.provenBy(entries); proven > l.hard.GetCommit() {
 		panic(fmt.Sprintf("entries follow the configuration entry %d, and the commit index is %d", proven, l.hard.GetCommit()))
 	}
-	l.steps = slices.DeleteFunc(l.steps, func(step uint64) bool { return step >= entries[0].GetIndex() || step <= l.base.Index })
+	l.steps = slices.DeleteFunc(l.steps, func(s step) bool { return s.at.Index >= entries[0].GetIndex() || s.at.Index <= l.base.Index })
 	for _, e := range entries {
-		if isStep(e) {
-			l.steps = append(l.steps, e.GetIndex())
+		if !isStep(e) {
+			continue
 		}
+		decoded, err := state.StepIn(e)
+		if err != nil {
+			panic(fmt.Sprintf("read the log: %v", err))
+		}
+		l.steps = append(l.steps, step{decoded, &wire.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}})
 	}
 }
 
 // Reconfiguring reports whether a configuration entry is known to be committed, and has not yet been applied.
 func (n *Node) Reconfiguring() bool { return n.log.lastStepThrough(n.log.hard.GetCommit()) > n.applied }
 
-// Entering reports whether the log has an entry that enters a joint configuration. It has not been applied, and may be in force elsewhere.
-func (n *Node) Entering() bool {
-	last := n.log.lastStepThrough(n.log.last)
-	return last > n.applied && state.EntersJoint(n.Unapplied(last, 0)[0])
+// Outlook is the membership as it is applied, and as it would be after the whole log.
+func (n *Node) Outlook() membership.Outlook {
+	applied := n.peers.Members()
+	unapplied := len(n.log.steps)
+	for unapplied > 0 && n.log.steps[unapplied-1].at.Index > applied.Entry.GetIndex() {
+		unapplied--
+	}
+	logged := applied
+	for _, s := range n.log.steps[unapplied:] {
+		logged = logged.After(s.Step, s.at)
+	}
+	return membership.Outlook{Applied: applied, Logged: logged}
 }

@@ -18,6 +18,7 @@ import (
 type Env struct {
 	ID   uint64 // This server's.
 	Boot uint64 // Drawn anew for each replica, so that nothing meant for an earlier one is taken for its own.
+	Run  uint64 // It lasts for as long as the server can have forgotten nothing. Only package lifecycle changes it.
 	Rand *rand.Rand
 
 	Now mono.Instant // Of the event in hand.
@@ -33,6 +34,9 @@ func (e *Env) Note(level slog.Level, message string, args ...any) {
 // Effects is what the host must do. Each list is in order, and so are successive Effects. Nothing in it
 // is modified afterwards, by either side.
 type Effects struct {
+	// The server's run has ended, and this one has begun. Tell the witness before anything is sent.
+	NewRun uint64
+
 	Sends   []Send
 	Replies []Reply
 
@@ -116,11 +120,8 @@ type SnapshotOrder struct {
 
 type End struct {
 	Reason string
-	// Its disk has forgotten something, and should be set aside.
+	// Its disk has forgotten something, and should be set aside. Otherwise it is of no more use.
 	Quarantined bool
-	// Another disk has been run under its id. The host starts the next replica on this one, with this one's Trust.
-	// With neither, the disk is of no more use.
-	Superseded bool
 }
 
 // A Note is a line for the server's log.

@@ -1,5 +1,5 @@
 // Package election decides who should lead. None of it bears on safety: any server may campaign or step down at any
-// time, and what a restarted disk may vote for is settled in package lifecycle.
+// time, and whose votes count is settled in package consensus.
 //
 // A leader is judged by two questions, and never by a list of causes. Is it there? Is it getting anything done? Each
 // server answers them from one record of Health for each server, by four rules:
@@ -48,7 +48,7 @@ type Health struct {
 	ID uint64
 	// For how long we have run without a sign of it, and how long that may be.
 	Silence, Timeout time.Duration
-	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us.
+	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us, and that vote would count.
 	InTouch, Willing bool
 	// It would vote for nobody just now, as when its log has hung.
 	Refuses bool
@@ -65,8 +65,6 @@ type Health struct {
 	Term  uint64
 	// The term in which it would vote for us, or zero.
 	PreVote uint64
-	// If we lead: it has restarted, and waits for entries of our term. Its log has all that would outlast that term.
-	AwaitsUs, CouldSucceed bool
 	// It leads, and has committed an entry.
 	InOffice bool
 	// If it leads: it has finished all the work that it had then.
@@ -173,7 +171,7 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 	d := Decision{Claim: self.Claim, Backed: backed.ID, PreVote: preVote(v, backed), Accused: accused}
 	switch {
 	case role == wire.Gossip_LEADER:
-		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings() || j.inTheWay(v)
+		d.StepDown = j.alone > timing.QuorumGrace<<j.doublings()
 		d.Yield = d.PreVote != 0 || deserted(v)
 	case backed.ID == self.ID:
 		self.PreVote = d.PreVote
@@ -188,14 +186,6 @@ func (j *Judge) Decide(v View, ran time.Duration) Decision {
 func deserted(v View) bool {
 	left := func(h Health) bool { return h.ID != v.self().ID && h.Willing && h.Claim != wire.Gossip_FOLLOWER }
 	return v.majority(left) && slices.ContainsFunc(v.Servers[1:], Health.available)
-}
-
-// inTheWay reports whether we get nothing done as leader, and keep a restarted server from voting for anybody else. It must
-// suppose that we may yet commit all that we have, until we have stepped down.
-func (j *Judge) inTheWay(v View) bool {
-	awaited := slices.ContainsFunc(v.Servers, func(h Health) bool { return h.InTouch && h.AwaitsUs })
-	replaceable := slices.ContainsFunc(v.Servers, func(h Health) bool { return h.InTouch && h.CouldSucceed })
-	return j.accused(*v.self()) && awaited && replaceable
 }
 
 // claim is what we say of ourselves. Those that are content with a leader do not count, so a server that has lost

@@ -48,6 +48,7 @@ func (e *Elector) Decide(wait time.Duration, inOffice bool) {
 	if d.Accused != nobody {
 		e.noteAccusation(v, v.health(d.Accused))
 	}
+	e.life.SetAdrift(d.Backed == nobody || e.Failed(d.Backed))
 	e.forgetLostLeader(v)
 	switch {
 	case d.StepDown:
@@ -91,7 +92,7 @@ func (e *Elector) view(wait time.Duration) View {
 			e.servers = append(e.servers, e.other(p, end))
 		}
 	}
-	return View{Now: e.env.Now, Servers: e.servers, Applied: e.peers.Applied(), Known: e.peers.Known(), Stall: e.peers.Stall(), Vote: e.life.Vote()}
+	return View{Now: e.env.Now, Servers: e.servers, Applied: e.peers.Applied(), Known: e.peers.Known(), Stall: e.peers.Stall(), Vote: e.raft.Status().GetVote()}
 }
 
 func (e *Elector) own(wait time.Duration) Health {
@@ -120,18 +121,13 @@ func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
 	g := p.Gossip
 	h := Health{
 		ID: p.ID, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
-		Willing: !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
+		Willing: e.raft.Counts(p.ID) && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
 		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
 		StoreDelay: e.disks.StoreDelay(p.ID),
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()
-	}
-	if e.raft.Leads() {
-		term := e.raft.Role().Term
-		h.AwaitsUs = g.GetAwaitsTerm() == term
-		h.CouldSucceed = !g.GetLogEnd().Before(e.raft.Kept(term))
 	}
 	return h
 }

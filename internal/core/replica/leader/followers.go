@@ -102,7 +102,7 @@ func (f *followers) beginAgain() {
 func (f *followers) current(id uint64) bool {
 	g := f.Peers.Get(id).Gossip
 	lag, known := f.lag(g.GetStored())
-	return id == f.Env.ID || f.Peers.Live(id) && g.GetStage() == pb.Description_MEMBER && known && lag <= f.maxLag(id)
+	return id == f.Env.ID || f.Peers.Live(id) && g.GetStage() == pb.Description_MEMBER && f.Raft.Counts(id) && known && lag <= f.maxLag(id)
 }
 
 // received adds up the entries that the voters have acknowledged, and the bytes of snapshots that they have fetched instead.
@@ -269,6 +269,8 @@ func (f *followers) progress(s *pb.Server) *pb.Progress {
 		p.Reason = "it is downloading a snapshot"
 	case g.GetStage() == pb.Description_VERIFYING:
 		p.Reason = "it has restarted, and takes no part until its disk is confirmed"
+	case !f.Raft.Counts(s.Id):
+		p.Reason = "it has restarted, and has yet to get its vote back"
 	case f.Disks.Delay(s.Id) > timing.Stall:
 		p.Reason = "its disk is slow or has stalled, or it is stopping"
 	case !health.KeepingUp():

@@ -238,8 +238,13 @@ func (t *Term) Tell(p *peers.Peer, g *wire.Gossip) {
 	if t.InOffice() {
 		g.LeaderTerm = t.number
 		g.Silences, g.Unheard = t.desk.office.Silences(t.desk.now())
-		g.Vouches = t.readIndex.confirmedAsOf > p.MetAt
+	}
+	if !t.Raft.Counts(p.ID) { // The progress is another run's.
+		return
+	}
+	if t.InOffice() {
 		g.Matched = t.Raft.IDAt(progress.Match)
+		g.KeepsUp = t.followers.current(p.ID)
 	}
 	// Even before taking office, which may itself be waiting for this server.
 	if progress.Next != 0 && progress.Next <= t.Raft.Base() {

@@ -30,10 +30,9 @@ type readIndex struct {
 	unconfirmed []batch // In the order begun, which is the order in which Raft confirms them.
 	behind      []batch // Confirmed, and waiting for the store to reach their index.
 
-	begunAt       mono.Instant
-	crowded       bool // The last batch to begin was.
-	confirmedAt   mono.Instant
-	confirmedAsOf mono.Instant // When the last batch to be confirmed began.
+	begunAt     mono.Instant
+	crowded     bool // The last batch to begin was.
+	confirmedAt mono.Instant
 }
 
 type batch struct {
@@ -73,7 +72,6 @@ func (r *readIndex) begin() {
 func (r *readIndex) confirm(index uint64, needNotCatchUp func(*requests.Call) bool, decide func(*requests.Call)) {
 	confirmed := queue.Shift(&r.unconfirmed)
 	r.confirmedAt = r.Env.Now
-	r.confirmedAsOf = confirmed.begunAt
 	r.roundTrip = r.Env.Since(confirmed.begunAt)
 	r.Requests.Confirmed(r.roundTrip)
 	behind := batch{begunAt: confirmed.begunAt, index: index}

@@ -35,6 +35,7 @@ type reshaper struct {
 func (r *reshaper) advance() {
 	switch {
 	case !r.Raft.MayProposeStep():
+	case r.seat():
 	case r.step != nil:
 		r.call.InDoubt = true
 		r.propose(r.step)
@@ -82,9 +83,11 @@ func (r *reshaper) propose(step *wire.Step) {
 func (r *reshaper) stepped() (again *requests.Call) {
 	defer r.forgetCall()
 	r.proposed = false
-	r.steppedAt = r.Env.Now
 	r.reconsider = true
-	r.followers.expectedSince = r.Env.Now
+	if !r.State.JustSeated() {
+		r.steppedAt = r.Env.Now
+		r.followers.expectedSince = r.Env.Now
+	}
 	switch change := r.State.Members.LastChange(); {
 	case r.call == nil:
 	case r.step.Kind == wire.Step_BEGIN && change.GetId() == r.step.Config+1:

@@ -85,14 +85,14 @@ func (t *transferrer) successor(only uint64) (best uint64) {
 	return best
 }
 
-// maySucceed requires that the voter has applied the configuration in force, or it would ignore the request
+// maySucceed requires that the voter has applied the configuration and the seats in force, or it would ignore the request
 // and hold us up for nothing. It must also reach the majorities that would elect it.
 func (t *transferrer) maySucceed(id uint64) bool {
 	if id == t.Env.ID || !t.Peers.InTouch(id) || !t.followers.keepsUp(id) {
 		return false
 	}
 	config := t.State.Members.Config()
-	if t.Peers.Get(id).Gossip.AppliedConfig < config.Number || t.Disks.Outclassed(id) || t.Peers.Choked(id) && !t.Peers.Choked(t.Env.ID) {
+	if t.Peers.Get(id).Gossip.Applied.GetIndex() < t.State.Members.Entry.GetIndex() || t.Disks.Outclassed(id) || t.Peers.Choked(id) && !t.Peers.Choked(t.Env.ID) {
 		return false
 	}
 	return membership.IsQuorum(config, func(other uint64) bool { return t.Peers.Linked(id, other) })

@@ -2,216 +2,195 @@ package lifecycle
 
 import (
 	"log/slog"
-	"slices"
+	"maps"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
-	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/mono"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
-// A census is how a strict server learns what it may have promised, when there is no leader to tell it: it asks every other
-// voter for its term and the end of its log. Whatever it helped to decide is on a majority of disks, only a minority are old,
-// and so one of the answers has it. Whatever it has promised that is not yet decided, the leader or candidate that
-// holds the promise is among those asked, and shows it too.
+// This file opens, answers and closes a census. membership/census.go says why that is safe, whenever it is done.
 //
-// Fewer answers will not do. Those that are away could be all the sound disks of that majority (membership.Unheard).
-// And as a change enters or leaves its joint configuration, that leader may be no voter of ours (outsiders). Its log is no
-// use as a bar, since it may never be elected again. So the voters are asked once it has ceased to lead, and can commit no more.
-//
-// The answers must be true of one moment. A leader could otherwise commit with a voter that had already answered, and
-// then itself answer from an old disk, or from a sound one to which it had not yet synced that entry. So the question is put
-// again whenever any restart or loss comes to light, and whatever those who answer have forgotten, they forgot before it was put.
-type census struct {
-	question uint64
-	doubted  map[uint64]uint64       // The boot of each voter as of the question, or lostBoot.
-	answers  map[uint64]*wire.Gossip // To the present question.
-	resigned map[uint64]bool         // Those that are no voters, and have said since we started that they do not lead.
-	told     []string                // Whom the log last named as awaited.
+// A census belongs to nobody. Every server that has answered passes on all the answers that it knows, and each closes it for itself.
+// So the one that opened it may die, and the election that follows is an ordinary one.
+
+// An opening is what a server goes by in deciding to open a census.
+type opening struct {
+	adrift   bool         // It knows of no leader or candidate that has not failed.
+	dueSince mono.Instant // Since when one has been needed, and could have closed.
+	attempts int          // How many it has answered since one last closed, or it had a seat.
 }
 
-const lostBoot = 2 // A replica's is odd.
+// Rival censuses end each other's runs. So servers take turns to open one, and the turns get longer until they fit the network.
+const (
+	openingTurn  = 2 * timing.Gossip
+	maxDoublings = 6
+)
 
-func newCensus() census {
-	return census{question: 1, doubted: map[uint64]uint64{}, answers: map[uint64]*wire.Gossip{}, resigned: map[uint64]bool{}}
+// SetAdrift takes the election's word.
+func (l *Life) SetAdrift(adrift bool) {
+	if adrift != l.opening.adrift && l.SeatWanted() {
+		l.peers.GossipNow()
+	}
+	l.opening.adrift = adrift
 }
 
-func (l *Life) doubt(id, boot uint64) {
-	if c := &l.census; c.doubted[id] != boot {
-		c.doubted[id] = boot
-		l.askAgain()
-	}
-}
-
-func (l *Life) askAgain() {
-	l.census.question++
-	clear(l.census.answers)
-	l.peers.GossipNow()
-}
-
-// takeAnswer takes any gossip that has found nothing against our disk.
-func (l *Life) takeAnswer(p *peers.Peer) {
-	c, g := &l.census, p.Gossip
-	if !l.asking() {
-		return
-	}
-	if l.peers.Known().Server(p.ID).GetRole() != pb.Voter {
-		if g.HeardBoot == l.env.Boot && g.Claim != wire.Gossip_LEADER && !c.resigned[p.ID] {
-			c.resigned[p.ID] = true
-			l.askAgain()
-		}
-		return
-	}
-	l.doubt(p.ID, p.Boot)
-	if !l.knowsOfUs(g) || g.Answers != c.question {
-		return
-	}
-	// Each answer is true by itself, so we keep the one that asks least of a candidate.
-	earlier, answered := c.answers[p.ID]
-	if !answered || g.LogEnd.Before(earlier.LogEnd) {
-		c.answers[p.ID] = g
-	}
-	if !answered && l.recovery.bar == nil {
-		l.spend(g.Term)
+// hearCensus takes one from gossip, which may be nil.
+func (l *Life) hearCensus(heard *wire.Census) {
+	s := &l.standing
+	asked, isAsked := heard.GetAsked()[l.env.ID]
+	switch ours := heard.GetAnswers()[l.env.ID]; {
+	case !isAsked, l.state != nil && membership.Census{Census: heard}.Over(l.state.Members):
+	case asked == l.env.Run:
+		s.question = heard
+	case s.census.Census == nil && ours != nil && ours.Run == l.env.Run: // The process has restarted since it answered.
+		s.census.Census = heard
+	case s.census.GetTerm() == heard.Term && maps.Equal(s.census.GetAsked(), heard.Asked): // Several may open the same one.
+		l.addAnswers(heard, s.census.Answers)
 	}
 }
 
-// Asking reports whether a census is open, or a witness is being checked. Either may need any server that we count by.
-func (l *Life) Asking() bool { return (l.asking() || l.recovery.unchecked) && l.Applying() }
-
-func (l *Life) asking() bool { return l.strict && !l.recovery.caughtUp }
-
-// closeCensus sets the bar, if everybody has answered.
-func (l *Life) closeCensus() {
-	if !l.asking() {
-		return
+// addAnswers makes a new value, since the one before may be in gossip.
+func (l *Life) addAnswers(census *wire.Census, more map[uint64]*wire.CensusAnswer) {
+	answers := map[uint64]*wire.CensusAnswer{}
+	maps.Copy(answers, census.Answers)
+	maps.Copy(answers, more)
+	if len(answers) > len(l.standing.census.GetAnswers()) {
+		l.standing.census.Census = &wire.Census{Asked: census.Asked, Term: census.Term, Answers: answers}
 	}
-	for _, s := range slices.Concat(l.voters(), l.outsiders()) {
-		if l.lost(s) {
-			l.doubt(s.Id, lostBoot)
-		}
-	}
-	if l.raft.Reconfiguring() || len(l.unheard()) > 0 {
-		return
-	}
-	l.recovery.lower(l.longest(l.recovery.needed))
 }
 
-func (l *Life) voters() []*pb.Server { return slices.Concat(membership.Deciders(l.peers.Known())...) }
-
-// longest compares some part of each log.
-func (l *Life) longest(part func(end *wire.EntryID) *wire.EntryID) (longest bar) {
-	for _, s := range l.voters() {
-		if end := part(l.census.answers[s.Id].GetLogEnd()); longest.end.Before(end) {
-			longest = bar{end, s.Id}
-		}
-	}
-	return longest
-}
-
-func whole(end *wire.EntryID) *wire.EntryID { return end }
-
-func (l *Life) unheard() []*pb.Server {
-	heard := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.answers[s.Id] != nil || l.lost(s) }
-	harmless := func(s *pb.Server) bool { return s.Id == l.env.ID || l.census.resigned[s.Id] || l.lost(s) }
-	return append(membership.Unheard(l.peers.Known(), heard), slices.DeleteFunc(l.outsiders(), harmless)...)
-}
-
-// outsiders returns the servers that may lead by a joint configuration, though they are no voters of the one that we know.
-//
-// A learner may, if the step that gives it a vote is committed, and then a sound voter has that step in its log. A voter that has
-// left may, until the last barrier is committed. But all that it can commit is its first entry, so it matters only if the voters
-// have been in a term of which none has an entry.
-func (l *Life) outsiders() (outsiders []*pb.Server) {
-	own := &wire.Gossip{Applied: l.state.Applied}
-	l.tellOutsiders(own)
-	furthest, entering, term := own, own.Entering, uint64(0)
-	for _, s := range l.voters() {
-		if g := l.census.answers[s.Id]; g != nil {
-			entering = entering || g.Entering
-			term = max(term, g.Term)
-			if furthest.Applied.Before(g.Applied) {
-				furthest = g
-			}
-		}
-	}
-	if entering {
-		outsiders = slices.Clone(l.peers.Known().Servers)
-	}
-	if term > max(l.longest(whole).end.GetTerm(), l.raft.End().Term) {
-		outsiders = append(outsiders, furthest.Leavers...)
-	}
-	return slices.DeleteFunc(outsiders, func(s *pb.Server) bool { return l.peers.Known().Server(s.Id).GetRole() == pb.Voter })
-}
-
-// answer adds to gossip what a census needs, beside our term and the end of our log. The asker must learn from us of any voters
-// that it has forgotten, and we pass on only configurations that are applied.
-func (l *Life) answer(p *peers.Peer, g *wire.Gossip) {
-	if p.Gossip.GetQuestion() == 0 || l.raft != nil && l.raft.Reconfiguring() {
-		return
-	}
-	g.Answers = p.Gossip.Question
+// answer ends the run. Whoever opened the census has ended its own, so to hold back could only leave both kinds short of a majority.
+func (l *Life) answer() {
+	question, answer := l.standing.question, &wire.CensusAnswer{Old: l.standing.old}
 	if l.raft != nil {
-		l.tellOutsiders(g)
+		answer.Term = l.raft.Status().GetTerm()
+		answer.End = l.raft.End()
+		answer.Abandoned = l.raft.Abandoned()
 	}
-}
-
-func (l *Life) tellOutsiders(g *wire.Gossip) {
-	g.Entering = l.raft.Entering()
-	g.Leavers = l.state.Members.Leavers()
-}
-
-// lost reports whether a voter is known to have lost its data while it was one. It is then among the minority of bad disks, and
-// need not be waited for. That a spare answers at its address is not enough. A server that has been removed is emptied as a
-// matter of course, and it may have been the only one to know of that removal beside us, before our disk was rolled back.
-func (l *Life) lost(voter *pb.Server) bool {
-	standsIn := func(s *pb.Server) bool {
-		return s.Id != voter.Id && s.Address == voter.Address && (s.Id == l.env.ID || l.peers.Live(s.Id))
-	}
-	return !l.peers.Live(voter.Id) && (l.peers.SetAside(voter.Id) || slices.ContainsFunc(l.peers.Known().Servers, standsIn))
-}
-
-// Awaited returns the names of the servers without which this one cannot vote, unless the others elect a leader.
-func (l *Life) Awaited() (names []string) {
-	switch b := l.recovery.bar; {
-	case l.recovery.unchecked && l.Applying():
-		for _, s := range l.peers.Known().Servers {
-			if s.Role == pb.Voter && s.Id != l.env.ID && !l.confirmed(s.Id) {
-				names = append(names, s.Name)
-			}
+	for _, p := range l.peers.All() { // If an operator has vouched for us wrongly, these may know of a term that we have forgotten.
+		if !l.peers.Removed(p) {
+			answer.Term = max(answer.Term, p.Gossip.GetTerm())
 		}
-	case !l.asking() || !l.Applying():
-	case b == nil:
-		for _, s := range l.unheard() {
-			names = append(names, s.Name)
-		}
-	case l.raft.End().Before(b.end):
-		names = append(names, l.peers.Name(b.holder))
 	}
-	return names
+	l.beginRun()
+	answer.Run = l.env.Run
+	l.addAnswers(question, map[uint64]*wire.CensusAnswer{l.env.ID: answer})
+	l.opening.dueSince = mono.Never
+	l.opening.attempts++
+	l.env.Note(slog.LevelInfo, "answered a census", "asked", len(question.Asked))
 }
 
-// noteAwaited logs a wait that is longer than an answer takes.
-func (l *Life) noteAwaited() {
-	names := l.Awaited()
-	if l.env.Since(l.bootedAt) < 2*timing.RestartGrace || slices.Equal(names, l.census.told) {
+func (l *Life) closeCensus() {
+	switch c := l.standing.census; {
+	case c.Over(l.state.Members):
+		l.standing.census = membership.Census{}
+	case l.raft.ByCensus():
+		l.raft.CountBy(c)
+	case l.closes(c):
+		l.raft.CountBy(c)
+		l.opening.attempts = 0
+		l.peers.GossipNow()
+		l.env.Note(slog.LevelInfo, "closed a census", "answers", len(c.Answers))
+	}
+}
+
+func (l *Life) closes(c membership.Census) bool {
+	hearsay := func(id uint64) membership.Hearsay {
+		g := l.peers.Get(id).Gossip
+		vouched := id == l.env.ID && l.risk.accepted() || g.GetAcceptsRisk() && g.Run == c.Answers[id].GetRun()
+		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched}
+	}
+	return !l.raft.Reconfiguring() && c.Closes(l.raft.Outlook(), l.raft.End(), hearsay)
+}
+
+// openCensus asks only if the answers would be enough for this very server. A seated run that has answered in vain has lost its seat.
+func (l *Life) openCensus() {
+	o := &l.opening
+	if l.standing.question != nil || !l.censusNeeded() {
+		o.dueSince = mono.Never
 		return
 	}
-	l.census.told = names
-	if len(names) > 0 {
-		l.env.Note(slog.LevelWarn, "nothing vouches for this disk since the restart, so it waits for a leader or for these servers; "+
-			"if they will not return, see `tenure cluster accept-risk`", "servers", names)
+	expected := l.expectedCensus()
+	if l.hasAsked(expected) || !l.closes(expected) {
+		o.dueSince = mono.Never
+		return
+	}
+	o.dueSince = min(o.dueSince, l.env.Now)
+	if l.env.Since(o.dueSince) >= l.turnToOpen(expected) {
+		l.standing.question = &wire.Census{Asked: expected.Asked, Term: expected.Term}
 	}
 }
 
-// AcceptRisk has a server that is waiting settle for a bare majority, until its process ends.
-func (l *Life) AcceptRisk() {
-	if len(l.Awaited()) > 0 {
-		l.env.Note(slog.LevelWarn, "an operator has accepted the risk that this disk is old; no longer waiting", "servers", l.Awaited())
-		l.strict = false
-		if l.recovery.unchecked {
-			l.takePart()
+// censusNeeded reports whether a voter needs a seat that the seated runs cannot give it. A census costs the leader its office, so that
+// takes the word of the leader itself, or of a majority.
+func (l *Life) censusNeeded() bool {
+	config := l.peers.Applied()
+	if !l.SeatWanted() || l.raft.Outlook().Logged.Config().Number < l.peers.Known().Number || l.peers.JustWoken() {
+		return false
+	}
+	adrift := func(id uint64) bool {
+		return id == l.env.ID && l.opening.adrift || l.peers.InTouch(id) && l.peers.Get(id).Gossip.GetAdrift()
+	}
+	return membership.IsQuorum(config, adrift) || l.raft.Leads() && !l.enoughCount()
+}
+
+// enoughCount reports whether the runs that count, and whose logs have not hung, are a majority.
+func (l *Life) enoughCount() bool {
+	return membership.IsQuorum(l.peers.Applied(), func(id uint64) bool {
+		hung := id == l.env.ID && l.disks.Stuck() || l.peers.Get(id).Gossip.GetRefuses()
+		return l.peers.InTouch(id) && l.raft.Counts(id) && !hung
+	})
+}
+
+// turnToOpen gives the first turn to an election, if the runs that count could hold one, or to answers that are on their way. Then come the servers, by log and by id.
+func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
+	if l.enoughCount() || l.opening.attempts > 0 {
+		wait = openingTurn
+	}
+	end := l.raft.End()
+	for id, a := range expected.Answers {
+		if l.peers.Applied().Server(id).GetRole() == pb.Voter && (end.Before(a.End) || id < l.env.ID && !a.End.Before(end)) {
+			wait += openingTurn
 		}
 	}
+	return wait << min(l.opening.attempts, maxDoublings)
+}
+
+// expectedCensus is the one that we would open, with the answers that gossip leads us to expect.
+func (l *Life) expectedCensus() membership.Census {
+	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Term: l.raft.End().Term}
+	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old}}
+	for _, s := range l.peers.Applied().Servers {
+		if g := l.peers.Get(s.Id).Gossip; s.Id != l.env.ID && l.couldAnswer(s.Id) {
+			c.Asked[s.Id] = g.Run
+			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old}
+		}
+	}
+	return membership.Census{Census: c}
+}
+
+func (l *Life) couldAnswer(id uint64) bool {
+	retired := l.peers.Get(id).Gossip.GetStage() == pb.Description_RETIRED
+	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !retired
+}
+
+// hasAsked reports whether the census that we have answered has asked all that another would, or has had their answers.
+func (l *Life) hasAsked(another membership.Census) bool {
+	c := l.standing.census
+	for id, run := range another.Asked {
+		latest, asked := c.GetAsked()[id]
+		if answer := c.GetAnswers()[id]; !asked || run != latest && (answer == nil || run != answer.Run) {
+			return false
+		}
+	}
+	return true
+}
+
+// excused reports whether a server is known to have no data that it could speak for.
+func (l *Life) excused(id uint64) bool {
+	return l.peers.SetAside(id) || l.raft.Outlook().Seat(id) == membership.Vacant
 }

@@ -37,7 +37,7 @@ func (l *Life) forgotten(g *wire.Gossip) string {
 		term = l.raft.Status().GetTerm()
 	}
 	// Only a later leader could have cut what this one has seen acknowledged.
-	if m := g.Matched; g.LeaderTerm >= term && l.lacks(m) {
+	if m := g.Matched; g.HeardBoot == l.env.Boot && g.LeaderTerm >= term && l.lacks(m) {
 		return fmt.Sprintf("it had acknowledged entry %d of term %d, which its log now lacks", m.Index, m.Term)
 	}
 	return membership.Forgotten(holds, g.Yours)

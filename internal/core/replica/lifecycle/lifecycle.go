@@ -2,13 +2,13 @@
 //
 //	SPARE ──named──▶ JOINING ──state installed──▶ VERIFYING ──confirmed──▶ MEMBER ──removed──▶ RETIRED
 //	  ▲                                              ▲                      │
-//	  │                                              └─restart, superseded──┤
+//	  │                                              └───────restart────────┤
 //	  └───────── under a new id: quarantined, or a cancelled learner ───────┘
 //
-// A disk that others can show to have forgotten something is quarantined (evidence.go). One that they cannot
-// is still not relied on until it has caught up (recovery.go), for which the others keep what it may lack (holding.go). What it
-// must catch up with it learns from a leader, or from all the other voters (census.go). Only a disk that a witness outside it
-// has watched throughout (package hosting) is spared that, if nobody knows of another under the same id (runs.go, handover.go).
+// A disk that others can show to have forgotten something is quarantined (evidence.go). But evidence is always a little older than
+// the last promise, so safety does not rest on it. It rests on runs: a server that may have forgotten anything is in a new one
+// (run.go), which counts for nothing until the log or a census (census.go) gives it the server's seat. An operator may
+// overrule that (risk.go).
 package lifecycle
 
 import (
@@ -30,6 +30,7 @@ import (
 	"tenure/internal/core/replica/effects"
 	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/replica/peers"
+	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
 
@@ -38,77 +39,63 @@ const saveIdentityEvery = 500 * time.Millisecond
 
 // A Life is one replica's standing in its cluster.
 type Life struct {
-	env    *effects.Env
-	peers  *peers.Table
-	raft   *consensus.Node // Nil, like state, until a state is installed.
-	state  *applier.Applier
-	disks  *latency.Gauge
-	self   *pb.Server
-	strict bool
-	runs   []uint64
+	env   *effects.Env
+	peers *peers.Table
+	raft  *consensus.Node // Nil, like state, until a state is installed.
+	state *applier.Applier
+	disks *latency.Gauge
+	self  *pb.Server
+
+	// Its run began before this process did.
+	witnessed bool
 
 	stage    pb.Description_Stage
 	ended    bool
-	gaveWay  bool // To another disk with its id, and that is why it has ended.
 	led      bool // It has known a leader.
 	bootedAt mono.Instant
 
 	// The most that each other server's disk has been known to hold.
 	marks map[uint64]*wire.HighWater
-	// By server: its replica whose run we have noted, and its note of us that we may replace.
-	noted, replaces map[uint64]uint64
-	// The number of the last configuration that the notes have been held against, and the last that we have seen.
-	notedUnder uint64
-	followed   *pb.Configuration
-	handover   handover
 	// The servers that have looked at our disk since we started, and found nothing forgotten.
-	confirmers map[uint64]*confirmation
-	recovery   recovery
-	census     census
+	confirmers map[uint64]bool
+	standing   standing
+	opening    opening
+	risk       risk
 	snapshots  snapshots
-	// When we last could have been elected, or had reason to think again.
-	electableAt mono.Instant
+	told       []string // Whom the log last named as awaited.
 
 	savedConfig *pb.Configuration
 	savedAt     mono.Instant
 }
 
-// Trust is what is known of a disk, beside what is on it. A replica passes it on to the next in the same process, as when it gives
-// way to a snapshot. The disk is never out of that process's hands, so it need not be confirmed again, which a leader that waits
-// for it could not do. The zero Trust is for a disk that may be of any age.
+// Trust is what a replica knows of its run, beside what is on the disk. It passes that on to the next in the same process, as when it
+// gives way to a snapshot. The disk is never out of that process's hands, so it need not be confirmed again, which a leader that waits
+// for it could not do.
 type Trust struct {
+	id, run                uint64
 	verified, riskAccepted bool
-	recovery               recovery
+	standing               standing
 }
 
-// Witnessed is for a disk that is known to hold all that has ever been promised from it, given the runs that it has had. If this is the
-// first, no other disk can have had its id.
-func Witnessed(runs []uint64) Trust {
-	return Trust{verified: len(runs) <= 1, recovery: recovery{caughtUp: true, unchecked: len(runs) > 1}}
-}
-
-// Trust is nothing at a server that had no state and no witness. It may be from before a state that has since been forgotten.
 func (l *Life) Trust() Trust {
-	r := l.recovery
-	if l.gaveWay {
-		return Trust{recovery: r}
-	}
-	return Trust{verified: l.stage == pb.Description_MEMBER || r.caughtUp && !r.unchecked, riskAccepted: !l.strict, recovery: r}
+	unused := l.raft == nil && l.env.Run == membership.FirstRun
+	return Trust{l.env.ID, l.env.Run, l.stage == pb.Description_MEMBER || unused, l.risk.once, l.standing}
 }
 
 type Options struct {
-	Self   *pb.Server
-	Strict bool
-	Trust  Trust
-	Runs   []uint64
+	Self                    *pb.Server
+	BareMajority, Witnessed bool
+	Trust                   Trust
 }
 
 func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *applier.Applier, disks *latency.Gauge, identity *wire.Identity, opts Options) *Life {
+	if opts.Trust.id != env.ID || opts.Trust.run != env.Run {
+		opts.Trust = Trust{}
+	}
 	l := &Life{
-		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, strict: opts.Strict && !opts.Trust.riskAccepted, bootedAt: env.Now,
-		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]*confirmation{}, recovery: opts.Trust.recovery, census: newCensus(),
-		savedConfig: identity.Configuration, electableAt: env.Now, runs: opts.Runs,
-		noted: map[uint64]uint64{}, replaces: map[uint64]uint64{}, notedUnder: max(identity.NotedUnder, identity.Configuration.GetNumber()), followed: identity.Configuration,
+		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, witnessed: opts.Witnessed, bootedAt: env.Now,
+		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{dueSince: mono.Never},
+		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration,
 	}
 	for _, mark := range identity.HighWater {
 		l.marks[mark.Server] = mark
@@ -145,7 +132,7 @@ func (l *Life) Close() { l.ended = true }
 // Leader is who to send callers to. A server outside Raft has only gossip to go by.
 func (l *Life) Leader() uint64 {
 	leader := l.raft.Role().Leader
-	if l.Member() && (leader != raft.None || l.peers.Known().Server(l.env.ID) != nil) {
+	if l.Member() && (leader != raft.None || l.peers.Known().Server(l.env.ID) != nil && l.raft.Counts(l.env.ID)) {
 		return leader
 	}
 	leader = raft.None
@@ -203,8 +190,6 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 	g := e.Gossip
 	l.raiseMark(p.ID, g.Own)
 	l.saveNews()
-	l.takeHandover(g.Handover)
-	l.noteRun(p)
 	known := l.peers.Known()
 	removed := g.Removed && e.Config >= known.Number && known.Server(l.env.ID) == nil // Stale news must not undo a later invitation.
 	switch reason := l.forgotten(g); {
@@ -215,9 +200,8 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 		l.leave()
 	case reason != "":
 		l.quarantine(p.ID, reason)
-	case !l.hearNote(p):
-		l.giveWay(p)
-	case l.Applying():
+	default:
+		l.hearOfRun(g)
 		l.hearVerdict(p)
 	}
 }
@@ -226,39 +210,41 @@ func (l *Life) Hear(p *peers.Peer, e *wire.Envelope) {
 func (l *Life) hearVerdict(p *peers.Peer) {
 	g := p.Gossip
 	// A server with no state has seen nothing, and one that has not heard from us speaks of an old disk.
-	if l.knowsOfUs(g) && g.Own != nil {
-		l.recoverFrom(p)
-		l.confirm(p)
+	if g.HeardBoot == l.env.Boot && g.Own != nil {
+		l.confirmers[p.ID] = true
 	}
-	l.takeAnswer(p)
-	switch {
-	case l.stage == pb.Description_VERIFYING && l.recovery.goal != nil, l.witnessBorneOut():
-		l.takePart()
-	case l.Member() && g.Trimmed != 0 && p.ID == l.raft.Role().Leader:
+	if l.Member() && g.Trimmed != 0 && p.ID == l.raft.Role().Leader {
 		l.catchUp(g.Trimmed)
+	}
+	l.Verify()
+}
+
+// Verify lets a restarted server take part, once enough others have confirmed its disk. One that could serve beside a bare
+// majority gives the rest a moment to speak. A run that a witness vouches for is rarely contradicted, so its moment is shorter.
+func (l *Life) Verify() {
+	if !l.Applying() || l.Member() {
+		return
+	}
+	waited := l.env.Since(l.bootedAt)
+	risked := l.risk.accepted() && waited >= timing.RestartGrace
+	settles := risked || l.witnessed && waited >= timing.RestartGrace/2
+	confirmed := func(id uint64) bool { return l.confirmers[id] }
+	by := func(c *pb.Configuration) bool {
+		return membership.Verified(c, l.env.ID, confirmed, settles) || membership.MeetEveryMajority(c, l.hasSpoken)
+	}
+	if by(l.peers.Known()) || risked && (l.witnessed || by(l.peers.Applied())) {
+		l.takePart()
 	}
 }
 
-// Verify lets a restarted server take part, once enough others have confirmed its disk.
-func (l *Life) Verify() {
-	l.closeCensus()
-	enough := func(c *pb.Configuration) bool {
-		return !l.strict && membership.Verified(c, l.env.ID, l.confirmed, l.env.Since(l.bootedAt))
-	}
-	if !l.Member() && !l.recovery.unchecked && (l.recovery.bar != nil || enough(l.peers.Applied()) || enough(l.peers.Known())) {
-		l.takePart()
-	}
-}
+// hasSpoken reports whether another server has confirmed our disk, or has no data by which it could.
+func (l *Life) hasSpoken(id uint64) bool { return l.confirmers[id] || id != l.env.ID && l.excused(id) }
 
 func (l *Life) takePart() {
 	if l.stage != pb.Description_VERIFYING {
 		panic(fmt.Sprintf("a server takes part from the stage %v", l.stage))
 	}
 	l.stage = pb.Description_MEMBER
-	l.recovery.unchecked = false
-	if !l.recovery.caughtUp && l.strict {
-		l.forgetRuns()
-	}
 	l.peers.GossipNow()
 	l.env.Note(slog.LevelInfo, "taking part", "applied", l.state.Applied.Index, "last", l.raft.Last())
 }
@@ -297,7 +283,6 @@ func (l *Life) Learn(config *pb.Configuration) {
 }
 
 func (l *Life) saveNews() {
-	l.followVoters()
 	if l.peers.Known() != l.savedConfig {
 		l.save()
 	}
@@ -311,8 +296,6 @@ func (l *Life) Tick() {
 	for _, id := range l.peers.Forget() {
 		delete(l.marks, id)
 		delete(l.confirmers, id)
-		delete(l.noted, id)
-		delete(l.replaces, id)
 		if l.raft != nil {
 			l.raft.Forget(id)
 		}
@@ -322,10 +305,10 @@ func (l *Life) Tick() {
 }
 
 func (l *Life) save() {
-	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED, NotedUnder: l.notedUnder}
+	identity := &wire.Identity{Id: l.env.ID, Configuration: l.peers.Known(), Retired: l.stage == pb.Description_RETIRED}
 	for _, id := range slices.Sorted(maps.Keys(l.marks)) {
 		mark := l.marks[id]
-		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Run: mark.Run})
+		identity.HighWater = append(identity.HighWater, &wire.HighWater{Server: id, Term: mark.Term, Voted: mark.Voted, Index: mark.Index, Seated: mark.Seated})
 	}
 	l.env.Out.Identity = identity
 	l.savedConfig = identity.Configuration
@@ -338,23 +321,20 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	g.Stage = l.stage
 	g.Download = l.snapshots.download
 	g.Yours = l.marks[p.ID]
-	g.Recovering = !l.recovery.caughtUp
-	g.Run, g.Replaces = l.run(), l.replaces[p.ID]
-	l.tellHandover(p, g)
-	if l.asking() {
-		g.Question = l.census.question
-	}
-	l.answer(p, g)
+	l.tellRun(p, g)
 	if l.raft == nil {
 		return
 	}
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
+	if l.state.JustSeated() {
+		g.Own.Seated = g.Own.Index
+		g.Own.Index = 0
+	}
 	l.tellLog(p, g)
 	g.Applied = l.state.Applied
 	g.Stored = l.state.StoredIndex()
-	g.AppliedConfig = l.state.Members.Config().Number
 	if own := cmp.Or(l.state.Members.Entry, &wire.EntryID{Index: 1, Term: 1}); own.Index > g.CommitHint.GetIndex() {
 		g.CommitHint = own
 	}

@@ -108,6 +108,18 @@ func (t *Table) Applied() *pb.Configuration {
 	return t.applied.Config()
 }
 
+// Members is the membership that has been applied. There must be a state.
+func (t *Table) Members() membership.State { return *t.applied }
+
+// Run returns the run in which a server was last heard, this one included.
+func (t *Table) Run(id uint64) (run uint64, heard bool) {
+	if id == t.env.ID {
+		return t.env.Run, true
+	}
+	g := t.Get(id).Gossip
+	return g.GetRun(), g != nil
+}
+
 func (t *Table) Hint() *wire.EntryID { return t.hint }
 
 // Learn adopts a configuration as the newest known, if it is. Only applied ones are ever passed on.
@@ -158,9 +170,6 @@ func (t *Table) meet(p *Peer, boot uint64) {
 }
 
 func (t *Table) hearGossip(p *Peer, g *wire.Gossip) {
-	if g.Question != p.Gossip.GetQuestion() && g.Question != 0 {
-		t.GossipNow() // It is waiting for the answer.
-	}
 	t.awaitProbe(p, g)
 	p.Gossip = g
 	p.GossipAt = t.env.Now
@@ -208,6 +217,7 @@ func (t *Table) SpareInPlaceOf(id uint64) *pb.Server {
 
 // SetAside reports whether that spare has set aside the server's data, and knew of no voters that we do not. Data that has lost
 // its id is taken for the server's if it is of this very configuration, in which that address had no other.
+// A copy of the directory shows nothing: its original may be whole, and seated.
 func (t *Table) SetAside(id uint64) bool {
 	last := t.known.Number
 	if !slices.ContainsFunc(t.known.Servers, func(s *pb.Server) bool { return s.Joining || s.Leaving }) {
@@ -215,7 +225,7 @@ func (t *Table) SetAside(id uint64) bool {
 	}
 	theirs := func(a *pb.Aside) bool {
 		nameless := a.ServerId == 0 && a.ClusterId == t.known.ClusterId && a.Config == t.known.Number
-		return nameless || a.ServerId == id && a.Config <= last
+		return !a.Copied && (nameless || a.ServerId == id && a.Config <= last)
 	}
 	return t.SpareInPlaceOf(id) != nil && slices.ContainsFunc(t.Get(id).stranger.Asides, theirs)
 }
@@ -225,7 +235,7 @@ func (t *Table) SetAside(id uint64) bool {
 func (t *Table) Needed(own uint64) uint64 {
 	for _, s := range t.known.GetServers() {
 		if p := t.Get(s.Id); p.Gossip != nil && t.env.Since(p.HeardAt) < Memory {
-			own = min(own, max(p.Gossip.Own.GetIndex(), p.Gossip.Download.GetIndex()))
+			own = min(own, max(p.Gossip.Applied.GetIndex(), p.Gossip.Download.GetIndex()))
 		}
 	}
 	return own

@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"slices"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/wire"
+)
+
+// After a power cut no seated run is left to commit a SEAT. A census then finds runs to count in their place, until one is committed.
+//
+// It names the run in which each server was heard. A run answers with its term and the end of its log, and in doing so ends. So the
+// answers are final, and they are all from disks that were there at one moment. Any server whose log has all that they may have
+// committed can then stand, in a later term, and counts the runs that have taken their places. The answers are enough in two cases:
+//
+//   - Seated runs gave a majority of them. That is an election's majority, from servers that may be unable to store a vote.
+//   - Every voter has answered. Each commit is on a majority of disks, and only a minority are bad, so one of the answers has it.
+//     A seated run that was not asked is an original whose copy was. Those are a minority too, and never decide again.
+//
+// Fewer will not do, since those that are away could be all the sound disks of some majority.
+type Census struct{ *wire.Census }
+
+// Over reports whether the log has seats from this census or from later. There may be no census.
+func (c Census) Over(s State) bool { return c.Census == nil || s.Seated.GetTerm() > c.Term }
+
+// Seat is Outlook.Seat, for a server at which the census has closed.
+func (c Census) Seat(o Outlook, id uint64) uint64 {
+	_, asked := c.Asked[id]
+	switch answer := c.Answers[id]; {
+	case !asked:
+		return o.Seat(id)
+	case o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant: // The next census might not ask it.
+		return o.Seat(id)
+	case answer == nil:
+		return NoRun
+	default:
+		return answer.Run
+	}
+}
+
+// Voters returns those that a census must ask: all with which anything may have been decided that the server has not applied.
+func (o Outlook) Voters() []*pb.Server {
+	applied := o.Applied.Config().Servers
+	all := slices.Concat(applied, without(o.Logged.Config().Servers, applied))
+	return filter(all, func(s *pb.Server) bool {
+		return (s.Role == pb.Voter || o.Logged.Config().Server(s.Id).GetRole() == pb.Voter) && o.Seat(s.Id) != Vacant
+	})
+}
+
+// Hearsay is what a server knows of another, beside its answer.
+type Hearsay struct {
+	// Its data has been found damaged or old, and set aside. It is one of the minority of bad disks, and has nothing to tell.
+	Lost bool
+	// An operator has said that its disk is not an old one. Its answer is then as good as a seated run's.
+	Vouched bool
+}
+
+// Closes reports whether a server whose log ends so may count by the census.
+func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay) bool {
+	covered := func(id uint64) bool { return c.Answers[id] != nil && !c.Exceeds(id, end) }
+	sure := func(id uint64) bool {
+		return covered(id) && c.Answers[id].End != nil && (c.Asked[id] == o.Seat(id) || of(id).Vouched)
+	}
+	if IsQuorum(o.Applied.Config(), sure) {
+		return true
+	}
+	missing := func(s *pb.Server) bool { return !covered(s.Id) && !of(s.Id).Lost }
+	// If more than a minority are plainly bad, the only copy of a write may be on a disk that nobody has asked.
+	sound := func(id uint64) bool { return c.Answers[id].GetEnd() != nil && !c.Answers[id].Old }
+	return !slices.ContainsFunc(o.Voters(), missing) && IsQuorum(o.Applied.Config(), sound)
+}
+
+// Exceeds reports whether a server has answered with more than a log that ends so, of what can have been committed.
+func (c Census) Exceeds(id uint64, end *wire.EntryID) bool {
+	return end.Before(c.needed(c.Answers[id].GetEnd()))
+}
+
+// needed returns as much of a log as can have been committed, given its end. The longest log may be that of a sick leader, which can
+// pass it to nobody, but knows what it committed. A later leader may have committed more of it. But it did so with an entry of its
+// own term, on a majority of disks, and that asks more of a candidate than this log could.
+func (c Census) needed(end *wire.EntryID) *wire.EntryID {
+	for _, answer := range c.Answers {
+		for _, a := range answer.GetAbandoned() {
+			if a.Term == end.GetTerm() && a.After.Before(end) {
+				return c.needed(a.After)
+			}
+		}
+	}
+	return end
+}
+
+// LatestTerm returns the last in which a run that has answered may have voted.
+func (c Census) LatestTerm() uint64 {
+	term := c.Term
+	for _, answer := range c.Answers {
+		term = max(term, answer.GetTerm())
+	}
+	return term
+}

@@ -1,0 +1,53 @@
+package leader
+
+import (
+	"log/slog"
+
+	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
+	"tenure/internal/core/wire"
+)
+
+// seat proposes the seats that are due, and reports whether any were. They come before any step of a reshape.
+func (r *reshaper) seat() bool {
+	step := r.dueSeats()
+	if step == nil {
+		return false
+	}
+	r.proposals.step(step)
+	r.proposed = true
+	r.trial = 0
+	for _, seat := range step.Seats {
+		r.Env.Note(slog.LevelInfo, "proposed a seat", "server", r.Peers.Name(seat.Server), "vacant", seat.Run == membership.Vacant)
+	}
+	return true
+}
+
+func (r *reshaper) dueSeats() *wire.Step {
+	members := r.State.Members
+	if r.Raft.ByCensus() { // Others may count by it until they have applied this entry, so the two must agree.
+		return members.Reseat(func(s *pb.Server) uint64 { return r.Raft.Seat(s.Id) })
+	}
+	config := members.Config()
+	if config.Joint { // Whoever could commit the seats can commit the steps that end this.
+		return nil
+	}
+	step := members.Reseat(r.wantedRun)
+	stays := func(id uint64) bool { return r.Peers.InTouch(id) && r.Raft.Counts(id) }
+	if step == nil || !membership.IsQuorum(config, stays) { // The entry would only hold up all that came after it.
+		return nil
+	}
+	return step
+}
+
+// wantedRun does not wait for a run to catch up. Raft is safe with a voter that is behind, and until it has its seat, the cluster
+// tolerates one failure fewer.
+func (r *reshaper) wantedRun(s *pb.Server) uint64 {
+	switch g := r.Peers.Get(s.Id).Gossip; {
+	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot:
+		return g.Run
+	case s.Role == pb.Voter && r.Peers.SpareInPlaceOf(s.Id) != nil:
+		return membership.Vacant
+	}
+	return r.State.Members.Seat(s.Id)
+}

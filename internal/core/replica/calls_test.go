@@ -86,6 +86,9 @@ func (s *script) call(node string, c command) *pb.Call {
 	switch c.words[1] {
 	case "register": // [heartbeat=DURATION]
 		r := &pb.RegisterRequest{Node: node}
+		if leader := s.Leader(); leader != nil && c.options["every"] != "" { // It is load, and must be logged though no answer comes.
+			incarnation = max(incarnation, leader.Status().Description.Revision)
+		}
 		if incarnation != 0 {
 			r.IfNoneSince = &incarnation
 		}

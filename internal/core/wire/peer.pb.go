@@ -282,8 +282,8 @@ type Gossip struct {
 	SeatsYou bool `protobuf:"varint,85,opt,name=seats_you,json=seatsYou,proto3" json:"seats_you,omitempty"`
 	// The census that the sender has answered, with all the answers that it knows, until the log has seats from it.
 	Census *Census `protobuf:"bytes,86,opt,name=census,proto3" json:"census,omitempty"`
-	// It knows of no leader or candidate that has not failed.
-	Adrift bool `protobuf:"varint,87,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	// A voter has no seat, and the runs that count have had their chance to give it one.
+	WantsCensus bool `protobuf:"varint,87,opt,name=wants_census,json=wantsCensus,proto3" json:"wants_census,omitempty"`
 	// Its disk has been shown to be an old one.
 	Old bool `protobuf:"varint,88,opt,name=old,proto3" json:"old,omitempty"`
 	// An operator has said that its disk is not.
@@ -474,9 +474,9 @@ func (x *Gossip) GetCensus() *Census {
 	return nil
 }
 
-func (x *Gossip) GetAdrift() bool {
+func (x *Gossip) GetWantsCensus() bool {
 	if x != nil {
-		return x.Adrift
+		return x.WantsCensus
 	}
 	return false
 }
@@ -1309,7 +1309,7 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x15 \x01(\x03R\x05clock\x12\x16\n" +
 	"\x06window\x18\x16 \x01(\rR\x06window\x12#\n" +
 	"\rbans_revision\x18( \x01(\x04R\fbansRevision\x12%\n" +
-	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xbd\x0e\n" +
+	"\x04bans\x18) \x01(\v2\x11.tenure.wire.BansR\x04bans\"\xc8\x0e\n" +
 	"\x06Gossip\x12!\n" +
 	"\fraft_address\x18\x01 \x01(\tR\vraftAddress\x12>\n" +
 	"\rconfiguration\x18\x02 \x01(\v2\x18.tenure.v1.ConfigurationR\rconfiguration\x12\x18\n" +
@@ -1327,8 +1327,8 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x03run\x18G \x01(\x06R\x03run\x12 \n" +
 	"\tyour_seat\x18T \x01(\x06H\x00R\byourSeat\x88\x01\x01\x12\x1b\n" +
 	"\tseats_you\x18U \x01(\bR\bseatsYou\x12+\n" +
-	"\x06census\x18V \x01(\v2\x13.tenure.wire.CensusR\x06census\x12\x16\n" +
-	"\x06adrift\x18W \x01(\bR\x06adrift\x12\x10\n" +
+	"\x06census\x18V \x01(\v2\x13.tenure.wire.CensusR\x06census\x12!\n" +
+	"\fwants_census\x18W \x01(\bR\vwantsCensus\x12\x10\n" +
 	"\x03old\x18X \x01(\bR\x03old\x12!\n" +
 	"\faccepts_risk\x18Y \x01(\bR\vacceptsRisk\x12\x14\n" +
 	"\x05hears\x18( \x03(\x06R\x05hears\x12\x16\n" +

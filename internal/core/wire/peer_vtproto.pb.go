@@ -247,9 +247,9 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Adrift {
+	if m.WantsCensus {
 		i--
-		if m.Adrift {
+		if m.WantsCensus {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1480,7 +1480,7 @@ func (m *Gossip) SizeVT() (n int) {
 		l = m.Census.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Adrift {
+	if m.WantsCensus {
 		n += 3
 	}
 	if m.Old {
@@ -3309,7 +3309,7 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 87:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Adrift", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsCensus", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3326,7 +3326,7 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Adrift = bool(v != 0)
+			m.WantsCensus = bool(v != 0)
 		case 88:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Old", wireType)

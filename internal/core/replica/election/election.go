@@ -50,6 +50,8 @@ type Health struct {
 	Silence, Timeout time.Duration
 	// It is a member that hears us. If it is also willing, its log and its disk allow it to vote for us, and that vote would count.
 	InTouch, Willing bool
+	// Its run does not count.
+	Unseated bool
 	// It would vote for nobody just now, as when its log has hung.
 	Refuses bool
 	// How long its disk, and its own pauses, would keep a write waiting, and the part of that which is so only if it leads.
@@ -320,7 +322,7 @@ func (j *Judge) noteAbsent(v View) {
 		j.awayAt = map[uint64]mono.Instant{}
 	}
 	for _, h := range v.Servers {
-		if !h.InTouch {
+		if !h.InTouch || h.Unseated {
 			j.awayAt[h.ID] = v.Now
 		}
 	}

@@ -102,6 +102,7 @@ func (e *Elector) own(wait time.Duration) Health {
 		ID: id, Timeout: e.peers.Timeout(id), InTouch: true, Willing: able && e.peers.Applied().Server(id).GetRole() == pb.Voter,
 		Delay: e.disks.Delay(id), Saturation: e.peers.Saturation(id), Leaving: e.leaving(id), Claim: roleClaim(status.RaftState), Term: status.GetTerm(),
 		DoneAsOf: e.env.Now.Add(-wait), Choked: e.peers.Choked(id), Refuses: e.disks.Stuck(), StoreDelay: e.disks.StoreDelay(id),
+		Unseated: !e.raft.Counts(id),
 	}
 }
 
@@ -118,13 +119,13 @@ func roleClaim(state raft.StateType) wire.Gossip_Claim {
 // other compares the logs here, and not at the voter. While a leader still sends entries, each would find the other's
 // last report behind its own.
 func (e *Elector) other(p *peers.Peer, end *wire.EntryID) Health {
-	g := p.Gossip
+	g, counts := p.Gossip, e.raft.Counts(p.ID)
 	h := Health{
 		ID: p.ID, Silence: e.peers.Silence(p.ID), Timeout: e.peers.Timeout(p.ID), InTouch: e.peers.InTouch(p.ID),
-		Willing: e.raft.Counts(p.ID) && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
+		Willing: counts && !g.GetRefuses() && !end.Before(g.GetLogEnd()), Delay: e.disks.Delay(p.ID), Leaving: e.leaving(p.ID),
 		Saturation: e.peers.Saturation(p.ID), Claim: g.GetClaim(), Term: g.GetTerm(), DoneAsOf: p.GossipAt - mono.Instant(g.GetWaitNanos()),
 		Admits: time.Duration(g.GetWaitNanos()), InOffice: g.GetLeaderTerm() != 0, Choked: e.peers.Choked(p.ID), Refuses: g.GetRefuses(),
-		StoreDelay: e.disks.StoreDelay(p.ID),
+		StoreDelay: e.disks.StoreDelay(p.ID), Unseated: !counts,
 	}
 	if g.GetHeardBoot() == e.env.Boot {
 		h.PreVote = g.GetPreVote()

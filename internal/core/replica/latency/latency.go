@@ -157,10 +157,10 @@ func (g *Gauge) UsuallySlower(id uint64) bool {
 	return quickest != membership.Forever && g.UsualSync(id) > timing.Stall+2*quickest
 }
 
-// quickest is how long the quickest majority in touch takes, by some measure.
+// quickest is how long the quickest majority of the seated runs in touch takes, by some measure.
 func (g *Gauge) quickest(takes func(id uint64) time.Duration) time.Duration {
 	return membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		if !g.peers.InTouch(id) {
+		if !g.peers.InTouch(id) || !g.raft.Counts(id) {
 			return membership.Forever
 		}
 		return takes(id)
@@ -183,7 +183,7 @@ func (g *Gauge) UsualCommit() time.Duration {
 func (g *Gauge) commitTime(leaderWait time.Duration) time.Duration {
 	var slowest time.Duration
 	wait := membership.QuorumWait(g.peers.Applied(), func(id uint64) time.Duration {
-		if !g.peers.Live(id) || !g.peers.HearsUs(id) {
+		if !g.peers.Live(id) || !g.peers.HearsUs(id) || !g.raft.Counts(id) {
 			return membership.Forever
 		}
 		slowest = max(slowest, g.UsualSync(id))

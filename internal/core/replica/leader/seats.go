@@ -5,6 +5,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/wire"
 )
 
@@ -30,6 +31,10 @@ func (r *reshaper) dueSeats() *wire.Step {
 	}
 	config := members.Config()
 	if config.Joint { // Whoever could commit the seats can commit the steps that end this.
+		return nil
+	}
+	// Nothing is proposed behind a SEAT, so a server that keeps rebooting could otherwise take all of a slow majority's time.
+	if r.seatedAt != 0 && r.Env.Since(r.seatedAt) < latency.SlowerBy*r.Disks.UsualCommit() {
 		return nil
 	}
 	step := members.Reseat(r.wantedRun)

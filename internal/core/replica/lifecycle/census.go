@@ -8,6 +8,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/timing"
 	"tenure/internal/core/wire"
 )
@@ -19,9 +20,12 @@ import (
 
 // An opening is what a server goes by in deciding to open a census.
 type opening struct {
-	adrift   bool         // It knows of no leader or candidate that has not failed.
-	dueSince mono.Instant // Since when one has been needed, and could have closed.
-	attempts int          // How many it has answered since one last closed, or it had a seat.
+	adrift      bool         // It knows of no leader or candidate that has not failed.
+	adriftSince mono.Instant // Since when that has been so, while a voter has had no seat.
+	wanted      bool         // It has given up on the runs that count.
+	dueSince    mono.Instant // Since when enough servers have, and a census could have closed.
+	attempts    int          // How many it has answered since one last closed.
+	closed      int          // How many have closed since it last had a seat and a leader.
 }
 
 // Rival censuses end each other's runs. So servers take turns to open one, and the turns get longer until they fit the network.
@@ -31,12 +35,7 @@ const (
 )
 
 // SetAdrift takes the election's word.
-func (l *Life) SetAdrift(adrift bool) {
-	if adrift != l.opening.adrift && l.SeatWanted() {
-		l.peers.GossipNow()
-	}
-	l.opening.adrift = adrift
-}
+func (l *Life) SetAdrift(adrift bool) { l.opening.adrift = adrift }
 
 // hearCensus takes one from gossip, which may be nil.
 func (l *Life) hearCensus(heard *wire.Census) {
@@ -93,6 +92,9 @@ func (l *Life) closeCensus() {
 	case l.closes(c):
 		l.raft.CountBy(c)
 		l.opening.attempts = 0
+		l.opening.closed++
+		l.opening.adriftSince = mono.Never
+		l.opening.wanted = false
 		l.peers.GossipNow()
 		l.env.Note(slog.LevelInfo, "closed a census", "answers", len(c.Answers))
 	}
@@ -125,30 +127,53 @@ func (l *Life) openCensus() {
 	}
 }
 
-// censusNeeded reports whether a voter needs a seat that the seated runs cannot give it. A census costs the leader its office, so that
-// takes the word of the leader itself, or of a majority.
-func (l *Life) censusNeeded() bool {
-	config := l.peers.Applied()
-	if !l.SeatWanted() || l.raft.Outlook().Logged.Config().Number < l.peers.Known().Number || l.peers.JustWoken() {
-		return false
+// weighCensus decides whether this server wants one. A census ends any election and any leader's term. So while the runs that count
+// are a majority, they get the time that their disks need to elect a leader and to commit a seat.
+func (l *Life) weighCensus() {
+	o, wanted := &l.opening, false
+	seatWanted := l.SeatWanted()
+	if o.adriftSince = min(o.adriftSince, l.env.Now); !seatWanted || !o.adrift {
+		o.adriftSince = mono.Never
 	}
-	adrift := func(id uint64) bool {
-		return id == l.env.ID && l.opening.adrift || l.peers.InTouch(id) && l.peers.Get(id).Gossip.GetAdrift()
+	if seatWanted {
+		switch delay := l.countedDelay(); {
+		case delay == membership.Forever:
+			wanted = o.adrift || l.raft.Leads()
+		case o.adrift:
+			wanted = l.env.Since(o.adriftSince) >= (openingTurn+2*latency.SlowerBy*delay)<<min(o.closed, maxDoublings)
+		}
 	}
-	return membership.IsQuorum(config, adrift) || l.raft.Leads() && !l.enoughCount()
+	if wanted != o.wanted {
+		o.wanted = wanted
+		l.peers.GossipNow()
+	}
 }
 
-// enoughCount reports whether the runs that count, and whose logs have not hung, are a majority.
-func (l *Life) enoughCount() bool {
-	return membership.IsQuorum(l.peers.Applied(), func(id uint64) bool {
+// countedDelay is how long the quickest majority of the runs that count keeps a write waiting.
+func (l *Life) countedDelay() time.Duration {
+	return membership.QuorumWait(l.peers.Applied(), func(id uint64) time.Duration {
 		hung := id == l.env.ID && l.disks.Stuck() || l.peers.Get(id).Gossip.GetRefuses()
-		return l.peers.InTouch(id) && l.raft.Counts(id) && !hung
+		if hung || !l.peers.InTouch(id) || !l.raft.Counts(id) {
+			return membership.Forever
+		}
+		return l.disks.UsualSync(id)
 	})
 }
 
-// turnToOpen gives the first turn to an election, if the runs that count could hold one, or to answers that are on their way. Then come the servers, by log and by id.
+// censusNeeded reports whether we want one, and either lead or have a majority that does.
+func (l *Life) censusNeeded() bool {
+	if !l.opening.wanted || l.raft.Outlook().Logged.Config().Number < l.peers.Known().Number || l.peers.JustWoken() {
+		return false
+	}
+	wants := func(id uint64) bool {
+		return id == l.env.ID || l.peers.InTouch(id) && l.peers.Get(id).Gossip.GetWantsCensus()
+	}
+	return membership.IsQuorum(l.peers.Applied(), wants) || l.raft.Leads()
+}
+
+// turnToOpen orders the servers by log and by id. After one attempt, the first turn is for answers that are on their way.
 func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
-	if l.enoughCount() || l.opening.attempts > 0 {
+	if l.opening.attempts > 0 {
 		wait = openingTurn
 	}
 	end := l.raft.End()

@@ -94,7 +94,7 @@ func New(env *effects.Env, others *peers.Table, raft *consensus.Node, state *app
 	}
 	l := &Life{
 		env: env, peers: others, raft: raft, state: state, disks: disks, self: opts.Self, witnessed: opts.Witnessed, bootedAt: env.Now,
-		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{dueSince: mono.Never},
+		marks: map[uint64]*wire.HighWater{}, confirmers: map[uint64]bool{}, standing: opts.Trust.standing, opening: opening{adriftSince: mono.Never, dueSince: mono.Never},
 		risk: risk{always: opts.BareMajority, once: opts.Trust.riskAccepted, electableAt: env.Now}, savedConfig: identity.Configuration,
 	}
 	for _, mark := range identity.HighWater {

@@ -45,6 +45,7 @@ func (l *Life) KeepRun() {
 	}
 	if l.Member() {
 		l.noteSeat()
+		l.weighCensus()
 		l.openCensus()
 	}
 	switch s := &l.standing; {
@@ -91,6 +92,7 @@ func (l *Life) noteSeat() {
 		s.old = false
 		l.risk.once = false
 		l.opening.attempts = 0
+		l.opening.closed = 0
 	}
 }
 
@@ -120,7 +122,7 @@ func (l *Life) tellRun(p *peers.Peer, g *wire.Gossip) {
 	g.Run = l.env.Run
 	g.Census = l.standing.census.Census
 	g.Old = l.standing.old
-	g.Adrift = l.opening.adrift
+	g.WantsCensus = l.opening.wanted
 	g.AcceptsRisk = l.risk.accepted()
 	if l.raft != nil && l.peers.Applied().Server(p.ID) != nil {
 		g.YourSeat = new(l.state.Members.Seat(p.ID))

@@ -213,12 +213,13 @@ func TestAClusterThatWasStartedOnCopiesRefusesInitAndComesBackAsStatusSays(t *te
 		t.Errorf("status advises init: %s", &status.stderr)
 	}
 
-	// A majority is enough. The third is repaired, and only then lets go of what it set aside.
+	// A majority is enough, on the operator's word. The third is repaired, and only then lets go of what it set aside.
 	for _, m := range c.servers[:2] {
 		m.kill()
 		c.tenure("vouch", "--data-dir", m.dir).succeeds()
 		m.start()
 	}
+	c.tenure("cluster", "accept-risk").succeeds()
 	c.settles(c.servers...)
 	c.tenure("meta", "get", "n", "k").succeeds("precious")
 	c.tenure("lease", "get", "n").succeeds(fmt.Sprintf(`n +n +%d\b`, lease.Token()))

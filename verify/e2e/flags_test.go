@@ -182,10 +182,8 @@ func TestAWitnessDoesNotVouchForADiskWhoseSnapshotHasRunElsewhere(t *testing.T) 
 	moved.dir, c.env = firstDir, firstEnv
 	moved.start()
 	laggard.start()
-	moved.prints("been run from another disk")
-	if d := moved.describe(); d.Stage == pb.Description_MEMBER {
-		t.Errorf("it takes part: %v", d)
-	}
+	moved.prints("seat has been given away")
+	c.tenure("cluster", "status", "--timeout=3s").fails("waiting for " + holder.name)
 	holder.start()
 	c.status()
 }
@@ -276,7 +274,7 @@ func TestAFrozenServerDoesNotTakePartOnceItsSnapshotHasStoodInForIt(t *testing.T
 	address.moveTo(first)
 	original.thaw()
 	laggard.start()
-	eventually(t, "the original to cease to take part", func() bool { return twin.describe().Stage != pb.Description_MEMBER })
+	eventually(t, "the original to wait for the holder", func() bool { return slices.Contains(twin.describe().Awaits, holder.name) })
 	c.tenure("meta", "get", "n", "k", "--timeout=3s").fails()
 	holder.start()
 	c.tenure("meta", "get", "n", "k").succeeds("precious")

@@ -27,7 +27,7 @@ type Health struct {
 	KeepingUpSince mono.Instant
 	// The lag that it is allowed, if disks or servers are too slow for the usual.
 	MaxLag time.Duration
-	// The leader has heard from it lately.
+	// The leader has heard from it lately, and since the last step.
 	Live bool
 	// The spare that answers at its address and under its name, if it has lost its data.
 	Spare *pb.Server

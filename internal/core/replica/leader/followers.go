@@ -147,11 +147,13 @@ func (f *followers) lag(position uint64) (lag time.Duration, known bool) {
 }
 
 func (f *followers) health(id uint64) membership.Health {
-	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Live: f.Peers.Live(id), Spare: f.Peers.SpareInPlaceOf(id)}
+	h := membership.Health{KeepingUpSince: mono.Never, MaxLag: f.maxLag(id), Spare: f.Peers.SpareInPlaceOf(id)}
 	if f.keepsUp(id) {
 		h.KeepingUpSince = f.keepingUp[id]
 	}
-	if !h.Live {
+	if f.Peers.Live(id) {
+		h.Live = f.Peers.Get(id).HeardAt >= f.expectedSince // A limit on silence that has grown would bring the dead back.
+	} else {
 		h.Silence = f.Env.Since(max(f.Peers.Get(id).HeardAt, f.expectedSince))
 	}
 	for _, s := range f.State.Members.Config().Servers {

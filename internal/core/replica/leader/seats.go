@@ -11,6 +11,10 @@ import (
 
 // seat proposes the seats that are due, and reports whether any were. They come before any step of a reshape.
 func (r *reshaper) seat() bool {
+	// A commit index is stored only with entries. Servers that restarted without it would count neither run, for good if the leader had gone.
+	if r.State.JustSeated() && r.proposals.none() {
+		r.proposals.empty()
+	}
 	step := r.dueSeats()
 	if step == nil {
 		return false

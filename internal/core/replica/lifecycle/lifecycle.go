@@ -328,7 +328,7 @@ func (l *Life) Tell(p *peers.Peer, g *wire.Gossip) {
 	// Only what is synced and committed may ever count against a disk: the rest may lawfully be lost.
 	synced := l.raft.Synced()
 	g.Own = &wire.HighWater{Term: synced.GetTerm(), Voted: synced.GetVote() != raft.None, Index: l.state.Applied.Index}
-	if l.state.JustSeated() {
+	if seated := l.state.Members.Seated; seated != nil && g.Own.Index <= seated.Index+1 { // An empty entry follows each.
 		g.Own.Seated = g.Own.Index
 		g.Own.Index = 0
 	}

@@ -48,7 +48,7 @@ func (e *Elector) Decide(wait time.Duration, inOffice bool) {
 	if d.Accused != nobody {
 		e.noteAccusation(v, v.health(d.Accused))
 	}
-	e.life.SetAdrift(d.Backed == nobody || e.Failed(d.Backed))
+	e.life.SetAdrift(!v.health(d.Backed).InOffice || e.Failed(d.Backed))
 	e.forgetLostLeader(v)
 	switch {
 	case d.StepDown:

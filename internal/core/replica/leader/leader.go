@@ -191,7 +191,7 @@ func (t *Term) Flush() {
 	t.desk.enrol()
 	// Nothing follows a configuration entry until it is applied, so that each entry commits under the
 	// configuration in force at its place in the log.
-	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed {
+	if !t.transfer.underWay() && !t.Election.Yielding() && !t.reshape.proposed && !t.reshape.seat() {
 		t.proposals.flush(t.desk.office)
 		t.reshape.advance()
 	}

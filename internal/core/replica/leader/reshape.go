@@ -36,7 +36,6 @@ type reshaper struct {
 func (r *reshaper) advance() {
 	switch {
 	case !r.Raft.MayProposeStep():
-	case r.seat():
 	case r.step != nil:
 		r.call.InDoubt = true
 		r.propose(r.step)

@@ -9,14 +9,14 @@ import (
 	"tenure/internal/core/wire"
 )
 
-// seat proposes the seats that are due, and reports whether any were. They come before any step of a reshape.
+// seat proposes the seats that are due, and reports whether any were. They come before all else that waits for the log.
 func (r *reshaper) seat() bool {
 	// A commit index is stored only with entries. Servers that restarted without it would count neither run, for good if the leader had gone.
 	if r.State.JustSeated() && r.proposals.none() {
 		r.proposals.empty()
 	}
 	step := r.dueSeats()
-	if step == nil {
+	if step == nil || !r.Raft.MayProposeStep() {
 		return false
 	}
 	r.proposals.step(step)

@@ -20,7 +20,7 @@ import (
 
 // An opening is what a server goes by in deciding to open a census.
 type opening struct {
-	adrift      bool         // It knows of no leader or candidate that has not failed.
+	adrift      bool         // It knows of no leader in office that has not failed.
 	adriftSince mono.Instant // Since when that has been so, while a voter has had no seat.
 	wanted      bool         // It has given up on the runs that count.
 	dueSince    mono.Instant // Since when enough servers have, and a census could have closed.

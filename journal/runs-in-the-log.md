@@ -37,7 +37,9 @@ or one laggard that needs a snapshot, would hold up a cluster that serves today.
 This also means that a server which reboots, asks and dies cannot stop a healthy majority: their own answers close it.
 
 **How a census ends.** The first draft ended it at a `SEAT` of a term after all the answers' terms. A run can answer long after the others, with a later term, and would then have brought old seats back into force.
-So the question carries the term of the opener's log, which is fixed. For the same reason a server that was asked and has not answered is seated with no run, and not with the one that was asked.
+The second draft fixed that term in the question. The model lost a write under it in 11 steps: a leader whose *copy* had been asked went on, seated a run that had just answered, and confirmed a write with it before the last voter answered.
+A `SEAT` that came as a tail after the census had closed gave two leaders in one term. So the question now names the opener's last `SEAT`, applied and logged, and a census overrules no other.
+A server that was asked and has not answered is seated with no run, and not with the one that was asked.
 
 **Lost voters.** Excusing none makes any power cut during a repair wait. So the leader vacates a lost voter's seat before it begins the repair, and a census does not ask a vacant seat. The original then counts for nothing.
 Data that was set aside as damaged or old still excuses its server. A copy no longer does.
@@ -49,11 +51,15 @@ Data that was set aside as damaged or old still excuses its server. A copy no lo
 - **Rival censuses would sort themselves out.** Two servers opened the same one in the same millisecond, and did not merge the answers, since each knew its own census only by its own answer. Each then saw runs that it had not asked, and opened another,
   every millisecond, for ever. 97 of 1,500 seeds had no service within 2 s. Equal questions now merge, and a server waits a turn before it asks again.
 - **Only a server that has applied the newest configuration should ask.** After a power cut all of them can have heard of a configuration, and have it in their logs, with none knowing that it is committed. That was 17 of those 97.
+- **A census is so cheap that any failed election may open one.** A server that rebooted every half second then ended each election among disks of 0.9 s: 13 terms in 7 s, and 34 in another cluster. A reboot beside one slow follower deposed the leader every time,
+  since the unseated server's quick disk counted in the leader's allowance. Each server now gives the seated runs eight of their syncs, and only seated disks count as quick.
+- **Each new candidate deserves that time afresh.** Three sick servers of seven then took turns for 2.1 s, in 3 of 532 hostile clusters. The time now runs until a leader is in office, and the worst of 83 such clusters took 0.98 s.
+- **A committed `SEAT` is known to be so.** The commit index is stored only with entries. In an idle cluster two followers that restarted without their leader counted neither run. An empty entry now follows each.
 - **A witnessed majority may take part on each other's word.** Two servers that move together and move back are such a majority. They now give the rest 250 ms to speak, which a restart beside a dead server pays.
 
 ## What it costs
 
-- A reboot writes one entry, and proposals wait for its commit.
+- A reboot writes two entries, and proposals wait for the commit of the first.
 - A reboot beside a voter that has returned as a *copy* of its directory waits, unless a leader saw that copy first. It served before.
 - A rebooted server was vouched for by a round of ReadIndex, and now needs a commit. Beside a hung disk or a sick leader that takes a census, and up to a second. A further loss in that second waits.
 - The first start from format 7 needs every voter.

@@ -18,10 +18,21 @@ import (
 //     A seated run that was not asked is an original whose copy was. Those are a minority too, and never decide again.
 //
 // Fewer will not do, since those that are away could be all the sound disks of some majority.
+//
+// Both arguments are about the seats as they were when it was opened, its basis. A leader that was not asked may go on to write
+// another SEAT, which could give a server that has answered a vote among the old runs. So a census never overrules such an entry.
 type Census struct{ *wire.Census }
 
-// Over reports whether the log has seats from this census or from later. There may be no census.
-func (c Census) Over(s State) bool { return c.Census == nil || s.Seated.GetTerm() > c.Term }
+// Basis is for a census that is opened now.
+func (o Outlook) Basis() *wire.CensusBasis {
+	passing := filter(o.Applied.Config().Servers, func(s *pb.Server) bool { return o.Seat(s.Id) != o.Applied.Seat(s.Id) })
+	return &wire.CensusBasis{Applied: o.Applied.Seated, Logged: o.Logged.Seated, Passing: ids(passing)}
+}
+
+// Over reports whether a state has seats that the census did not know of, perhaps its own. There may be no census.
+func (c Census) Over(s State) bool {
+	return c.Census == nil || c.Basis.GetApplied().Before(s.Seated) && !s.Seated.Is(c.Basis.GetLogged())
+}
 
 // Seat is Outlook.Seat, for a server at which the census has closed.
 func (c Census) Seat(o Outlook, id uint64) uint64 {
@@ -31,7 +42,7 @@ func (c Census) Seat(o Outlook, id uint64) uint64 {
 		return o.Seat(id)
 	case o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant: // The next census might not ask it.
 		return o.Seat(id)
-	case answer == nil:
+	case answer == nil, c.Over(o.Logged) && o.Logged.Seat(id) != answer.Run:
 		return NoRun
 	default:
 		return answer.Run
@@ -57,9 +68,13 @@ type Hearsay struct {
 
 // Closes reports whether a server whose log ends so may count by the census.
 func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay) bool {
+	if o.Logged.Seated.Before(c.Basis.GetApplied()) {
+		return false
+	}
+	seated := func(id uint64) bool { return c.Asked[id] == o.Seat(id) && !slices.Contains(c.Basis.GetPassing(), id) }
 	covered := func(id uint64) bool { return c.Answers[id] != nil && !c.Exceeds(id, end) }
 	sure := func(id uint64) bool {
-		return covered(id) && c.Answers[id].End != nil && (c.Asked[id] == o.Seat(id) || of(id).Vouched)
+		return covered(id) && c.Answers[id].End != nil && (seated(id) || of(id).Vouched)
 	}
 	if IsQuorum(o.Applied.Config(), sure) {
 		return true
@@ -90,8 +105,7 @@ func (c Census) needed(end *wire.EntryID) *wire.EntryID {
 }
 
 // LatestTerm returns the last in which a run that has answered may have voted.
-func (c Census) LatestTerm() uint64 {
-	term := c.Term
+func (c Census) LatestTerm() (term uint64) {
 	for _, answer := range c.Answers {
 		term = max(term, answer.GetTerm())
 	}

@@ -14,7 +14,7 @@ func noHearsay(uint64) Hearsay { return Hearsay{} }
 
 // answeredBy has the given runs of servers 1, 2 and so on answer with the same log.
 func answeredBy(runs ...uint64) Census {
-	c := Census{&wire.Census{Asked: map[uint64]uint64{}, Term: censusEnd.Term, Answers: map[uint64]*wire.CensusAnswer{}}}
+	c := Census{&wire.Census{Asked: map[uint64]uint64{}, Answers: map[uint64]*wire.CensusAnswer{}}}
 	for i, run := range runs {
 		c.Asked[uint64(i+1)] = run
 		c.Answers[uint64(i+1)] = &wire.CensusAnswer{Run: answered, Term: censusEnd.Term, End: censusEnd}
@@ -59,6 +59,7 @@ func TestWhichAnswersCloseACensus(t *testing.T) {
 func TestWhomACensusSeats(t *testing.T) {
 	five := founded(1, 2, 3, 4, 5).seating(2, 4, Vacant)
 	c := answeredBy(FirstRun, FirstRun, rebooted, rebooted)
+	c.Basis = Outlook{five, five}.Basis()
 	delete(c.Answers, 3)
 	for id, want := range map[uint64]uint64{1: answered, 3: NoRun, 4: Vacant, 5: FirstRun} {
 		if got := c.Seat(Outlook{five, five}, id); got != want {
@@ -67,12 +68,24 @@ func TestWhomACensusSeats(t *testing.T) {
 	}
 }
 
-func TestACensusLastsUntilALaterTermHasSeats(t *testing.T) {
+// A leader that was not asked has written the SEAT. Its own run, and the one that it seats, may be a majority.
+func TestACensusOverrulesNoSeatThatItDidNotKnow(t *testing.T) {
 	three, c := founded(1, 2, 3), answeredBy(rebooted, rebooted, rebooted)
-	if c.Over(three.seating(c.Term, 1, rebooted)) || !c.Over(three.seating(c.Term+1, 1, answered)) {
-		t.Error("it does not")
+	known, foreign := three.seating(3, 3, rebooted), three.seating(2, 2, answered)
+	c.Basis = Outlook{three, known}.Basis()
+	if c.Over(three) || c.Over(known) || !c.Over(foreign) {
+		t.Error("it is over at the wrong entries")
 	}
-	if c.Answers[2].Term = 7; c.LatestTerm() != 7 {
-		t.Errorf("its latest term is %d", c.LatestTerm())
+	if got := [...]uint64{c.Seat(Outlook{three, known}, 1), c.Seat(Outlook{three, foreign}, 1)}; got != [...]uint64{answered, NoRun} {
+		t.Errorf("it counts the runs %v", got)
+	}
+}
+
+// The server that closes it lacks a SEAT that the opener had, and may yet be given it.
+func TestARunWhoseSeatWasBeingPassedClosesNoCensus(t *testing.T) {
+	three, c := founded(1, 2, 3), answeredBy(FirstRun, FirstRun)
+	c.Basis = Outlook{three, three.seating(3, 2, rebooted)}.Basis()
+	if c.Closes(Outlook{three, three}, censusEnd, noHearsay) {
+		t.Error("it closes")
 	}
 }

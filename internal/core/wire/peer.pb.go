@@ -681,9 +681,8 @@ func (x *Gossip) GetUnheard() *Unheard {
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The runs that were there when it was opened, by server. Only those may answer.
-	Asked map[uint64]uint64 `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The term in which the log of the server that opened it ended. A SEAT of a later term ends the census.
-	Term          uint64                   `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Asked         map[uint64]uint64        `protobuf:"bytes,1,rep,name=asked,proto3" json:"asked,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Basis         *CensusBasis             `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
 	Answers       map[uint64]*CensusAnswer `protobuf:"bytes,3,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -726,16 +725,79 @@ func (x *Census) GetAsked() map[uint64]uint64 {
 	return nil
 }
 
-func (x *Census) GetTerm() uint64 {
+func (x *Census) GetBasis() *CensusBasis {
 	if x != nil {
-		return x.Term
+		return x.Basis
 	}
-	return 0
+	return nil
 }
 
 func (x *Census) GetAnswers() map[uint64]*CensusAnswer {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+// A CensusBasis is the seats as the server that opened a census knew them.
+type CensusBasis struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last SEAT that it had applied, and the last in its log.
+	Applied *EntryID `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Logged  *EntryID `protobuf:"bytes,2,opt,name=logged,proto3" json:"logged,omitempty"`
+	// The servers whose seats differ between those.
+	Passing       []uint64 `protobuf:"fixed64,3,rep,packed,name=passing,proto3" json:"passing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusBasis) Reset() {
+	*x = CensusBasis{}
+	mi := &file_wire_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusBasis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusBasis) ProtoMessage() {}
+
+func (x *CensusBasis) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusBasis.ProtoReflect.Descriptor instead.
+func (*CensusBasis) Descriptor() ([]byte, []int) {
+	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CensusBasis) GetApplied() *EntryID {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *CensusBasis) GetLogged() *EntryID {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
+func (x *CensusBasis) GetPassing() []uint64 {
+	if x != nil {
+		return x.Passing
 	}
 	return nil
 }
@@ -759,7 +821,7 @@ type CensusAnswer struct {
 
 func (x *CensusAnswer) Reset() {
 	*x = CensusAnswer{}
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +833,7 @@ func (x *CensusAnswer) String() string {
 func (*CensusAnswer) ProtoMessage() {}
 
 func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[3]
+	mi := &file_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +846,7 @@ func (x *CensusAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusAnswer.ProtoReflect.Descriptor instead.
 func (*CensusAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CensusAnswer) GetRun() uint64 {
@@ -833,7 +895,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +907,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[4]
+	mi := &file_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +920,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Silence) GetIncarnation() uint64 {
@@ -888,7 +950,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +962,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[5]
+	mi := &file_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +975,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Unheard) GetNodes() uint64 {
@@ -948,7 +1010,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1022,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[6]
+	mi := &file_wire_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1035,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{6}
+	return file_wire_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Abandoned) GetTerm() uint64 {
@@ -1006,7 +1068,7 @@ type RelayedCall struct {
 
 func (x *RelayedCall) Reset() {
 	*x = RelayedCall{}
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1080,7 @@ func (x *RelayedCall) String() string {
 func (*RelayedCall) ProtoMessage() {}
 
 func (x *RelayedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[7]
+	mi := &file_wire_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1093,7 @@ func (x *RelayedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedCall.ProtoReflect.Descriptor instead.
 func (*RelayedCall) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{7}
+	return file_wire_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayedCall) GetTicket() uint64 {
@@ -1083,7 +1145,7 @@ type RelayedReply struct {
 
 func (x *RelayedReply) Reset() {
 	*x = RelayedReply{}
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1157,7 @@ func (x *RelayedReply) String() string {
 func (*RelayedReply) ProtoMessage() {}
 
 func (x *RelayedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[8]
+	mi := &file_wire_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1170,7 @@ func (x *RelayedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedReply.ProtoReflect.Descriptor instead.
 func (*RelayedReply) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{8}
+	return file_wire_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayedReply) GetBoot() uint64 {
@@ -1162,7 +1224,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1236,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[9]
+	mi := &file_wire_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1249,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{9}
+	return file_wire_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Greeting) GetVersion() uint32 {
@@ -1244,7 +1306,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1318,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_peer_proto_msgTypes[10]
+	mi := &file_wire_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1331,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_wire_peer_proto_rawDescGZIP(), []int{10}
+	return file_wire_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Welcome) GetVersion() uint32 {
@@ -1379,10 +1441,10 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\n" +
 	"_your_seatB\a\n" +
 	"\x05_roomJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\x9f\x02\n" +
+	"\x10\vJ\x04\b\x0e\x10\x0fJ\x04\bR\x10SJ\x04\bS\x10TJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18J\x04\b\x1c\x10\x1dJ\x04\b!\x10\"J\x04\b \x10!J\x04\b-\x10.J\x04\b.\x10/J\x04\b0\x101J\x04\b1\x102J\x04\b2\x103J\x04\b3\x104J\x04\b\x1e\x10\x1fJ\x04\b\x10\x10\x11\"\xbb\x02\n" +
 	"\x06Census\x124\n" +
-	"\x05asked\x18\x01 \x03(\v2\x1e.tenure.wire.Census.AskedEntryR\x05asked\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
+	"\x05asked\x18\x01 \x03(\v2\x1e.tenure.wire.Census.AskedEntryR\x05asked\x12.\n" +
+	"\x05basis\x18\x02 \x01(\v2\x18.tenure.wire.CensusBasisR\x05basis\x12:\n" +
 	"\aanswers\x18\x03 \x03(\v2 .tenure.wire.Census.AnswersEntryR\aanswers\x1a8\n" +
 	"\n" +
 	"AskedEntry\x12\x10\n" +
@@ -1390,7 +1452,11 @@ const file_wire_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aU\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.tenure.wire.CensusAnswerR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tenure.wire.CensusAnswerR\x05value:\x028\x01\"\x85\x01\n" +
+	"\vCensusBasis\x12.\n" +
+	"\aapplied\x18\x01 \x01(\v2\x14.tenure.wire.EntryIDR\aapplied\x12,\n" +
+	"\x06logged\x18\x02 \x01(\v2\x14.tenure.wire.EntryIDR\x06logged\x12\x18\n" +
+	"\apassing\x18\x03 \x03(\x06R\apassing\"\xa4\x01\n" +
 	"\fCensusAnswer\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12&\n" +
@@ -1444,68 +1510,72 @@ func file_wire_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_peer_proto_goTypes = []any{
 	(Gossip_Claim)(0),         // 0: tenure.wire.Gossip.Claim
 	(*Envelope)(nil),          // 1: tenure.wire.Envelope
 	(*Gossip)(nil),            // 2: tenure.wire.Gossip
 	(*Census)(nil),            // 3: tenure.wire.Census
-	(*CensusAnswer)(nil),      // 4: tenure.wire.CensusAnswer
-	(*Silence)(nil),           // 5: tenure.wire.Silence
-	(*Unheard)(nil),           // 6: tenure.wire.Unheard
-	(*Abandoned)(nil),         // 7: tenure.wire.Abandoned
-	(*RelayedCall)(nil),       // 8: tenure.wire.RelayedCall
-	(*RelayedReply)(nil),      // 9: tenure.wire.RelayedReply
-	(*Greeting)(nil),          // 10: tenure.wire.Greeting
-	(*Welcome)(nil),           // 11: tenure.wire.Welcome
-	nil,                       // 12: tenure.wire.Gossip.TurnsEntry
-	nil,                       // 13: tenure.wire.Census.AskedEntry
-	nil,                       // 14: tenure.wire.Census.AnswersEntry
-	(*Bans)(nil),              // 15: tenure.wire.Bans
-	(*v1.Configuration)(nil),  // 16: tenure.v1.Configuration
-	(*EntryID)(nil),           // 17: tenure.wire.EntryID
-	(v1.Description_Stage)(0), // 18: tenure.v1.Description.Stage
-	(*HighWater)(nil),         // 19: tenure.wire.HighWater
-	(*v1.Download)(nil),       // 20: tenure.v1.Download
-	(*v1.Call)(nil),           // 21: tenure.v1.Call
-	(*v1.Answer)(nil),         // 22: tenure.v1.Answer
-	(*v1.Notice)(nil),         // 23: tenure.v1.Notice
-	(*v1.Description)(nil),    // 24: tenure.v1.Description
+	(*CensusBasis)(nil),       // 4: tenure.wire.CensusBasis
+	(*CensusAnswer)(nil),      // 5: tenure.wire.CensusAnswer
+	(*Silence)(nil),           // 6: tenure.wire.Silence
+	(*Unheard)(nil),           // 7: tenure.wire.Unheard
+	(*Abandoned)(nil),         // 8: tenure.wire.Abandoned
+	(*RelayedCall)(nil),       // 9: tenure.wire.RelayedCall
+	(*RelayedReply)(nil),      // 10: tenure.wire.RelayedReply
+	(*Greeting)(nil),          // 11: tenure.wire.Greeting
+	(*Welcome)(nil),           // 12: tenure.wire.Welcome
+	nil,                       // 13: tenure.wire.Gossip.TurnsEntry
+	nil,                       // 14: tenure.wire.Census.AskedEntry
+	nil,                       // 15: tenure.wire.Census.AnswersEntry
+	(*Bans)(nil),              // 16: tenure.wire.Bans
+	(*v1.Configuration)(nil),  // 17: tenure.v1.Configuration
+	(*EntryID)(nil),           // 18: tenure.wire.EntryID
+	(v1.Description_Stage)(0), // 19: tenure.v1.Description.Stage
+	(*HighWater)(nil),         // 20: tenure.wire.HighWater
+	(*v1.Download)(nil),       // 21: tenure.v1.Download
+	(*v1.Call)(nil),           // 22: tenure.v1.Call
+	(*v1.Answer)(nil),         // 23: tenure.v1.Answer
+	(*v1.Notice)(nil),         // 24: tenure.v1.Notice
+	(*v1.Description)(nil),    // 25: tenure.v1.Description
 }
 var file_wire_peer_proto_depIdxs = []int32{
 	2,  // 0: tenure.wire.Envelope.gossip:type_name -> tenure.wire.Gossip
-	8,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
-	9,  // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
-	15, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
-	16, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
-	17, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
-	18, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
-	19, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
-	17, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
-	20, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
-	19, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
+	9,  // 1: tenure.wire.Envelope.calls:type_name -> tenure.wire.RelayedCall
+	10, // 2: tenure.wire.Envelope.replies:type_name -> tenure.wire.RelayedReply
+	16, // 3: tenure.wire.Envelope.bans:type_name -> tenure.wire.Bans
+	17, // 4: tenure.wire.Gossip.configuration:type_name -> tenure.v1.Configuration
+	18, // 5: tenure.wire.Gossip.commit_hint:type_name -> tenure.wire.EntryID
+	19, // 6: tenure.wire.Gossip.stage:type_name -> tenure.v1.Description.Stage
+	20, // 7: tenure.wire.Gossip.own:type_name -> tenure.wire.HighWater
+	18, // 8: tenure.wire.Gossip.applied:type_name -> tenure.wire.EntryID
+	21, // 9: tenure.wire.Gossip.download:type_name -> tenure.v1.Download
+	20, // 10: tenure.wire.Gossip.yours:type_name -> tenure.wire.HighWater
 	3,  // 11: tenure.wire.Gossip.census:type_name -> tenure.wire.Census
-	17, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
+	18, // 12: tenure.wire.Gossip.log_end:type_name -> tenure.wire.EntryID
 	0,  // 13: tenure.wire.Gossip.claim:type_name -> tenure.wire.Gossip.Claim
-	12, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
-	17, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
-	5,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
-	6,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
-	13, // 18: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
-	14, // 19: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
-	17, // 20: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
-	7,  // 21: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
-	17, // 22: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
-	21, // 23: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
-	22, // 24: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
-	23, // 25: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
-	24, // 26: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
-	4,  // 27: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 14: tenure.wire.Gossip.turns:type_name -> tenure.wire.Gossip.TurnsEntry
+	18, // 15: tenure.wire.Gossip.matched:type_name -> tenure.wire.EntryID
+	6,  // 16: tenure.wire.Gossip.silences:type_name -> tenure.wire.Silence
+	7,  // 17: tenure.wire.Gossip.unheard:type_name -> tenure.wire.Unheard
+	14, // 18: tenure.wire.Census.asked:type_name -> tenure.wire.Census.AskedEntry
+	4,  // 19: tenure.wire.Census.basis:type_name -> tenure.wire.CensusBasis
+	15, // 20: tenure.wire.Census.answers:type_name -> tenure.wire.Census.AnswersEntry
+	18, // 21: tenure.wire.CensusBasis.applied:type_name -> tenure.wire.EntryID
+	18, // 22: tenure.wire.CensusBasis.logged:type_name -> tenure.wire.EntryID
+	18, // 23: tenure.wire.CensusAnswer.end:type_name -> tenure.wire.EntryID
+	8,  // 24: tenure.wire.CensusAnswer.abandoned:type_name -> tenure.wire.Abandoned
+	18, // 25: tenure.wire.Abandoned.after:type_name -> tenure.wire.EntryID
+	22, // 26: tenure.wire.RelayedCall.call:type_name -> tenure.v1.Call
+	23, // 27: tenure.wire.RelayedReply.answer:type_name -> tenure.v1.Answer
+	24, // 28: tenure.wire.RelayedReply.notice:type_name -> tenure.v1.Notice
+	25, // 29: tenure.wire.Welcome.stranger:type_name -> tenure.v1.Description
+	5,  // 30: tenure.wire.Census.AnswersEntry.value:type_name -> tenure.wire.CensusAnswer
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_wire_peer_proto_init() }
@@ -1521,7 +1591,7 @@ func file_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_peer_proto_rawDesc), len(file_wire_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

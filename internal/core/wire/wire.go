@@ -59,3 +59,6 @@ func Append(b []byte, m proto.Message) []byte {
 func (id *EntryID) Before(other *EntryID) bool {
 	return id.GetTerm() < other.GetTerm() || id.GetTerm() == other.GetTerm() && id.GetIndex() < other.GetIndex()
 }
+
+// Is reports whether two name the same entry.
+func (id *EntryID) Is(other *EntryID) bool { return !id.Before(other) && !other.Before(id) }

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
@@ -47,7 +49,7 @@ func (l *Life) hearCensus(heard *wire.Census) {
 		s.question = heard
 	case s.census.Census == nil && ours != nil && ours.Run == l.env.Run: // The process has restarted since it answered.
 		s.census.Census = heard
-	case s.census.GetTerm() == heard.Term && maps.Equal(s.census.GetAsked(), heard.Asked): // Several may open the same one.
+	case maps.Equal(s.census.GetAsked(), heard.Asked) && proto.Equal(s.census.Basis, heard.Basis): // Several may open the same one.
 		l.addAnswers(heard, s.census.Answers)
 	}
 }
@@ -58,7 +60,7 @@ func (l *Life) addAnswers(census *wire.Census, more map[uint64]*wire.CensusAnswe
 	maps.Copy(answers, census.Answers)
 	maps.Copy(answers, more)
 	if len(answers) > len(l.standing.census.GetAnswers()) {
-		l.standing.census.Census = &wire.Census{Asked: census.Asked, Term: census.Term, Answers: answers}
+		l.standing.census.Census = &wire.Census{Asked: census.Asked, Basis: census.Basis, Answers: answers}
 	}
 }
 
@@ -123,7 +125,7 @@ func (l *Life) openCensus() {
 	}
 	o.dueSince = min(o.dueSince, l.env.Now)
 	if l.env.Since(o.dueSince) >= l.turnToOpen(expected) {
-		l.standing.question = &wire.Census{Asked: expected.Asked, Term: expected.Term}
+		l.standing.question = &wire.Census{Asked: expected.Asked, Basis: expected.Basis}
 	}
 }
 
@@ -187,7 +189,7 @@ func (l *Life) turnToOpen(expected membership.Census) (wait time.Duration) {
 
 // expectedCensus is the one that we would open, with the answers that gossip leads us to expect.
 func (l *Life) expectedCensus() membership.Census {
-	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Term: l.raft.End().Term}
+	c := &wire.Census{Asked: map[uint64]uint64{l.env.ID: l.env.Run}, Basis: l.raft.Outlook().Basis()}
 	c.Answers = map[uint64]*wire.CensusAnswer{l.env.ID: {Run: l.env.Run, End: l.raft.End(), Old: l.standing.old}}
 	for _, s := range l.peers.Applied().Servers {
 		if g := l.peers.Get(s.Id).Gossip; s.Id != l.env.ID && l.couldAnswer(s.Id) {
@@ -206,6 +208,9 @@ func (l *Life) couldAnswer(id uint64) bool {
 // hasAsked reports whether the census that we have answered has asked all that another would, or has had their answers.
 func (l *Life) hasAsked(another membership.Census) bool {
 	c := l.standing.census
+	if c.Over(l.raft.Outlook().Logged) && !l.raft.Counts(l.env.ID) { // Another SEAT has overtaken it.
+		return false
+	}
 	for id, run := range another.Asked {
 		latest, asked := c.GetAsked()[id]
 		if answer := c.GetAnswers()[id]; !asked || run != latest && (answer == nil || run != answer.Run) {

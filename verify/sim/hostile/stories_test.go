@@ -586,7 +586,7 @@ func TestALeaderIsNotDeposedByTheReturnOfAQuickFollower(t *testing.T) {
 
 func TestTwoLossyLeadersInARowCostNoMoreThanThePromise(t *testing.T) {
 	t.Parallel()
-	requireSeeds(known.Bug(t, "sick-leaders-in-a-row"), 4000036, 4003420, 4009072)
+	requireSeeds(known.Sometimes(t, "sick-leaders-in-a-row"), 4000036, 4003420, 4009072)
 }
 
 // Three followers lose each other's large packets, which is forgotten for a second when one of them restarts.

@@ -51,7 +51,7 @@ func TestStarvedServersThatLoseTheirLeaderLoseNoLease(t *testing.T) {
 
 func TestCalmReturnsInTimeAfterAStarvedFollowerHasLed(t *testing.T) {
 	t.Parallel()
-	bug := known.Bug(t, "calm-returns-late")
+	bug := known.Sometimes(t, "calm-returns-late")
 	for _, v := range play(t, Draw(26, Aim)).Broken {
 		if v.Promise == ruleCalm {
 			bug.Errorf("%v", v)

@@ -60,6 +60,7 @@ func (p *part) setBack(by func(Time) time.Duration) {
 	move(p.Stalls, by, func(n *Stall) []*Time { return []*Time{&n.At} })
 	move(p.Elections, by, func(n *Election) []*Time { return []*Time{&n.At} })
 	move(p.Treatments, by, func(n *Treatment) []*Time { return []*Time{&n.At} })
+	move(p.Allowances, by, func(n *Allowance) []*Time { return []*Time{&n.At} })
 	move(p.Skips, by, func(n *Skip) []*Time { return []*Time{&n.At} })
 }
 

@@ -27,6 +27,7 @@ type Notes struct {
 	Stalls         []Stall         `json:",omitempty"`
 	Elections      []Election      `json:",omitempty"`
 	Treatments     []Treatment     `json:",omitempty"`
+	Allowances     []Allowance     `json:",omitempty"`
 	// Only [Pack] makes these.
 	Thinnings []Thinning `json:",omitempty"`
 	Folds     []Fold     `json:",omitempty"`
@@ -49,6 +50,7 @@ func (n Router) only() Notes        { return Notes{Routers: []Router{n}} }
 func (n Stall) only() Notes         { return Notes{Stalls: []Stall{n}} }
 func (n Election) only() Notes      { return Notes{Elections: []Election{n}} }
 func (n Treatment) only() Notes     { return Notes{Treatments: []Treatment{n}} }
+func (n Allowance) only() Notes     { return Notes{Allowances: []Allowance{n}} }
 
 // Add appends notes.
 func (n *Notes) Add(notes ...Note) {
@@ -75,6 +77,7 @@ func (n *Notes) merge(m Notes) {
 	n.Stalls = append(n.Stalls, m.Stalls...)
 	n.Elections = append(n.Elections, m.Elections...)
 	n.Treatments = append(n.Treatments, m.Treatments...)
+	n.Allowances = append(n.Allowances, m.Allowances...)
 	n.Thinnings = append(n.Thinnings, m.Thinnings...)
 	n.Folds = append(n.Folds, m.Folds...)
 }
@@ -316,6 +319,12 @@ type Usage struct {
 	CPU time.Duration
 	// Memory is anonymous resident bytes.
 	Memory int64
+}
+
+// An Allowance is how many cores the tool has from some time on. Only a run on one machine notes it.
+type Allowance struct {
+	At    Time
+	Cores int
 }
 
 // A Treatment is what a server got from its machine in the time For, which ended At. Note one each second.

@@ -81,6 +81,8 @@ type Tool struct {
 	Cores        float64
 	// RouterStall is the longest that routers were kept from running. So much of their lag may be the tool's.
 	RouterStall time.Duration
+	// FullSeconds counts those in which it used nearly all of its cores. It may have sent on time, and yet been slow to hear.
+	FullSeconds int
 }
 
 // FellBehind reports whether the tool was late often enough to void the run.
@@ -337,6 +339,7 @@ func (r *run) measureCluster(f *Figures) {
 			f.Seconds[i].ToolCores += cores
 		}
 	}
+	f.Tool.FullSeconds = r.fullSeconds(f.Seconds)
 }
 
 // rejoinMax is the longest that a node was up before its first acknowledged heartbeat.

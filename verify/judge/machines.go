@@ -1,6 +1,10 @@
 package judge
 
-import "tenure/verify/history"
+import (
+	"time"
+
+	"tenure/verify/history"
+)
 
 // Machine is how one server's machine treated it in the timed period.
 type Machine struct {
@@ -31,4 +35,20 @@ func (r *run) machine(server string) (m Machine) {
 		m.PeakPacketsPerS = max(m.PeakPacketsPerS, float64(max(t.Packets.In, t.Packets.Out))/t.For.Seconds())
 	}
 	return m
+}
+
+// nearlyAll is the share of its cores above which the tool's work begins to queue.
+const nearlyAll = 0.9
+
+func (r *run) fullSeconds(seconds []Second) (full int) {
+	allowances, cores := sortedBy(r.Allowances, func(a history.Allowance) history.Time { return a.At }), 0
+	for i, s := range seconds {
+		for ; len(allowances) > 0 && allowances[0].At < r.period.from+time.Duration(i+1)*time.Second; allowances = allowances[1:] {
+			cores = allowances[0].Cores
+		}
+		if cores > 0 && s.ToolCores > nearlyAll*float64(cores) {
+			full++
+		}
+	}
+	return full
 }

@@ -166,6 +166,9 @@ func (r *runCommand) settle(ctx context.Context, t *trial, addresses []netip.Add
 func (r *runCommand) conduct(ctx context.Context, t *trial, cfg cluster.Config, source *discovery.Source) (err error) {
 	seating := seat(t)
 	t.Cores, cfg.Seats, cfg.Logs = seating.Fleet, seating.Seats, t.Logs
+	if len(t.Plan.Delays) > 0 {
+		defer process.ConfineSelf(seating.Fleet)() // This process then delivers most packets, which must not take the servers' cores.
+	}
 	if cfg.Disks, err = makeDisks(cmp.Or(r.Data, t.out)); err != nil {
 		return err
 	}

@@ -121,6 +121,9 @@ func remarks(r *judge.Result) []string {
 	if r.Tool.FellBehind() {
 		all = append(all, fmt.Sprintf("The tool fell behind, so the waits are void: it sent %d of %d requests more than %v late.", r.Tool.Late, r.Tool.Issued, history.Late))
 	}
+	if r.Tool.FullSeconds > 0 {
+		all = append(all, fmt.Sprintf("The tool used nearly all of its cores for %d s, in which some of the waiting may have been its own.", r.Tool.FullSeconds))
+	}
 	if r.Tool.RouterStall > 0 {
 		all = append(all, fmt.Sprintf("The tool kept some routers from running for up to %v, which their lag includes.", r.Tool.RouterStall.Round(time.Millisecond)))
 	}
@@ -175,7 +178,7 @@ func document(r *judge.Result) object {
 		"tool": object{
 			"cpu_cores": finite(r.Tool.Cores), "issued": r.Tool.Issued, "late": r.Tool.Late,
 			"delay_p999_ms": finite(ms(r.Tool.Delay.P999)), "delay_max_ms": finite(ms(r.Tool.Delay.Max)),
-			"router_stall_max_ms": finite(ms(r.Tool.RouterStall)),
+			"router_stall_max_ms": finite(ms(r.Tool.RouterStall)), "full_s": r.Tool.FullSeconds,
 		},
 	}
 	for _, f := range headline(r) {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -35,11 +36,13 @@ type tenure struct {
 	riding      bool
 	discovery   client.Source
 	authority   *certs.Authority // Nil for plain text.
+	handshakes  handshakes
 	operatorTLS func() (*tls.Config, error)
 }
 
 func open(s system.Settings) (_ system.System, err error) {
 	t := &tenure{Settings: s, riding: s.Style == "riding"}
+	t.handshakes.turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	if s.Style != "" && !t.riding {
 		return nil, fmt.Errorf("tenure has no style %q, only riding", s.Style)
 	}
@@ -57,25 +60,29 @@ func open(s system.Settings) (_ system.System, err error) {
 	return t, nil
 }
 
-// certificate returns the directory of a certificate. It is issued once, and outlives its owner's
+// certificate returns a certificate and its directory. It is issued once, and outlives its owner's
 // processes.
-func (t *tenure) certificate(role certs.Role, name string) (dir string, err error) {
+func (t *tenure) certificate(role certs.Role, name string) (dir string, store *certs.Store, err error) {
 	dir = filepath.Join(t.Dir, "certs", string(role), name)
-	if _, err = certs.Load(dir); errors.Is(err, fs.ErrNotExist) {
-		err = t.authority.Issue(dir, certs.Request{Role: role, Name: name})
+	if store, err = certs.Load(dir); !errors.Is(err, fs.ErrNotExist) {
+		return dir, store, err
 	}
-	return dir, err
+	err = t.authority.Issue(dir, certs.Request{Role: role, Name: name})
+	if err == nil {
+		store, err = certs.Load(dir)
+	}
+	return dir, store, err
 }
 
 func (t *tenure) clientTLS(role certs.Role, name string) (*tls.Config, error) {
 	if t.authority == nil {
 		return nil, nil
 	}
-	dir, err := t.certificate(role, name)
+	_, store, err := t.certificate(role, name)
 	if err != nil {
 		return nil, err
 	}
-	return client.LoadTLS(dir)
+	return store.ClientConfig(), nil
 }
 
 func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
@@ -84,7 +91,7 @@ func (t *tenure) Command(s system.Server) (*exec.Cmd, error) {
 		args = append(args, "--raft-listen", s.PeerListen.String(), "--raft-advertise", s.Peer.String())
 	}
 	if t.authority != nil {
-		dir, err := t.certificate(certs.Server, s.Name)
+		dir, _, err := t.certificate(certs.Server, s.Name)
 		if err != nil {
 			return nil, err
 		}

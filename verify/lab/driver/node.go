@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -80,7 +78,7 @@ func (n *node) at(t client.Instant) history.Time { return n.epoch + time.Duratio
 func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 	w, self := t.Workload, n.host.Number()
 	cfg = client.Config{
-		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: dialFrom(n.host.Address())},
+		Cluster: client.Cluster{Servers: t.Voters, Discovery: t.discovery, Dialer: t.dialer(n.host.Address())},
 		Name:    name(nodePrefix, self), TTL: w.LeaseTTL, Margin: client.NoMargin, OnLease: n.onLease, Position: n.position,
 		Tuning: client.Tuning{
 			HeartbeatInterval: w.HeartbeatInterval, RenewInterval: w.RenewInterval, RenewBatch: w.RenewBatch,
@@ -103,8 +101,10 @@ func (t *tenure) configure(n *node) (cfg client.Config, err error) {
 		cfg.Work = client.DiesWithProcess
 		cfg.Coroner.SkipDialer = true
 	}
-	if t.authority != nil {
-		cfg.Cluster.Certs, err = t.certificate(certs.Node, cfg.Name)
+	if cfg.Work == client.DiesWithProcess && t.authority != nil {
+		cfg.Cluster.Certs, _, err = t.certificate(certs.Node, cfg.Name) // A coroner has to load them for itself.
+	} else {
+		cfg.Cluster.TLS, err = t.clientTLS(certs.Node, cfg.Name)
 	}
 	return cfg, errors.Join(err, os.MkdirAll(lists, 0o755))
 }
@@ -121,16 +121,6 @@ func knownServers(dir string) []string {
 		}
 	}
 	return operator.Addresses(newest.Servers)
-}
-
-func dialFrom(own netip.Addr) func(context.Context, string) (net.Conn, error) {
-	if !own.IsValid() {
-		return nil
-	}
-	dialer := &net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(own, 0))}
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
-	}
 }
 
 var errUnwanted = errors.New("the node does not want the shard")

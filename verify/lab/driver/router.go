@@ -13,7 +13,7 @@ func (t *tenure) Follow(ctx context.Context, view system.View) error {
 	if err != nil {
 		return err
 	}
-	conn, err := client.Dial(client.Cluster{Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: dialFrom(view.Address())})
+	conn, err := client.Dial(client.Cluster{Servers: t.Voters, Discovery: t.discovery, TLS: security, Dialer: t.dialer(view.Address())})
 	if err != nil {
 		return err
 	}

@@ -238,15 +238,20 @@ func (f *Fleet) progress() (sum progress, lost error) {
 // Borrow lets the workers use spare cores besides their own, as those come and go, until ctx ends. The fleet is busiest just
 // when a server has been lost.
 func (f *Fleet) Borrow(ctx context.Context, spare func() []int) {
+	f.rig.Note(history.Allowance{At: f.rig.Now(), Cores: len(f.cfg.Cores)})
 	clock.Every(ctx, pollEvery, func() bool {
-		cores := slices.Concat(f.cfg.Cores, spare())
+		cores := slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.cfg.Cores, spare()))))
 		f.mu.Lock()
 		defer f.mu.Unlock()
+		if slices.Equal(cores, f.cores) {
+			return true
+		}
 		for _, b := range f.blocks {
-			if b.worker != nil && b.worker.Running() && !slices.Equal(cores, f.cores) {
+			if b.worker != nil && b.worker.Running() {
 				b.worker.Confine(cores)
 			}
 		}
+		f.rig.Note(history.Allowance{At: f.rig.Now(), Cores: len(cores)})
 		f.cores = cores
 		return true
 	})

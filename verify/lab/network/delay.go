@@ -7,25 +7,20 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/florianl/go-nfqueue/v2"
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/google/nftables/xt"
-	"github.com/mdlayher/netlink"
 
-	"tenure/internal/mailbox"
 	"tenure/internal/punctual"
 )
 
 const (
 	// Whoever lets a packet go also delivers it, which one thread can do about 150,000 times a second. A pair of
 	// addresses always has the same queue, so its packets stay in order.
-	queuesPerDistance = 2
-	// packetsInFlight is a second of that and more, and the kernel's notices of them take about 1 KB each while they are unread.
-	packetsInFlight = 1 << 18
-	noticeBytes     = 64 << 20
-	// Packets that fall due within releaseStep of each other are let go together.
-	releaseStep = 200 * time.Microsecond
+	queuesPerDistance = 3
+	// The queues are polled so many times in the shortest delay, within bounds. A delay is right to within one such step.
+	stepsPerDelay    = 16
+	minStep, maxStep = 200 * time.Microsecond, time.Millisecond
 )
 
 // A Distance delays every packet between two sets of addresses by half of a round trip.
@@ -39,6 +34,9 @@ type Distance struct {
 //
 // Not every kernel has netem, so the packets wait in netfilter's queues. They stay in the kernel, and the lab sees only their numbers.
 func (f *Firewall) Delay(ctx context.Context, distances []Distance) (err error) {
+	for lane := range uint16(queuesPerDistance) {
+		err = errors.Join(err, holdPackets(ctx, lane, distances))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.delaying = true
@@ -46,9 +44,6 @@ func (f *Firewall) Delay(ctx context.Context, distances []Distance) (err error) 
 	chain := f.addChain(table, "travelling", nftables.ChainHookPrerouting)
 	for i, d := range distances {
 		first := uint16(i * queuesPerDistance)
-		for queue := range uint16(queuesPerDistance) {
-			err = errors.Join(err, holdPackets(ctx, first+queue, d.RoundTrip/2))
-		}
 		one, err1 := f.addSet(table, fmt.Sprint("one", i), d.Between[0])
 		other, err2 := f.addSet(table, fmt.Sprint("other", i), d.Between[1])
 		err = errors.Join(err, err1, err2)
@@ -65,46 +60,30 @@ func (f *Firewall) Delay(ctx context.Context, distances []Distance) (err error) 
 	return nil
 }
 
-type heldPacket struct {
-	id  uint32
-	due time.Time
-}
-
-func holdPackets(ctx context.Context, number uint16, delay time.Duration) error {
-	queue, err := nfqueue.Open(&nfqueue.Config{
-		NfQueue: number, MaxQueueLen: packetsInFlight, Copymode: nfqueue.NfQnlCopyMeta, Flags: nfqueue.NfQaCfgFlagGSO,
-	})
-	if err != nil {
-		return err
+// holdPackets serves one queue of each distance, until ctx ends.
+func holdPackets(ctx context.Context, lane uint16, distances []Distance) error {
+	step := maxStep
+	for _, d := range distances {
+		step = max(minStep, min(step, d.RoundTrip/2/stepsPerDelay))
 	}
-	context.AfterFunc(ctx, func() { queue.Close() })
-	held := mailbox.New[heldPacket]()
-	go releasePackets(ctx, queue, held)
-	arrived := func(packet nfqueue.Attribute) int {
-		held.Put(heldPacket{*packet.PacketID, time.Now().Add(delay)})
-		return 0
-	}
-	goOn := func(error) int { return 0 } // The next release covers a packet whose notice was unreadable.
-	return errors.Join(queue.Con.SetReadBuffer(noticeBytes), queue.SetOption(netlink.NoENOBUFS, true), queue.RegisterWithErrorFunc(ctx, arrived, goOn))
-}
-
-func releasePackets(ctx context.Context, queue *nfqueue.Nfqueue, held *mailbox.Box[heldPacket]) {
-	sleeper := punctual.NewSleeper()
-	defer sleeper.Close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-held.Ready():
+	var queues []*queue
+	for i, d := range distances {
+		// On average a packet waits half a step to be noticed, and as long again to be let go.
+		q, err := openQueue(uint16(i*queuesPerDistance)+lane, d.RoundTrip/2-step)
+		if err != nil {
+			return err
 		}
-		for waiting := held.TakeAll(nil); len(waiting) > 0; {
-			last := 0
-			for last+1 < len(waiting) && waiting[last+1].due.Sub(waiting[0].due) < releaseStep {
-				last++
+		context.AfterFunc(ctx, func() { q.Close() })
+		queues = append(queues, q)
+	}
+	go func() {
+		sleeper := punctual.NewSleeper()
+		defer sleeper.Close()
+		for ; ctx.Err() == nil; sleeper.Sleep(step) {
+			for _, q := range queues {
+				q.poll()
 			}
-			sleeper.Sleep(time.Until(waiting[last].due))
-			_ = queue.SetVerdictBatch(waiting[last].id, nfqueue.NfAccept) // It covers all earlier packets, and so will the next.
-			waiting = waiting[last+1:]
 		}
-	}
+	}()
+	return nil
 }

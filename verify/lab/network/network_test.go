@@ -160,7 +160,7 @@ func TestPacketsAreDelayedEachWayAndOutlastTheEndOfAFault(t *testing.T) {
 		if err = errors.Join(err, lift(), receiver.SetReadDeadline(began.Add(20*time.Second))); err == nil {
 			_, err = receiver.Read([]byte{0})
 		}
-		if took := time.Since(began); err != nil || took < oneWay {
+		if took := time.Since(began); err != nil || took < oneWay-maxStep {
 			t.Errorf("from %d to %d: got %v after %v", way[0], way[1], err, took)
 		}
 	}

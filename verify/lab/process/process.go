@@ -65,8 +65,17 @@ func Start(cmd *exec.Cmd, cores []int, prepare ...func() error) (*Process, error
 }
 
 // Confine moves the process to other cores.
-func (p *Process) Confine(cores []int) {
-	threads, _ := procfs.AllThreads(p.cmd.Process.Pid) // It may have ended, as may any thread.
+func (p *Process) Confine(cores []int) { confineAll(p.cmd.Process.Pid, cores) }
+
+// ConfineSelf moves the calling process to other cores, until release is called.
+func ConfineSelf(cores []int) (release func()) {
+	before := Cores()
+	confineAll(os.Getpid(), cores)
+	return func() { confineAll(os.Getpid(), before) }
+}
+
+func confineAll(pid int, cores []int) {
+	threads, _ := procfs.AllThreads(pid) // It may have ended, as may any thread.
 	for _, thread := range threads {
 		_ = confine(thread.PID, cores)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -37,20 +38,27 @@ func onlyInvitedWin(e *evidence, t *tally) {
 // A vacancy is a time in which a shard was known to have no holder yet, and the grant that ended it.
 type vacancy struct {
 	span
-	shard    string
-	next     *grant // Nil for the last.
-	releaser string // The last holder, if it may have released the shard.
+	shard   string
+	next    *grant   // Nil for the last.
+	failing []string // The nodes that may have had their tries: none is known to have released any of its last three leases of the shard.
 }
 
 func (e *evidence) vacancies(shards []string) (all []vacancy) {
+	released := map[uint64]bool{}
+	for _, c := range where(e.calls, func(c call) bool { return is[*pb.ReleaseRequest](c) && c.reply != nil }) {
+		released[claimOf(c.request).token] = true
+	}
 	for _, shard := range shards {
-		v := vacancy{span{start: e.loaded.start}, shard, nil, ""}
+		v := vacancy{span{start: e.loaded.start}, shard, nil, nil}
+		unreleased := map[string]int{}
 		for _, g := range e.shards[shard] {
-			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.releaser})
-			v.start, v.releaser = g.dead.at, ""
-			if g.releasedAt < g.dead.at {
-				v.releaser = g.node
+			all = append(all, vacancy{span{v.start, g.seen.at}, shard, g, v.failing})
+			v.start = g.dead.at
+			unreleased[g.node]++
+			if released[g.token] {
+				unreleased[g.node] = 0
 			}
+			v.failing = where(slices.Collect(maps.Keys(unreleased)), func(node string) bool { return unreleased[node] >= 3 })
 		}
 		v.end = e.loaded.end
 		all = append(all, v)
@@ -72,7 +80,7 @@ func (e *evidence) expectFilled(shards []string, t *tally) {
 }
 
 // furthestChosen: the winner had bid, and no bid that the leader had before its own was further ahead, but for that
-// of a holder that has just released the shard. Only vacancies are judged that were filled too soon for an invitation
+// of a node that may have had its tries. Only vacancies are judged that were filled too soon for an invitation
 // to have been lost and passed on.
 func furthestChosen(e *evidence, t *tally) {
 	const brief = 200 * time.Millisecond
@@ -94,7 +102,7 @@ func furthestChosen(e *evidence, t *tally) {
 		byNode := groupBy(where(bids[v.shard], func(b bid) bool { return b.overlap(v.span) > 0 }), func(b bid) string { return b.who })
 		own := byNode[v.next.node]
 		for node, other := range byNode {
-			if node != v.releaser && len(own) == 1 && len(other) == 1 && other[0].reply != nil && other[0].within(span{v.start, own[0].start}) {
+			if !slices.Contains(v.failing, node) && len(own) == 1 && len(other) == 1 && other[0].reply != nil && other[0].within(span{v.start, own[0].start}) {
 				t.expect(other[0].position <= own[0].position, v.next, own[0].call, other[0].call)
 			}
 		}

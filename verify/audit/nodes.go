@@ -63,7 +63,7 @@ func (c claim) heartbeat() proto.Message {
 }
 
 func (c claim) release() proto.Message {
-	return &pb.ReleaseRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation}
+	return &pb.ReleaseRequest{Shard: c.shard, Token: c.token, Node: c.node, Incarnation: c.incarnation, Why: pb.ReleaseRequest_PLANNED}
 }
 
 func (c claim) deregister() proto.Message {

@@ -126,7 +126,7 @@ func (t *trial) restartFleet() {
 	t.bringBack(func(r *world.Replica) { t.start(r, r.Name, t.between(0, 2*time.Second)) })
 }
 
-// takeServersAway has the nodes find the servers again one by one, so that a short lease runs out meanwhile.
+// takeServersAway has the primary find the servers again after the others, so that a short lease runs out meanwhile.
 func (t *trial) takeServersAway() {
 	leave, comeBack := (*world.Server).Kill, (*world.Server).Start
 	if t.Chance(0.5) {
@@ -142,7 +142,12 @@ func (t *trial) takeServersAway() {
 	for _, s := range t.Servers {
 		comeBack(s)
 	}
-	t.bringBack(func(r *world.Replica) { t.link(r, t.Mend) })
+	primary := t.db.Replicas[0]
+	for _, r := range t.db.Replicas[1:] {
+		t.link(r, t.Mend)
+	}
+	t.After(t.between(time.Second, 1500*ms), func() { t.link(primary, t.Mend) })
+	t.requirePrimary(returnTime)
 }
 
 // loseZone takes the primary and perhaps the next replica. The others must not wait for them.
@@ -211,6 +216,11 @@ func (t *trial) failAll() {
 // leaveLaggards takes the primary, and then whatever else might remember how far it had got.
 func (t *trial) leaveLaggards() {
 	primary, others := t.db.Replicas[0], t.db.Replicas[1:]
+	t.mayElect(0)
+	t.Run(rejoinTime)
+	primary.Position = 2000
+	t.Run(rejoinTime)
+	t.db.Known = primary.Position
 	primary.Gone = true
 	if t.Chance(0.5) {
 		primary.Kill()
@@ -232,11 +242,11 @@ func (t *trial) leaveLaggards() {
 	}
 	t.mayElect(t.ttl + time.Second)
 	t.Run(t.ttl + rejoinTime)
-	t.requireUnled(time.Second, "max_lag (50) behind position 1000")
+	t.requireUnled(time.Second, "max_lag (50) behind position 2000")
 
 	next := pick(t.run, others...)
 	if t.Chance(0.5) {
-		next.Position = 950
+		next.Position = 1950
 		t.requirePrimary(returnTime)
 		return
 	}

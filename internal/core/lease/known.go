@@ -41,13 +41,14 @@ type Bound struct {
 }
 
 // Bounded reports whether a candidate asks for a max_lag, or the shard has a known position.
-func (s *Shard) Bounded() bool {
-	return s.known || slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.bounded })
+// In a fleet that has no bounds it spares the cache miss of looking at the candidates.
+func (t *Table) Bounded(s *Shard) bool {
+	return s.known || len(t.bounds.maxLags) > 0 && slices.ContainsFunc(s.Candidates, func(c Candidate) bool { return c.bounded })
 }
 
 // Bound returns the least max_lag that the shard's candidates ask for, or else the one under which its position was logged.
 func (t *Table) Bound(id ShardID) Bound {
-	if !t.Shard(id).Bounded() {
+	if !t.Bounded(t.Shard(id)) {
 		return Bound{}
 	}
 	k := t.bounds.known[id]

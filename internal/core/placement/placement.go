@@ -73,7 +73,7 @@ type wait struct {
 	until mono.Instant
 }
 
-// New returns a Chooser that will find the table's vacancies and moves over its first few calls.
+// New returns a Chooser that will find the table's vacancies, moves and bounds over its first few calls.
 func New(now mono.Instant, office *lease.Office, reachable func(lease.NodeID) bool) *Chooser {
 	return &Chooser{
 		office: office, reachable: reachable, unseen: office.LastShard(), meter: meter{keptUpAt: now},
@@ -160,7 +160,7 @@ func (c *Chooser) survey(now mono.Instant) {
 	for budget := sliceSize * skipsPerStep; budget > 0 && c.unseen > 0; budget-- {
 		id := c.unseen
 		c.unseen--
-		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0) && c.vacancies.at(id) == nil {
+		if s := c.office.Shard(id); (vacant(s) || s.Successor != 0 || c.office.Bounded(s)) && c.vacancies.at(id) == nil {
 			c.review(now, id, true, 0)
 			budget -= skipsPerStep
 		}

@@ -25,7 +25,7 @@ type probes struct {
 
 // noteBound takes a shard that has changed, and probes it if it has just come to need that, or has a new holder.
 func (c *Chooser) noteBound(now mono.Instant, id lease.ShardID, granted bool) {
-	if s := c.office.Shard(id); s.Token == 0 || !s.Bounded() {
+	if s := c.office.Shard(id); s.Token == 0 || !c.office.Bounded(s) {
 		return
 	}
 	_, listed := c.probes.unanswered[id]
@@ -39,7 +39,7 @@ func (c *Chooser) noteBound(now mono.Instant, id lease.ShardID, granted bool) {
 
 func (c *Chooser) repeatProbes(now mono.Instant) {
 	for id := range due(&c.probes.rounds, now, probesPerTick) {
-		if s := c.office.Shard(id); s.Token == 0 || !s.Bounded() {
+		if s := c.office.Shard(id); s.Token == 0 || !c.office.Bounded(s) {
 			delete(c.probes.unanswered, id)
 			continue
 		}

@@ -29,6 +29,8 @@ const (
 	workerGCPercent = 400
 	// A node is out of every cache each time that it runs, and huge pages save a tenth of the cost.
 	workerHugeHeap = 2 << 30
+	// For each node or router. Under the race detector the whole would take a small worker longer than all the rest of its start.
+	hugeHeapEach = 16 << 20
 
 	// Preloading writes a shard's keys in runs of this many, with so many runs open for each nodesPerWorker, or more if they are short.
 	// Nodes take turns, so that their messages are full.
@@ -68,7 +70,6 @@ type crew struct {
 // Work is the whole life of a worker process.
 func Work(open func(system.Settings) (system.System, error)) error {
 	debug.SetGCPercent(workerGCPercent)
-	process.UseHugePages(workerHugeHeap)
 	runtime.GOMAXPROCS(min(workerThreads, runtime.GOMAXPROCS(0)))
 	terminated := make(chan os.Signal, 1)
 	signal.Notify(terminated, syscall.SIGTERM)
@@ -78,6 +79,7 @@ func Work(open func(system.Settings) (system.System, error)) error {
 	if err := input.Decode(&a); err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
+	process.UseHugePages(min(workerHugeHeap, hugeHeapEach*(a.Nodes.Len()+a.Routers.Len())))
 	c, err := newCrew(a, open)
 	if err != nil {
 		return err

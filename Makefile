@@ -39,9 +39,10 @@ failover:
 
 # Every package's tests. Those that wait for ten seconds or more are left out, unless LONG=yes. From eight cores up, the two
 # halves run side by side. `go list` compiles on every core first, so that no compiler competes with a test.
+HALVES_AT_ONCE ?= $$(($(CORES) < 8 ? 1 : 2))
 test:
 	go list -export -deps -test ./... >/dev/null
-	$(MAKE) --no-print-directory -k -j $$(($(CORES) < 8 ? 1 : 2)) test-simulated test-timed
+	$(MAKE) --no-print-directory -k -j $(HALVES_AT_ONCE) test-simulated test-timed
 
 test-all:
 	$(MAKE) --no-print-directory test LONG=yes

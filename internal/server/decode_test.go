@@ -43,7 +43,11 @@ func TestAMessageOfTooManyElementsIsRefusedUndecoded(t *testing.T) {
 	unary, inSession, asJSON := wire.Encode(request), frameOf(pb.CallOf(request)), []byte(`{"leases":[`+strings.Repeat("{},", 1<<20)+`{}]}`)
 	group := protowire.AppendTag(protowire.AppendTag(nil, 99, protowire.StartGroupType), 99, protowire.EndGroupType)
 	overGRPC := func(b []byte) error {
-		return codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, &parcel{conn: newConn(), message: new(pb.RenewRequest)})
+		p := &parcel{conn: newConn(), message: new(pb.RenewRequest)}
+		if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(b)}, p); p.refusal == nil {
+			return err
+		}
+		return p.refusal
 	}
 	for door, receive := range map[string]func() error{
 		"a session":            func() error { return streamOf(newConn(), certs.Node).Receive(inSession) },

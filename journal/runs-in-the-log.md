@@ -39,6 +39,7 @@ This also means that a server which reboots, asks and dies cannot stop a healthy
 **How a census ends.** The first draft ended it at a `SEAT` of a term after all the answers' terms. A run can answer long after the others, with a later term, and would then have brought old seats back into force.
 The second draft fixed that term in the question. The model lost a write under it in 11 steps: a leader whose *copy* had been asked went on, seated a run that had just answered, and confirmed a write with it before the last voter answered.
 A `SEAT` that came as a tail after the census had closed gave two leaders in one term. So the question now names the opener's last `SEAT`, applied and logged, and a census overrules no other.
+The model then lost a write once more, where a server that lacked the logged one excused a vacant seat which it fills.
 A server that was asked and has not answered is seated with no run, and not with the one that was asked.
 
 **Lost voters.** Excusing none makes any power cut during a repair wait. So the leader vacates a lost voter's seat before it begins the repair, and a census does not ask a vacant seat. The original then counts for nothing.

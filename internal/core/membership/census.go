@@ -49,12 +49,13 @@ func (c Census) Seat(o Outlook, id uint64) uint64 {
 	}
 }
 
-// Voters returns those that a census must ask: all with which anything may have been decided that the server has not applied.
-func (o Outlook) Voters() []*pb.Server {
+// voters returns all with which anything may have been decided that the server has not applied. It may yet be given the opener's last SEAT.
+func (c Census) voters(o Outlook) []*pb.Server {
 	applied := o.Applied.Config().Servers
 	all := slices.Concat(applied, without(o.Logged.Config().Servers, applied))
 	return filter(all, func(s *pb.Server) bool {
-		return (s.Role == pb.Voter || o.Logged.Config().Server(s.Id).GetRole() == pb.Voter) && o.Seat(s.Id) != Vacant
+		vacant := o.Seat(s.Id) == Vacant && !slices.Contains(c.Basis.GetPassing(), s.Id)
+		return (s.Role == pb.Voter || o.Logged.Config().Server(s.Id).GetRole() == pb.Voter) && !vacant
 	})
 }
 
@@ -82,7 +83,7 @@ func (c Census) Closes(o Outlook, end *wire.EntryID, of func(id uint64) Hearsay)
 	missing := func(s *pb.Server) bool { return !covered(s.Id) && !of(s.Id).Lost }
 	// If more than a minority are plainly bad, the only copy of a write may be on a disk that nobody has asked.
 	sound := func(id uint64) bool { return c.Answers[id].GetEnd() != nil && !c.Answers[id].Old }
-	return !slices.ContainsFunc(o.Voters(), missing) && IsQuorum(o.Applied.Config(), sound)
+	return !slices.ContainsFunc(c.voters(o), missing) && IsQuorum(o.Applied.Config(), sound)
 }
 
 // Exceeds reports whether a server has answered with more than a log that ends so, of what can have been committed.

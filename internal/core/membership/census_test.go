@@ -89,3 +89,11 @@ func TestARunWhoseSeatWasBeingPassedClosesNoCensus(t *testing.T) {
 		t.Error("it closes")
 	}
 }
+
+func TestAVacantSeatThatWasBeingFilledIsAwaited(t *testing.T) {
+	vacated, c := founded(1, 2, 3).seating(2, 3, Vacant), answeredBy(rebooted, rebooted)
+	c.Basis = Outlook{vacated, vacated.seating(3, 3, rebooted)}.Basis()
+	if c.Closes(Outlook{vacated, vacated}, censusEnd, noHearsay) {
+		t.Error("it closes")
+	}
+}

@@ -48,7 +48,7 @@ test-all:
 	$(MAKE) --no-print-directory test LONG=yes
 
 # No test of the simulated packages is held to the real clock, so no crowding can fail one. All others count as timed, the longest first.
-SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models ./verify/sim/...
+SIMULATED := ./internal/core/... ./internal/storage/datadir ./verify/models/... ./verify/sim/...
 TIMED = $$(go list ./verify/e2e ./verify/lab ./client ./... | grep -vxF "$$(go list $(SIMULATED))")
 SHORT = $(if $(filter yes,$(LONG)),,-short)
 

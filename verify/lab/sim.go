@@ -18,6 +18,7 @@ func collectSeldom() {
 type simCommand struct {
 	Seed      uint64 `default:"1" help:"The first seed."`
 	Runs      uint   `default:"1" help:"How many seeds to run, on every core. A single one prints its trace."`
+	Step      uint64 `default:"1" help:"How far apart the seeds are. Those that are 20 apart are played in the same variants."`
 	KeepGoing bool   `help:"Go on after a seed has failed."`
 	Verbose   bool   `help:"Put every envelope and every renewal in the trace."`
 	Digests   bool   `help:"Print only a hash of each seed's trace, to compare two builds."`
@@ -26,8 +27,8 @@ type simCommand struct {
 func (c *simCommand) Run() error {
 	collectSeldom()
 	if c.Digests {
-		for n, digest := range sim.Digests(c.Seed, int(c.Runs)) {
-			fmt.Printf("%d %016x\n", c.Seed+uint64(n), digest)
+		for n, digest := range sim.Digests(c.Seed, c.Step, int(c.Runs)) {
+			fmt.Printf("%d %016x\n", c.Seed+c.Step*uint64(n), digest)
 		}
 		return nil
 	}
@@ -52,7 +53,7 @@ func (c *simCommand) search() []sim.Failure {
 		}
 		return nil
 	}
-	tally, failures := sim.Search(c.Seed, int(c.Runs), c.KeepGoing)
+	tally, failures := sim.Search(c.Seed, c.Step, int(c.Runs), c.KeepGoing)
 	tally.Print(os.Stdout)
 	return failures
 }

@@ -66,45 +66,76 @@ func firstFailure(program string, cores int, args ...string) (seed uint64, promi
 // A search is a command of tenure-lab whose seeds replay.
 type search struct {
 	command []string
+	spans   func(lucky uint64) (early span, late []span)
 	replay  func(seed uint64) error // Without any bug.
 }
 
-var simulator = search{[]string{"sim"}, func(seed uint64) error {
+var simulator = search{[]string{"sim"}, simulatorSpans, func(seed uint64) error {
 	_, err := sim.Run(seed, nil, false)
 	return err
 }}
 
-var squeezer = search{[]string{"squeeze", "--reached"}, func(seed uint64) error {
+var squeezer = search{[]string{"squeeze", "--reached"}, squeezeSpans, func(seed uint64) error {
 	if broken := squeeze.Run(squeeze.Draw(seed, squeeze.Reached), nil, "").Broken; len(broken) > 0 {
 		return broken[0]
 	}
 	return nil
 }}
 
-// A span is so many seeds in a row.
-type span struct {
-	first uint64
-	runs  int
+// A span is so many seeds, a step apart.
+type span struct{ first, step, runs uint64 }
+
+func (s span) flags() []string {
+	flags := []string{fmt.Sprint("--seed=", s.first), fmt.Sprint("--runs=", s.runs)}
+	if s.step > 1 {
+		flags = append(flags, fmt.Sprint("--step=", s.step))
+	}
+	return flags
 }
 
-// hunters try the seed that last found a bug and the first few on one core, and then the rest on all.
-func (s search) hunters(lucky *seeds, few, all int) []hunter {
+const (
+	// Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
+	firstSeeds = 100
+	// Many bugs show in only one variant. So after the seed that last found one, this many are tried that play the same variants.
+	likeSeeds = 1000
+)
+
+func simulatorSpans(lucky uint64) (early span, late []span) {
+	if lucky == 0 {
+		first := min(firstSeeds, *simSeeds)
+		return span{1, 1, first}, []span{{1 + first, 1, *simSeeds - first}}
+	}
+	return span{lucky, sim.Period, firstSeeds}, []span{{lucky + firstSeeds*sim.Period, sim.Period, min(likeSeeds, *simSeeds)}, {1, 1, *simSeeds}}
+}
+
+func squeezeSpans(lucky uint64) (early span, late []span) {
+	if lucky != 0 {
+		early = span{lucky, 1, 1}
+	}
+	return early, []span{{1, 1, *squeezeSeeds}}
+}
+
+// hunters try a bug's early seeds on one core, and then its late ones on all.
+func (s search) hunters(lucky *seeds) []hunter {
 	cores := runtime.GOMAXPROCS(0)
-	early := func(b *bug) (how string, err error) {
-		if how, err = s.hunt(b, lucky, 1, lucky.of(b), span{1, few}); errors.Is(err, errNoSeed) {
+	first := func(b *bug) (how string, err error) {
+		early, _ := s.spans(lucky.of(b))
+		if how, err = s.hunt(b, lucky, 1, early); errors.Is(err, errNoSeed) {
 			err = errLater
 		}
 		return how, err
 	}
-	late := func(b *bug) (how string, err error) { return s.hunt(b, lucky, cores, span{uint64(1 + few), all - few}) }
-	return []hunter{{early, 1}, {late, cores}}
+	second := func(b *bug) (how string, err error) {
+		_, late := s.spans(lucky.of(b))
+		return s.hunt(b, lucky, cores, late...)
+	}
+	return []hunter{{first, 1}, {second, cores}}
 }
 
 func (s search) hunt(b *bug, lucky *seeds, cores int, spans ...span) (how string, err error) {
 	err = b.withProgram("cmd/tenure-lab", []string{"build"}, func(program string) error {
 		for _, tried := range slices.DeleteFunc(spans, func(s span) bool { return s.runs == 0 }) {
-			args := slices.Concat(s.command, []string{fmt.Sprint("--seed=", tried.first), fmt.Sprint("--runs=", tried.runs)})
-			seed, promise, err := firstFailure(program, cores, args...)
+			seed, promise, err := firstFailure(program, cores, slices.Concat(s.command, tried.flags())...)
 			if errors.Is(err, errNoSeed) {
 				continue
 			} else if err != nil {

@@ -42,16 +42,13 @@ import (
 )
 
 var (
-	simSeeds      = flag.Int("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
-	squeezeSeeds  = flag.Int("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
+	simSeeds      = flag.Uint64("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
+	squeezeSeeds  = flag.Uint64("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
 	only          = flag.String("only", "", "hunt only by the `means` named: simulated (searches and tests with no real clock), timed (other tests, and power cuts), tests, searches, or cuts (whatever tests a bug names)")
 	since         = flag.String("since", "", "hunt only the bugs in files that have changed since this branch left `commit`")
 	record        = flag.Bool("record", false, "note in "+seedsFile+" the seeds that found bugs, which later hunts try first")
 )
-
-// Most bugs show within so many seeds. A core each wastes no seeds on those, and then each of the others has every core.
-const firstSeeds = 100
 
 // errLater leaves a bug to the next hunter.
 var errLater = errors.New("not found yet")
@@ -76,8 +73,8 @@ func packs(lucky *seeds) []pack {
 	return []pack{
 		{[]string{"timed", "tests"}, (*bug).namesTimedTests, []hunter{{failNamedTests, 1}}},
 		{[]string{"simulated", "tests"}, (*bug).namesOnlySimulatedTests, []hunter{{failNamedTests, 1}}},
-		{[]string{"simulated", "searches"}, (*bug).isForSimulator, simulator.hunters(lucky, min(firstSeeds, *simSeeds), *simSeeds)},
-		{[]string{"simulated", "searches"}, (*bug).isForSqueezes, squeezer.hunters(lucky, 0, *squeezeSeeds)},
+		{[]string{"simulated", "searches"}, (*bug).isForSimulator, simulator.hunters(lucky)},
+		{[]string{"simulated", "searches"}, (*bug).isForSqueezes, squeezer.hunters(lucky)},
 		{[]string{"timed"}, (*bug).isForPowerCuts, []hunter{{cutPower, powercutCores}}},
 	}
 }

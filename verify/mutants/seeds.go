@@ -10,7 +10,7 @@ import (
 const seedsFile = "verify/mutants/seeds.json"
 
 // seeds has the seed that last found each bug. It only saves time: a change to the core can give any seed another run, and
-// the hunt then starts from seed 1.
+// the hunt then goes on to others.
 type seeds struct {
 	mu     sync.Mutex
 	byName map[string]uint64
@@ -28,14 +28,11 @@ func readSeeds(path string) (*seeds, error) {
 	return s, nil
 }
 
-// of returns the bug's seed, or an empty span.
-func (s *seeds) of(b *bug) span {
+// of returns the bug's seed, or 0.
+func (s *seeds) of(b *bug) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seed, ok := s.byName[b.name]; ok {
-		return span{seed, 1}
-	}
-	return span{}
+	return s.byName[b.name]
 }
 
 func (s *seeds) note(b *bug, seed uint64) {

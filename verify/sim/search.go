@@ -10,18 +10,21 @@ import (
 	"sync/atomic"
 )
 
+// Period is how far apart the seeds are that Run plays in the same variants.
+const Period = 20
+
 // A Failure is a seed that broke a promise.
 type Failure struct {
 	Seed uint64
 	Err  error
 }
 
-// Search runs seeds from first on, on every core, and returns the failures in order of seed. Unless
+// Search runs seeds from first on, step apart, on every core, and returns the failures in order of seed. Unless
 // told to keep going it begins none after a failure, so the first is the same on any machine.
-func Search(first uint64, runs int, keepGoing bool) (total Tally, failures []Failure) {
+func Search(first, step uint64, runs int, keepGoing bool) (total Tally, failures []Failure) {
 	var mu sync.Mutex
 	onEveryCore(runs, func(n int) (more bool) {
-		seed := first + uint64(n)
+		seed := first + step*uint64(n)
 		tally, err := Run(seed, nil, false)
 		mu.Lock()
 		defer mu.Unlock()
@@ -37,11 +40,11 @@ func Search(first uint64, runs int, keepGoing bool) (total Tally, failures []Fai
 
 // Digests returns a hash of each seed's whole trace, every envelope included. A change to the code that
 // leaves them all as they were has changed no behaviour that the simulator reaches.
-func Digests(first uint64, runs int) []uint64 {
+func Digests(first, step uint64, runs int) []uint64 {
 	digests := make([]uint64, runs)
 	onEveryCore(runs, func(n int) (more bool) {
 		trace := fnv.New64a()
-		_, err := Run(first+uint64(n), trace, true)
+		_, err := Run(first+step*uint64(n), trace, true)
 		fmt.Fprint(trace, err)
 		digests[n] = trace.Sum64()
 		return true

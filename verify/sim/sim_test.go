@@ -10,7 +10,7 @@ import (
 
 // About five seconds on two cores. `make sim` runs many more.
 func TestSeedsKeepThePromises(t *testing.T) {
-	tally, failures := Search(1, 150, false)
+	tally, failures := Search(1, 1, 150, false)
 	for _, f := range failures {
 		t.Errorf("tenure-lab sim --seed %d: %v", f.Seed, f.Err)
 	}

@@ -542,7 +542,7 @@ func requireSeeds(bug interface{ Errorf(string, ...any) }, seeds ...uint64) {
 
 func TestASickLeaderIsNotElectedAgainAndAgainBesideASlowVoter(t *testing.T) {
 	t.Parallel()
-	requireSeeds(t, 4226, 3009107, 3030038, 3013248, 3031643, 3035722)
+	requireSeeds(t, 2249, 4226, 3009107, 3030038, 3013248, 3031643, 3035722)
 }
 
 // The leader's entries still arrive, and its successor takes longer to store its own vote than they are apart.

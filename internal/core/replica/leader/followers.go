@@ -13,6 +13,7 @@ import (
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
+	"tenure/internal/core/replica/peers"
 	"tenure/internal/core/timing"
 )
 
@@ -30,6 +31,7 @@ type followers struct {
 	commits   []commitAt // The last lagWindow of them, to turn a position into a time.
 	keepingUp map[uint64]mono.Instant
 	deafSince map[uint64]mono.Instant
+	reseated  map[uint64]int        // How many seats each server has been given since it last ran for a minute.
 	uselessAt map[link]mono.Instant // For the links that have been so within the probation.
 	// Since when we could have expected to hear from every server of the configuration.
 	expectedSince mono.Instant
@@ -57,6 +59,9 @@ func (f *followers) track() {
 		case !f.keepsUp(s.Id):
 			f.keepingUp[s.Id] = f.Env.Now
 			f.returnedAt = f.Env.Now
+		}
+		if f.keepsUp(s.Id) && f.Env.Since(f.Peers.Get(s.Id).MetAt) > peers.Memory {
+			delete(f.reseated, s.Id)
 		}
 		f.returnedAt = max(f.returnedAt, f.Peers.Get(s.Id).MetAt) // A restart may be too quick to be seen above.
 		switch _, was := f.deafSince[s.Id]; {

@@ -21,7 +21,6 @@ type reshaper struct {
 
 	proposed   bool // The last entry proposed is a step, and is not yet applied.
 	steppedAt  mono.Instant
-	seatedAt   mono.Instant // When its last SEAT was applied, or zero.
 	reconsider bool
 	// The entry that both majorities must acknowledge before the point of no return, or zero while the change is not ready for that.
 	trial uint64
@@ -84,9 +83,7 @@ func (r *reshaper) stepped() (again *requests.Call) {
 	defer r.forgetCall()
 	r.proposed = false
 	r.reconsider = true
-	if r.State.JustSeated() {
-		r.seatedAt = r.Env.Now
-	} else {
+	if !r.State.JustSeated() {
 		r.steppedAt = r.Env.Now
 		r.followers.expectedSince = r.Env.Now
 	}

@@ -2,10 +2,10 @@ package leader
 
 import (
 	"log/slog"
+	"time"
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/core/membership"
-	"tenure/internal/core/replica/latency"
 	"tenure/internal/core/wire"
 )
 
@@ -23,6 +23,7 @@ func (r *reshaper) seat() bool {
 	r.proposed = true
 	r.trial = 0
 	for _, seat := range step.Seats {
+		r.followers.reseated[seat.Server]++
 		r.Env.Note(slog.LevelInfo, "proposed a seat", "server", r.Peers.Name(seat.Server), "vacant", seat.Run == membership.Vacant)
 	}
 	return true
@@ -37,10 +38,6 @@ func (r *reshaper) dueSeats() *wire.Step {
 	if config.Joint { // Whoever could commit the seats can commit the steps that end this.
 		return nil
 	}
-	// Nothing is proposed behind a SEAT, so a server that keeps rebooting could otherwise take all of a slow majority's time.
-	if r.seatedAt != 0 && r.Env.Since(r.seatedAt) < latency.SlowerBy*r.Disks.UsualCommit() {
-		return nil
-	}
 	step := members.Reseat(r.wantedRun)
 	stays := func(id uint64) bool { return r.Peers.InTouch(id) && r.Raft.Counts(id) }
 	if step == nil || !membership.IsQuorum(config, stays) { // The entry would only hold up all that came after it.
@@ -53,10 +50,18 @@ func (r *reshaper) dueSeats() *wire.Step {
 // tolerates one failure fewer.
 func (r *reshaper) wantedRun(s *pb.Server) uint64 {
 	switch g := r.Peers.Get(s.Id).Gossip; {
-	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot:
+	case s.Id != r.Env.ID && r.Peers.InTouch(s.Id) && g.HeardBoot == r.Env.Boot && r.hasLasted(s.Id):
 		return g.Run
 	case s.Role == pb.Voter && r.Peers.SpareInPlaceOf(s.Id) != nil:
 		return membership.Vacant
 	}
 	return r.State.Members.Seat(s.Id)
+}
+
+// hasLasted makes a server that keeps rebooting wait for its seat, for up to 31 commits. Nothing is proposed behind a SEAT, so it
+// could otherwise hold up a slow majority's writes again and again.
+func (r *reshaper) hasLasted(id uint64) bool {
+	const maxDoublings = 5
+	commits := 1<<min(r.followers.reseated[id], maxDoublings) - 1
+	return r.Env.Since(r.Peers.Get(id).MetAt) >= time.Duration(commits)*r.Disks.UsualCommit()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"tenure/verify/history"
@@ -32,7 +33,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 }
 
+// A record can fill gigabytes, but has no pointers, so it is cheap to collect often.
+const judgeGCPercent = 30
+
 func (c *checkCommand) judge() error {
+	debug.SetGCPercent(judgeGCPercent)
 	clocks, err := c.readClocks()
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Clocks, err)

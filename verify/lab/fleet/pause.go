@@ -13,12 +13,12 @@ import (
 	"tenure/verify/lab/workload"
 )
 
-// A node that resumes finds all its leases lapsed, and writes with each token, which costs about 8 µs of a core for each. Real
+// A node that resumes finds all its leases lapsed, and writes with each token, which costs 8 µs of a core or more for each. Real
 // nodes would have a machine apiece. Here 200,000 tokens cannot be dealt with in one instant, so the nodes resume in turn, on
-// a schedule that takes half of the cores that they may use. Each is still until its turn, and the record says when that came.
+// a schedule that takes under half of the cores that they may use. Each is still until its turn, and the record says when that came.
 const (
 	wakeEvery            = 10 * time.Millisecond
-	tokensPerCoreAndTurn = 600
+	tokensPerCoreAndTurn = 400
 )
 
 // A waking is the turn of the next so many of a worker's nodes.

@@ -94,6 +94,19 @@ func (f *Fleet) start(b *block) error {
 	return nil
 }
 
+// routerNiceness gives routers a third of a node's claim to a core. One that is kept waiting hears several updates for the
+// price of one, and the report says for how long; a node that is kept waiting voids the run.
+const routerNiceness = 5
+
+// yield is called on the thread from which the worker is forked.
+func (a assignment) yield() error {
+	if a.Routers == none {
+		return nil
+	}
+	inverted, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	return errors.Join(err, syscall.Setpriority(syscall.PRIO_PROCESS, 0, 20-inverted+routerNiceness))
+}
+
 func spawn(a assignment) (*worker, error) {
 	w := &worker{log: filepath.Join(a.Logs, a.Origin.Name+".log"), silent: make(chan struct{}), over: make(chan struct{})}
 	w.progress.Store(new(progress))
@@ -108,7 +121,7 @@ func spawn(a assignment) (*worker, error) {
 	}
 	cmd := process.Self(WorkerCommand)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, log
-	p, err := process.Start(cmd, a.Cores)
+	p, err := process.Start(cmd, a.Cores, a.yield)
 	if err != nil {
 		return nil, errors.Join(err, input.Close(), output.Close())
 	}

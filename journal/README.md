@@ -58,6 +58,7 @@ in the words of the time. The last column names a commit that has the losing des
 | [handshakes](handshakes.md) | what a handshake costs | stands |  |
 | [overload](overload.md) | what is refused, and by one policy | its bounds stand; see credit |  |
 | [credit](credit.md) | renewals merge, and sessions have credit that follows delay | stands | refusal by delay, `1b102f3` |
+| [routers](routers.md) | any server serves the map, in shared pages and from one budget | stands | a list and a feed for each watcher, `6f57596e` |
 | [callers](callers.md) | each caller has an account, with a pace and a share | stands |  |
 | [teams](teams.md) | a certificate names the prefixes of its shards | stands |  |
 | [bans](bans.md) | a ban is logged, and also travels with gossip | stands | in the log alone, `4ef5ed0` |

@@ -13,3 +13,5 @@ flood of 10,000 watches had found nothing, since no holder changed during it.
 **The test** is `TestWatchersPayForChangesThatAreNotForThem` in `internal/server`. Under the same flood there was no election in two runs, and no other caller waited more than 0.6 s.
 
 **What it costs.** A thousand routers that share a certificate spend a third of its pace on pulses. In plain text each connection is a caller, so there this stops only a mistake.
+
+**Since then** [one budget for all watchers](routers.md) has replaced this charge, and a change wakes only the watchers of its prefix. The test is now `TestAQuietWatchGetsItsPulsesAndNothingOfOtherPrefixes`.

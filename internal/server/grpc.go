@@ -25,8 +25,8 @@ import (
 const (
 	handshakeTimeout = 5 * time.Second
 	// What all callers together may make a server hold: their connections, the messages that they have begun, and the
-	// answers that they have not taken. It is enough for 6,500 routers.
-	maxHeldBytes   = 512 << 20
+	// answers that they have not taken. It is enough for 5,000 connections of gRPC.
+	maxHeldBytes   = 384 << 20
 	maxHeaderBytes = 16 << 10
 	// Fixed windows and small buffers: sessions are many, and their messages small.
 	windowBytes = callers.StreamWindow

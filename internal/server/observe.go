@@ -6,6 +6,7 @@ import (
 
 	pb "tenure/api/tenure/v1"
 	"tenure/internal/certs"
+	"tenure/internal/core/backpressure"
 	"tenure/internal/server/budget"
 	"tenure/internal/server/callers"
 	"tenure/internal/server/metrics"
@@ -26,13 +27,16 @@ func (s *server) handleObservers(mux *http.ServeMux) {
 	}
 }
 
+// guard also keeps pages to the budget, since any number of callers may ask for them.
 func (s *server) guard(right func(certs.Caller) *pb.Refusal, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if _, err := s.require(callContext(r), right); err != nil {
 			s.writeRefusal(w, r, pb.RefusalOf(err))
 			return
 		}
-		next.ServeHTTP(w, r)
+		if s.budget.Wait(r.Context(), connOf(callContext(r)), budget.Bulk, budget.Cost{Time: backpressure.PageCost}) == nil {
+			next.ServeHTTP(w, r)
+		}
 	}
 }
 

@@ -59,8 +59,8 @@ type LeaseServiceClient interface {
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*RevokeResponse, error)
-	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
-	// stream ends, resume from the last revision received.
+	// Watch sends the holders and then every change, in order. Any server serves it, for as long as a confirmed leader
+	// says that it is current. When the stream ends, resume at any server from the last revision received.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
 
@@ -209,8 +209,8 @@ type LeaseServiceServer interface {
 	// Revoke takes a lease from a holder that will not yield. Once it returns, the token is stale to every call,
 	// whoever leads. The holder may not have heard, so the shard falls vacant only when the ttl has been waited out.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
-	// Watch sends the holders and then every change, in order. Only the leader serves it; when the
-	// stream ends, resume from the last revision received.
+	// Watch sends the holders and then every change, in order. Any server serves it, for as long as a confirmed leader
+	// says that it is current. When the stream ends, resume at any server from the last revision received.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedLeaseServiceServer()
 }

@@ -124,7 +124,7 @@ func TestAFirstMapHasAllThatWasAcknowledgedThoughItsListIsShared(t *testing.T) {
 }
 
 func TestAQuietWatchGetsItsPulsesAndNothingOfOtherPrefixes(t *testing.T) {
-	for packed, pulses := range map[bool]int{false: 20, true: 40} {
+	for packed, pulses := range map[bool]int{false: 21, true: 40} {
 		atAFollower(t, func(t *testing.T, c *watchtest.Cluster, s *watchtest.Server) {
 			w := s.Watch(&pb.WatchRequest{Prefix: "quiet/", AfterRevision: 1, Packed: packed})
 			for range 1000 {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// How often a quiet watch is told that it is current.
-	plainPulse, packedPulse = 500 * time.Millisecond, 250 * time.Millisecond
+	// How often a quiet watch is told that it is current. A plain one is promised that twice a second, and each pulse waits a little for its turn.
+	plainPulse, packedPulse = 480 * time.Millisecond, 250 * time.Millisecond
 	// A watcher may hold a view of the store for this long while the server waits for it to read.
 	maxListTime = time.Minute
 

@@ -55,7 +55,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxColumn), zstd.WithDecoderConcurrency(0))
 )
 
-// A Writer makes one page. The zero Writer is ready to use.
+// A Writer makes one page after another, and is quicker for being used again. The zero Writer is ready to use.
 type Writer struct {
 	shards  names
 	rows    []row
@@ -108,7 +108,7 @@ func (w *Writer) enter(key string) (number uint16) {
 	return number
 }
 
-// Page returns what has been added.
+// Page returns what has been added, and empties the Writer.
 func (w *Writer) Page() []byte {
 	sorted := slices.Clone(w.holders)
 	slices.SortFunc(sorted, func(a, b tenant) int { return strings.Compare(a.key, b.key) })
@@ -137,6 +137,9 @@ func (w *Writer) Page() []byte {
 	for _, column := range [][]byte{nodes.column, addresses.column, bases, w.shards.column, low, high, tokens} {
 		page = appendColumn(page, column)
 	}
+	clear(w.numbers)
+	clear(w.holders)
+	*w = Writer{shards: names{column: w.shards.column[:0]}, rows: w.rows[:0], holders: w.holders[:0], numbers: w.numbers}
 	return page
 }
 

@@ -48,15 +48,20 @@ func encodeBatch(b part, of subject) encoding {
 	return e
 }
 
+// They are kept apart, since to empty one that has made a page of a list takes longer than to encode a small batch.
+var batchWriters, listWriters = sync.Pool{New: newWriter}, sync.Pool{New: newWriter}
+
+func newWriter() any { return &routes.Writer{} }
+
 func packBatch(b part) (e encoding) {
-	page := &routes.Writer{}
+	page := batchWriters.Get().(*routes.Writer)
+	defer batchWriters.Put(page)
 	for i, c := range b.changes {
 		if overtaken := i+1 < len(b.changes) && b.changes[i+1].shard == c.shard; overtaken {
 			continue
 		}
 		if page.Full() {
 			e.pieces = append(e.pieces, pack(page, 0))
-			page = &routes.Writer{}
 		}
 		if c.terms == nil {
 			routes.Add(page, c.shard, "", "", 0)
@@ -82,7 +87,8 @@ func encodeList(from state.Reader, of subject) encoding {
 }
 
 func packList(from state.Reader, of subject) (e encoding) {
-	page, scanned := &routes.Writer{}, 0
+	page, scanned := listWriters.Get().(*routes.Writer), 0
+	defer listWriters.Put(page)
 	e.err = state.ScanHolders(from, of.prefix, of.after, func(shard, node, address []byte, token uint64) bool {
 		if token != 0 {
 			routes.Add(page, shard, node, address, token)

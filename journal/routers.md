@@ -1,1 +1,77 @@
-# routers
+# Routers: any server serves the map, in shared pages and from one budget
+
+[The design page](../docs/design/routers.md) says what was built. This one says why.
+
+## The problem
+
+At `6f57596e` only the leader served watches. It scanned Pebble and encoded the list for each watcher, encoded each change for each watcher, and confirmed its leadership for each
+watcher twice a second. Each caller had a share, and nothing bounded their sum. With 4,000 nodes and 120,000 shards:
+
+- 100 routers that started together deposed the leader. A thousand cost 2,355 and 2,997 healthy leases, in two runs that were void because the lab lagged too.
+- When a tenth of the fleet was lost, 1,000 routers learnt of it up to 7.2 s late. Of 5,000, 72% of the news was undelivered after 14 s.
+- With one certificate for all, the leases were safe, but none of 1,000 routers filled in 36 s.
+
+An experiment that only encoded once, batched for 50 ms and capped all watchers at 200 MB/s stopped the losses, and filled the thousand in 23 s. That is what sharing and a budget gain by themselves.
+
+## The least that it can cost
+
+The target is 2 million shards on 20,000 nodes, of which 700,000 change hands in 3 s.
+
+**Bytes.** In the order of the log a grant's token is free, its node is shared by a whole accept, and to say which shard takes 21 bits. A dead node's vacancies could go in one word. That is about 3 bytes for each
+shard, or 2.1 MB for each router. The plain form takes 92 bytes, or 64 MB.
+
+| routers | at 3 bytes | packed, at 6.5 | plain, at 92 |
+|---|---|---|---|
+| 1,000 of the whole map and 4,000 of a hundredth: each of four followers sends | 0.18 GB/s | 0.39 GB/s | 5.6 GB/s |
+| 5,000 of the whole map | 0.9 GB/s | 1.9 GB/s | 27 GB/s |
+
+So the link is the limit. The mixed fleet fits within the default of 500 MiB/s. **Five thousand routers of the whole map do not:** even the least is 7 Gbit/s from each follower. With this encoding they need links of 40 Gbit/s and a higher
+`--watch-rate`, or a tier of relays, which is not built. At the default they would have all of the news about 9 s after the storm began. That is arithmetic, and was not run.
+
+**Cycles.** The budget reckons 25 µs for a message and 1 ns for a byte, so a message costs as much as 4,000 packed shards. Hence batches of 50 ms: 1,250 routers at a follower then take 0.6 of a core for messages and 0.4 for bytes.
+Sorting and encoding take about 1 µs for each change, once. That is under 2 cores in all, and the budget of a server of eight is 2.7.
+
+## The encoding
+
+Bytes for each change, with names such as `db07/shard-1234`, scattered addresses, and batches of 11,667 changes (50 ms of the storm):
+
+| | a vacancy | a grant, 25 to an accept | a grant, each to another node | time for a grant, 25 to an accept |
+|---|---|---|---|---|
+| plain protobuf | 26.4 | 65.4 | 65.4 | 0.5 µs |
+| the same under Zstandard | 7.6 | 12.4 | 21.7 | 1.3 µs |
+| **sorted columns, each under Zstandard** | 2.3 | 4.5 | 10.6 | 1.1 µs, with the sort |
+
+- **Numbers for shards and nodes** would come near the 3 bytes. They were not built. The table's own ids differ between servers, so the numbers would be either a new part of the replicated state, or a dictionary for each stream, which could be neither shared nor resumed elsewhere.
+  They would be worth it for names that do not compress, such as UUIDs.
+- **One list of holders for a whole opening list** would save about a fifth of its 14.3 MB, by estimate. But then a page could not be dropped and made again alone, and the cache would need no bound to be right.
+
+## Other choices
+
+- **No copy of the map in the server's memory.** That would be 100 MB more at every server, the leader included. A list is read from a shared Pebble snapshot, at about 1 µs for each shard, and only its pages are cached.
+- **The feed is filled from the loop, and not by the store's writer,** so that a storm's news does not wait for Pebble. Its gain was not measured apart.
+- **A flag on `Watch`, and no new method.** Rights and prefixes are then checked in one place, and a new router can use an old server.
+- **A page gives each shard's last state,** so it may overlap what a router has. Servers cut their batches at different places, and a router that moves still needs no encoding of its own.
+- **Confirmation is an ordinary relayed read.** I first gave it the class of renewals, so that no storm could delay it. The contract's tests refused that: a renewal waits for no disk, and a read must. They are right, since a leader that
+  has not yet applied an entry would call a follower's revision one of the future. So it waits for the leader's store, as the old pulse did.
+- **Round robin within two classes.** Weighted fair queueing lost on paper: a thousand lists that start together get the same tag, and news then waits for all of them.
+- **A fixed 128 KiB for each turn was a wrong guess.** With the budget used up, the routers of a hundredth took twenty turns a second, and those of the whole map fell 3.3 s behind. A turn is now up to 512 KiB, and shrinks so that a round stays within 0.4 s.
+- **Hedging in place of a short timeout.** A second's lag needs a dead server left within 0.6 s. A timeout that short would cut streams across regions, and move every router at each slow election.
+- **The ledger of callers stays at 384 MiB.** At 512, which has room for 6,500 routers at one server, a flood of unread sessions took a leader to 800 MB.
+- Using page writers again took a first fill from 3.55, 3.49 and 3.31 s to 3.15, 3.01 and 3.13 s, run alternately.
+
+## Other costs that were bounded only for one caller
+
+| cost | now |
+|---|---|
+| pages of lists, backups, scrapes of the metrics and the status page | paid for from the budget |
+| each router's `Describe` to the leader, every second | the stream carries the configuration |
+| gRPC's ping after each message, by which a client sizes its window | the client's window is fixed |
+| a server's last connection, which went to whoever came first | a reader makes way for a node |
+| small unary calls, and reads of large values, from very many callers | **not bounded in sum,** except by the queues in front of the loop. A `Conn` that has made a call still asks the leader once a second |
+| the bytes of lists that travel in sessions | **not counted.** Only the time to read them is |
+
+The budget does not notice a full link. It has only `--watch-rate`.
+
+## Measured
+
+MEASURED

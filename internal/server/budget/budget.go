@@ -61,12 +61,12 @@ type Budget struct {
 	limits  Limits
 	workers [classes]chan struct{}
 
-	mu       sync.Mutex
-	paidAt   time.Time // When all the turns so far will have been paid for.
-	lines    [classes]line
-	bulkOwed time.Duration // Bulk goes first while this is positive.
-	sleeping bool          // A timer will call dispatch.
-	used     [classes]time.Duration
+	mu          sync.Mutex
+	cores, link time.Time // When each will have paid for all the turns so far.
+	lines       [classes]line
+	bulkOwed    time.Duration // Bulk goes first while this is positive.
+	sleeping    bool          // A timer will call dispatch.
+	used        [classes]time.Duration
 }
 
 func New(limits Limits) *Budget {
@@ -107,13 +107,12 @@ func (b *Budget) Wait(ctx context.Context, who any, class Class, cost Cost) erro
 // dispatch gives the turns that are due. It needs the lock.
 func (b *Budget) dispatch() {
 	now := time.Now()
-	if earliest := now.Add(-burst); b.paidAt.Before(earliest) {
-		b.paidAt = earliest
-	}
+	b.cores = later(b.cores, now.Add(-burst))
+	b.link = later(b.link, now.Add(-burst))
 	for !b.lines[News].empty() || !b.lines[Bulk].empty() {
-		if b.paidAt.After(now) {
+		if wait := b.paidAt().Sub(now); wait > 0 {
 			b.sleeping = true
-			time.AfterFunc(b.paidAt.Sub(now), b.wake)
+			time.AfterFunc(wait, b.wake)
 			return
 		}
 		class := News
@@ -122,6 +121,15 @@ func (b *Budget) dispatch() {
 		}
 		b.give(class)
 	}
+}
+
+func (b *Budget) paidAt() time.Time { return later(b.cores, b.link) }
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 func (b *Budget) wake() {
@@ -138,9 +146,11 @@ func (b *Budget) give(class Class) {
 		return
 	}
 	close(t.come)
-	price := b.price(class, t.cost)
-	b.paidAt = b.paidAt.Add(price)
-	b.used[class] += price
+	onCores, onLink := b.prices(class, t.cost)
+	before, price := b.paidAt(), max(onCores, onLink)
+	b.cores = b.cores.Add(onCores)
+	b.link = b.link.Add(onLink)
+	b.used[class] += b.paidAt().Sub(before)
 	if contested && class == News {
 		b.bulkOwed += price / (bulkPart - 1)
 	} else if contested {
@@ -148,18 +158,15 @@ func (b *Budget) give(class Class) {
 	}
 }
 
-// price is how long the budget takes to earn a cost, on the cores or on the link, whichever is slower.
-func (b *Budget) price(class Class, cost Cost) time.Duration {
-	onCore := cost.Time + time.Duration(cost.Bytes)*time.Microsecond/bytesPerMicrosecond
-	onLink := time.Duration(int64(cost.Bytes) * int64(time.Second) / b.limits.BytesPerSecond)
-	price := max(onCore*coresPart/time.Duration(b.limits.Cores), onLink)
-	switch {
-	case !b.limits.Behind():
-		return price
-	case class == News:
-		return price * newsPenalty
+// prices returns how long the budget takes to earn a cost, on the cores and on the link.
+func (b *Budget) prices(class Class, cost Cost) (onCores, onLink time.Duration) {
+	penalty := time.Duration(1)
+	if b.limits.Behind() {
+		penalty = [classes]time.Duration{News: newsPenalty, Bulk: bulkPenalty}[class]
 	}
-	return price * bulkPenalty
+	work := cost.Time + time.Duration(cost.Bytes)*time.Microsecond/bytesPerMicrosecond
+	onLink = time.Duration(int64(cost.Bytes) * int64(time.Second) / b.limits.BytesPerSecond)
+	return penalty * work * coresPart / time.Duration(b.limits.Cores), penalty * onLink
 }
 
 // Portion is how many bytes of news to send in one turn. It is large, so that a watcher with much to hear gets no further behind than one
@@ -167,7 +174,8 @@ func (b *Budget) price(class Class, cost Cost) time.Duration {
 func (b *Budget) Portion() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	whole := b.price(News, Cost{Bytes: maxPortion}) * time.Duration(len(b.lines[News].order)+1)
+	onCores, onLink := b.prices(News, Cost{Bytes: maxPortion})
+	whole := max(onCores, onLink) * time.Duration(len(b.lines[News].order)+1)
 	return int(maxPortion * min(whole, round) / whole)
 }
 

@@ -24,13 +24,14 @@ func TestCrowdsGetTheirShares(t *testing.T) {
 		behind bool
 		crowds []crowd
 	}{
-		"one may have it all":                 {false, []crowd{{1, 1, Bulk, milli, 1000}}},
-		"thousands have no more":              {false, []crowd{{3000, 3000, News, milli, 1000}}},
-		"bytes are held to the link's limit":  {false, []crowd{{100, 100, Bulk, Cost{Bytes: 100_000}, 500}}},
-		"bulk keeps an eighth":                {false, []crowd{{10, 10, News, milli, 875}, {1000, 1000, Bulk, milli, 125}}},
-		"a connection counts once":            {false, []crowd{{1000, 1, News, milli, 500}, {2, 1, News, milli, 500}}},
-		"a server that is behind halves news": {true, []crowd{{10, 10, News, milli, 500}}},
-		"and has little for bulk":             {true, []crowd{{10, 10, Bulk, milli, 125}}},
+		"one may have it all":                  {false, []crowd{{1, 1, Bulk, milli, 1000}}},
+		"thousands have no more":               {false, []crowd{{3000, 3000, News, milli, 1000}}},
+		"bytes are held to the link's limit":   {false, []crowd{{100, 100, Bulk, Cost{Bytes: 100_000}, 500}}},
+		"cores and link are used side by side": {false, []crowd{{2, 1, News, Cost{Time: 950 * time.Microsecond}, 1000}, {2, 1, News, Cost{Bytes: 50_000}, 1000}}},
+		"bulk keeps an eighth":                 {false, []crowd{{10, 10, News, milli, 875}, {1000, 1000, Bulk, milli, 125}}},
+		"a connection counts once":             {false, []crowd{{1000, 1, News, milli, 500}, {2, 1, News, milli, 500}}},
+		"a server that is behind halves news":  {true, []crowd{{10, 10, News, milli, 500}}},
+		"and has little for bulk":              {true, []crowd{{10, 10, Bulk, milli, 125}}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const seconds = 4

@@ -54,7 +54,8 @@ Bytes for each change, with names such as `db07/shard-1234`, scattered addresses
 - **Confirmation is an ordinary relayed read.** I first gave it the class of renewals, so that no storm could delay it. The contract's tests refused that: a renewal waits for no disk, and a read must. They are right, since a leader that
   has not yet applied an entry would call a follower's revision one of the future. So it waits for the leader's store, as the old pulse did.
 - **Round robin within two classes.** Weighted fair queueing lost on paper: a thousand lists that start together get the same tag, and news then waits for all of them.
-- **A fixed 128 KiB for each turn was a wrong guess.** With the budget used up, the routers of a hundredth took twenty turns a second, and those of the whole map fell 3.3 s behind. A turn is now up to 512 KiB, and shrinks so that a round stays within 0.4 s.
+- **The size of a turn was a wrong guess at a cause.** In the benchmark's mixed storm, on three cores, routers fell 3.3 s behind, and I blamed the 128 KiB that one of the whole map could send in a turn. With up to 512 KiB they were 3.4 s behind.
+  That stays, because it shrinks with the crowd and so keeps a round within 0.4 s. What helped was to let the budget's cores and its link run side by side, where one clock had added up their times: 2.4 s. The rest is a budget of one core.
 - **Hedging in place of a short timeout.** A second's lag needs a dead server left within 0.6 s. A timeout that short would cut streams across regions, and move every router at each slow election.
 - **The ledger of callers stays at 384 MiB.** At 512, which has room for 6,500 routers at one server, a flood of unread sessions took a leader to 800 MB.
 - Using page writers again took a first fill from 3.55, 3.49 and 3.31 s to 3.15, 3.01 and 3.13 s, run alternately.
@@ -74,4 +75,22 @@ The budget does not notice a full link. It has only `--watch-rate`.
 
 ## Measured
 
-MEASURED
+All on a machine that was busy with other work, so the times are upper bounds, and each is of one run unless it says otherwise.
+
+`go test ./internal/server -run '^$' -bench Router -benchtime 1x` has one real server of 2 million shards, without Raft, and its routers in the same process and on the same cores.
+
+| | 3 cores |
+|---|---|
+| the first `Router` fills | 3.0 to 3.4 s in four runs; its table is 105 to 109 MB, and it was sent 14.3 MB |
+| the next, which shares the pages | 1.4 to 1.7 s |
+| one of a hundredth of the map | 0.06 s, and 0.16 MB |
+| storm: one router of the whole map is late by at most | 0.10 s, and is sent 4.5 MB |
+| storm: 250 of them | 0.54 s |
+| storm: 1,000 of a hundredth | 0.47 s, and each is sent 0.12 MB |
+| storm: both, which is one follower's part of the target | 2.4 s |
+
+At `6f57596e` a `Router` of 4 million shards took 14 s and 739 MB.
+
+`workloads/routers.yaml`, cut down to 100 nodes, 10,000 shards and 250 routers, passed with TLS on three cores: no lease was lost, and no router was over 0.48 s late.
+
+A `Conn.Watch` and a `Router` that were built at `6f57596e` followed new servers through two crashes of the leader and two transfers. The watch had all 1,872 changes in order, and the router's table agreed with it.

@@ -49,9 +49,12 @@ The position only rises, or each of a run of failovers could lose another `max_l
   seeds 38 of `hiccup` and 182 of `fleet-restarts`. Such a node is now canvassed a second time. The waits are also judged as of the canvass's start, since a decline may be a second old by its end.
 - A PostgreSQL node that a firewall kept from its peers was the furthest, and had three tries of 10 s each. An acceptance test failed on that. Its promotions lose nothing, so it now declines for 4 s after one that was slow to fail.
 - A flat 5 s after the last return broke the simulator's bound of a ttl and 3 s, in seed 128. The wait now shrinks with the heartbeat interval.
+  In seed 2220 one unrelated node's restart prolonged it, so now only a crowd does.
+- A new leader never probed the holders that it found in place. That showed only because a planted bug, which stopped the probes, went unfound.
 
 ## What it costs, and what is left
 
+- `BenchmarkStorm/120000`, alternately on three crowded cores: 7.9, 6.4 and 7.7 µs a grant before, and 7.4, 7.5 and 9.2 µs after, with 3.6% more bytes. Before the offers shared one buffer there was also one more allocation for each grant.
 - A releaser that then declines, and gives no reason, delays its successor by 2 s. `hold` gives a reason when its monitor hook ends.
 - After a mass absence, a shard whose last holder is really dead waits 4.5 to 10 s longer.
 - Failures are forgotten at an election, and after three minutes. Promotions that each hang for longer than that can still take turns.

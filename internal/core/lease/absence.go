@@ -55,8 +55,11 @@ func (a Absence) followedBy(next Absence) Absence {
 
 // returns is what is known of the whole fleet's absences.
 type returns struct {
-	outage Absence      // The servers' last.
-	latest mono.Instant // When a node last came back, or the servers did.
+	outage Absence // The servers' last.
+	// When a node last came back, how many had done so in quick succession, and when that last made a crowd.
+	latest    mono.Instant
+	inARow    int
+	crowdedAt mono.Instant
 	// The nodes that have registered again, and have yet to stand again, and when the last of them registered.
 	restarting  map[NodeID]bool
 	restartedAt mono.Instant
@@ -65,14 +68,27 @@ type returns struct {
 // NoteOutage takes a time in which the cluster did not serve.
 func (t *Table) NoteOutage(a Absence) {
 	t.returns.outage = t.returns.outage.followedBy(a)
-	t.returns.latest = max(t.returns.latest, t.returns.outage.Ended)
 }
 
 // Outage is the last time in which no node could be heard, because the servers were away.
 func (t *Table) Outage() Absence { return t.returns.outage }
 
-// LatestReturn is when any absence last ended.
-func (t *Table) LatestReturn() mono.Instant { return t.returns.latest }
+// CrowdReturnedAt is when a node last came back as one of a crowd.
+func (t *Table) CrowdReturnedAt() mono.Instant { return t.returns.crowdedAt }
+
+// So many nodes, each coming back within crowdGap of the last, may be holding up others by their handshakes.
+const crowdSize, crowdGap = 32, time.Second
+
+func (r *returns) count(now mono.Instant) {
+	if now.Sub(r.latest) > crowdGap {
+		r.inARow = 0
+	}
+	r.latest = now
+	r.inARow++
+	if r.inARow >= crowdSize {
+		r.crowdedAt = now
+	}
+}
 
 // Restarting reports whether some node may be about to stand again, for shards that the table no longer knows of.
 func (t *Table) Restarting(now mono.Instant) bool {
@@ -102,7 +118,7 @@ func (t *Table) noteMissed(now mono.Instant, n *Node) {
 func (t *Table) noteReturn(now mono.Instant, n *Node) {
 	if length := now.Sub(n.LastHeard()) - n.patience(); length > 0 && (t.office != nil || !n.expected()) {
 		n.Absence = n.Absence.followedBy(Absence{now, length})
-		t.returns.latest = now
+		t.returns.count(now)
 	}
 }
 

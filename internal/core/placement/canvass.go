@@ -274,9 +274,8 @@ func (c *Chooser) bidOf(now mono.Instant, v *vacancy, s *lease.Shard, candidate 
 
 // conclude ends a canvass in which nobody is left to answer, with an invitation or with a wait for the next.
 func (c *Chooser) conclude(now mono.Instant, v *vacancy, s *lease.Shard) {
-	var room [len(v.room)]offer
 	t := c.trouble(v.shard)
-	offers := c.offers(room[:0], v, s, t)
+	offers := c.offersFor(v, s, t)
 	t.giveATurn(now, offers)
 	best := choose(offers, c.office.Bound(v.shard))
 	mayBeBehind := best != nil && v.bid(best.node).positioned
@@ -314,8 +313,9 @@ func (c *Chooser) mayHaveLostAnswer(now mono.Instant, v *vacancy, best *offer) b
 	})
 }
 
-// offers appends what the rule of choice needs to know of each bid that stands.
-func (c *Chooser) offers(offers []offer, v *vacancy, s *lease.Shard, t *trouble) []offer {
+// offersFor returns what the rule of choice needs to know of each bid that stands. That is good until the next call.
+func (c *Chooser) offersFor(v *vacancy, s *lease.Shard, t *trouble) []offer {
+	c.offers = c.offers[:0]
 	for _, b := range v.bids {
 		if b.stage != offered {
 			continue
@@ -333,9 +333,9 @@ func (c *Chooser) offers(offers []offer, v *vacancy, s *lease.Shard, t *trouble)
 		case o.heldLast && s.Ending == lease.Ousted:
 			o.standing = ousted
 		}
-		offers = append(offers, o)
+		c.offers = append(c.offers, o)
 	}
-	return offers
+	return c.offers
 }
 
 func (c *Chooser) eligible(now mono.Instant, s *lease.Shard, candidate *lease.Candidate) bool {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -174,6 +175,30 @@ func TestACandidateThatComesBackCannotTakeTheShardByAsking(t *testing.T) {
 	f.silent = []string{"n1", "n2", "n3"}
 	if f.run(2 * time.Second); f.permits("a", "n3") {
 		t.Error("the first to come back wins")
+	}
+}
+
+func TestOnlyACrowdThatIsComingBackProlongsTheWait(t *testing.T) {
+	for others, want := range map[int]time.Duration{1: returnGap, 50: 3*time.Second + returnGap} {
+		f := canvassed(t)
+		for i := range others {
+			f.apply(pb.CallOf(&pb.RegisterRequest{Node: fmt.Sprint("other", i)}))
+		}
+		for _, n := range f.office.Nodes() {
+			f.silent = append(f.silent, n.Name)
+		}
+		f.run(10 * time.Second)
+		f.silent = f.silent[1:]
+		back := f.now
+		f.fill(5)
+		f.silent = f.silent[:2]
+		holder := f.fill(5)
+		if holder == "" {
+			holder = f.fill(5)
+		}
+		if took := f.now.Sub(back); holder != "n1" || took < want || took > want+time.Second {
+			t.Errorf("beside %d others, %q was chosen after %v", others, holder, took)
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ type Chooser struct {
 	vacancies vacancies
 	// A vacancy that has no bids is in one of these: it has nobody to ask, or it is about to ask.
 	idle, gathering queue[wait]
+	offers          []offer // Kept only to spare each choice an allocation.
 
 	nodes    []*node // By NodeID.
 	lastSeen int     // The node at which the last tick stopped.

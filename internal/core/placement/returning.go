@@ -13,11 +13,9 @@ import (
 // not been away, so nobody is waited for.
 
 const (
-	// The wait goes on while nodes of any shard keep coming back within returnGap of each other, or within redialTime and five
-	// heartbeats if that is less, as it is under a short ttl. A whole fleet's handshakes take a server 2 to 3 s.
-	returnGap = 4500 * time.Millisecond
-	// A node's dials are about this far apart at most.
-	redialTime = 2 * time.Second
+	// The wait lasts for redialTime and five heartbeats after the last of the shard's candidates came back, and at most for returnGap.
+	// It goes on while a crowd of other nodes is coming back, since a whole fleet's handshakes take a server seconds.
+	redialTime, returnGap = 2 * time.Second, 4500 * time.Millisecond
 	// It ends this long after the candidates themselves came back, and sooner after a short absence, which scatters nodes less.
 	maxReturnWait = 10 * time.Second
 	// A leader takes office, and so seems to hear every node, within this long of the end of an outage.
@@ -28,24 +26,18 @@ const (
 
 // awaitsReturn reports whether a candidate that may be further than any of the offers is likely to be back in a moment.
 func (c *Chooser) awaitsReturn(now mono.Instant, s *lease.Shard, offers []offer) bool {
-	quietFor := now.Sub(c.office.LatestReturn())
-	if quietFor >= returnGap {
-		return false
-	}
-	allBackBy, allWereAway := mono.Instant(0), true
+	allBackBy, allWereAway, gap := mono.Instant(0), true, returnGap
 	for _, o := range offers {
 		if o.node == s.LastHolder && s.Continuous {
 			return false // The process that took the last writes is here.
 		}
 		n := c.office.Node(o.node)
-		if quietFor >= redialTime+5*n.Interval() {
-			return false
-		}
 		allBackBy = max(allBackBy, n.Absence.Ended)
 		allWereAway = allWereAway && justOver(now, n.Absence)
+		gap = min(gap, redialTime+5*n.Interval())
 	}
 	outage := c.office.Outage()
-	if !allWereAway && !justOver(now, outage) {
+	if !allWereAway && !justOver(now, outage) || now.Sub(max(allBackBy, outage.Ended, c.office.CrowdReturnedAt())) >= gap {
 		return false
 	}
 	return allWereAway && c.office.Restarting(now) || slices.ContainsFunc(s.Candidates, func(candidate lease.Candidate) bool {

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	pb "tenure/api/tenure/v1"
 	"tenure/client"
 	"tenure/internal/server/watch/watchtest"
 )
@@ -239,4 +240,29 @@ func TestFollowNeverGoesBackWhenItChangesServers(t *testing.T) {
 			t.Error("it is still at the leader")
 		}
 	})
+}
+
+// A list that was asked for long ago may be older than what another server has given since.
+func TestANewListIsNotWholeUntilItIsAsNewAsTheOldMap(t *testing.T) {
+	t.Parallel()
+	sending := func(revisions ...uint64) func(*pb.WatchRequest, pb.LeaseService_WatchServer) error {
+		return func(_ *pb.WatchRequest, stream pb.LeaseService_WatchServer) error {
+			for _, revision := range revisions {
+				stream.Send(&pb.WatchResponse{Revision: revision})
+			}
+			return client.ErrRevisionGone
+		}
+	}
+	leader := &scriptedLeader{}
+	leader.watches = append(leader.watches, sending(20), sending(10, 15, 30))
+	var given []uint64
+	wantError(t, leader.dial(t).Follow(patient(t), "", func(u *client.Update) error {
+		if given = append(given, u.Revision); u.Revision == 30 {
+			return context.Canceled
+		}
+		return nil
+	}), context.Canceled)
+	if !slices.Equal(given, []uint64{20, 0, 0, 30}) {
+		t.Errorf("it gave the revisions %v", given)
+	}
 }

@@ -98,6 +98,7 @@ type following struct {
 	source  *tap            // The one that is listened to, if any. It is the last to have begun to speak.
 	hedge   *time.Timer
 	reached uint64 // The last revision that each was given, or zero while a list is unfinished.
+	highest uint64 // Of all that it has been given. It is given none lower.
 
 	// A round asks each server once. It ends when one has served for a while, or all have failed.
 	tried   map[string]bool
@@ -155,7 +156,7 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
 		return nil
 	}
 	from.held = append(from.held, message)
-	if listing := from.anew || f.reached == 0; message.Revision == 0 && !listing {
+	if message.Revision == 0 && !f.listing() {
 		return nil
 	}
 	u := &Update{Anew: from.anew, Revision: message.Revision, Current: message.Revision != 0 && !message.Unconfirmed, messages: from.held}
@@ -164,11 +165,19 @@ func (f *following) handOn(from *tap, message *pb.WatchResponse) error {
 	if u.Revision < f.reached && !u.Anew { // The last source went on while this one was being opened.
 		return nil
 	}
+	if u.Revision < f.highest { // The list was asked for before another source had its say. The changes that follow will make it whole.
+		u.Revision = 0
+		u.Current = false
+	}
 	f.reached = u.Revision
+	f.highest = max(f.highest, u.Revision)
 	f.relist = false
 	f.gone = false
 	return f.each(u)
 }
+
+// listing reports whether the source has yet to finish a list.
+func (f *following) listing() bool { return f.source != nil && (f.source.anew || f.reached == 0) }
 
 func (f *following) lose(h hearing) error {
 	f.close(h.tap)
@@ -202,7 +211,7 @@ func (f *following) beginRound(failed int) {
 
 // askAnother is for when no server has spoken for a while.
 func (f *following) askAnother() error {
-	if f.source != nil && f.reached == 0 { // A page may be long on a slow link, and another server would begin the list again.
+	if f.listing() { // A page may be long on a slow link, and another server would begin the list again.
 		return nil
 	}
 	for _, address := range f.conn.sources() {
@@ -234,7 +243,7 @@ func (f *following) endRound() error {
 }
 
 func (f *following) tryBetter() {
-	if f.source == nil || f.reached == 0 || len(f.taps) > 1 {
+	if f.source == nil || f.listing() || f.relist || len(f.taps) > 1 {
 		return
 	}
 	sources := f.conn.sources()

@@ -31,10 +31,7 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 		local := session{address: n.Address}
 		defer local.close()
 		every(ctx, probeEvery, func() error {
-			if !mayLead() {
-				_ = local.ask(ctx, "select") // Only so as to have a session by the promotion, after which applications may take every slot.
-				return nil
-			}
+			n.awaitPromotion(ctx, &local)
 			if local.connect(ctx) != nil {
 				return nil // A server that does not let us in is for the check hook.
 			}
@@ -56,6 +53,16 @@ func (n *node) watchCommits(ctx context.Context, limit time.Duration) {
 		slog.Warn("giving way to the other two", "because", "nothing has committed for "+limit.String())
 		return n.silence(ctx, killed, mayLead) // The monitor hook does the rest.
 	})
+}
+
+// awaitPromotion logs in to each standby as soon as that has started. Applications may soon take every slot, and the probe needs one.
+func (n *node) awaitPromotion(ctx context.Context, local *session) {
+	for known := 0; !mayLead() && ctx.Err() == nil; time.Sleep(10 * pollEvery) {
+		if pid, running := n.postmaster(); running && pid != known {
+			known = pid
+			_ = until(ctx, func() (bool, error) { return local.ask(ctx, "select") == nil || !n.serves(pid), nil }) // Only ctx fails it.
+		}
+	}
 }
 
 // othersCouldCommit is false if a standby is on its way, or one of the others is known to be dead or to have no server.

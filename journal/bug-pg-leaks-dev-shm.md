@@ -13,3 +13,6 @@ To leave the segment for the next server would not do: its filter forbids the re
 **The test.** `TestAcceptancePostgresFreesTheDynamicMemoryOfAKilledServer`.
 
 **What is left.** If the segment goes unread, as by `ipcrm`, the files stay, as they do under a stock server.
+
+**A false alarm.** A check that counted every file which no process maps still found 1 MiB in most runs. That file was 0.1 to 0.4 s old, and a running server listed it: it holds statistics, and is mapped only while there is a session.
+Leaving out what a running server lists, the old code leaves 160 MiB after three kills, and the new code none in four runs.

@@ -20,3 +20,15 @@ The reader was compared with PostgreSQL's own answer at 266 seals in storms of c
 
 Such a failover takes some seconds longer, and restarts both servers. A mute node that has diverged is cloned, since a rewind needs a checkpoint. The fallback goes by the startup process's title, so it needs `update_process_title`,
 which is on by default; and a mute node stands only if it can read its WAL since the last checkpoint within the canvass's second.
+
+## One slow failover that is not explained
+
+With replay paused on a drained standby, one run of `6f57596e` on a crowded machine stopped commits for 18 s. We have no logs of it, and could not repeat it, so nothing was changed for it.
+
+| runs of `6f57596e` | how many | commits stopped for |
+|---|---|---|
+| one at a time, on three cores | 6 | 2.1 to 2.3 s |
+| four at once on those cores | 40 | 2 to 3 s |
+| the paused standby is also ahead, so the first holder must give way | 6 | 3.1 to 3.7 s |
+
+The third was our guess at the cause, and was wrong. A shared disk that stalls is another, untested: a failover waits for several syncs in a row.

@@ -69,9 +69,9 @@ race-simulated:
 	CGO_ENABLED=1 $(GO_TEST) -race -skip 'DamageIsHarmless|DamageToAnAsidesLog|WhateverItsHistory' ./internal/storage/datadir
 
 race-timed:
-	CGO_ENABLED=1 $(GO_TEST) -race -p $(AT_ONCE) $(TIMED)
+	CGO_ENABLED=1 $(GO_TEST) -race $(RACE_FLAGS) -p $(AT_ONCE) $(TIMED)
 
-# More seeds than `test` has time for: about three minutes on 32 cores.
+# More seeds than `test` has time for: about six minutes on 32 cores.
 SEEDS ?= 20000
 sim: build
 	bin/tenure-lab sim --runs $(SEEDS)
@@ -93,7 +93,7 @@ CUTS ?= 64
 powercut:
 	go run ./verify/powercut/search -runs $(CUTS)
 
-# Plants real bugs, one to a build, and fails unless the simulator, the power cuts or the tests that it names find each.
+# Plants real bugs, one to a build, and fails unless the simulator or the tests that it names find each.
 mutants:
 	go run ./verify/mutants
 

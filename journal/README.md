@@ -92,7 +92,8 @@ in the words of the time. The last column names a commit that has the losing des
 | [spec](spec.md) | every simulated answer is held to a model | stands |  |
 | [power-cuts](power-cuts.md) | the real host on disks that forget | stands |  |
 | [blind-bugs](blind-bugs.md) | bugs chosen without a look at the tests | a record |  |
-| [hunts-by-chance](hunts-by-chance.md) | a planted bug that power cuts seldom find names a test | stands |  |
+| [hunts-by-chance](hunts-by-chance.md) | a planted bug that power cuts seldom find names a test | extended by gate |  |
+| [gate](gate.md) | CI runs lanes side by side, and leaves the planted bugs to a release | stands | one serial lane, `6f57596` |
 | [outside-the-core](outside-the-core.md) | tests that walk a list, for the host, the commands and the client | stands |  |
 | [linearizability](linearizability.md) | judging a busy shard | stands |  |
 | [record](record.md) | a record that survives its writer | stands |  |

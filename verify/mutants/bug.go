@@ -25,7 +25,6 @@ func (b *bug) namesTests() bool     { return len(b.tests) > 0 }
 func (b *bug) isForSimulator() bool { return b.kind == "bugs" }
 func (b *bug) isForSqueezes() bool  { return b.kind == "squeezes" }
 func (b *bug) isOfTheHost() bool    { return b.kind == "host" }
-func (b *bug) isForPowerCuts() bool { return b.isOfTheHost() && !b.namesTests() }
 
 // simulated matches the packages that the Makefile calls so.
 var simulated = regexp.MustCompile(`^(internal/core|internal/storage/datadir|verify/models|verify/sim)(/|$)`)

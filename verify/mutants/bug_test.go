@@ -30,7 +30,7 @@ func TestEveryBugCanStillBePlanted(t *testing.T) {
 
 func TestEveryBugIsHuntedByWhatExists(t *testing.T) {
 	for _, b := range allBugs(t) {
-		if !b.namesTests() && !b.isForSimulator() && !b.isForSqueezes() && !b.isForPowerCuts() {
+		if !b.namesTests() && !b.isForSimulator() && !b.isForSqueezes() {
 			t.Errorf("nothing hunts %s/%s", b.kind, b.name)
 		}
 		for pkg, tests := range b.tests {

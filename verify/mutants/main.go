@@ -21,11 +21,8 @@
 //
 //	bugs/      the simulator's ordinary search
 //	squeezes/  the search of package squeeze
-//	host/      the ordinary search of package powercut, unless it names tests
 //	guards/    nothing else
-//
-// Power cuts run on the real clock, so a seed finds a bug only by chance. A bug that they find in less than a third of
-// the seeds must name a test. `-only cuts NAME` still hunts it by power cuts.
+//	host/      nothing else, since power cuts run on the real clock and find a bug only by chance. `-only cuts NAME` tries them
 package main
 
 import (
@@ -45,7 +42,7 @@ var (
 	simSeeds      = flag.Uint64("runs", 30_000, "how many seeds the simulator tries before a bug counts as missed")
 	squeezeSeeds  = flag.Uint64("squeezes", 40, "how many squeezes are tried before a bug counts as missed")
 	powercutSeeds = flag.Int("cuts", 200, "how many seeds of power cuts are tried before a bug counts as missed")
-	only          = flag.String("only", "", "hunt only by the `means` named: simulated (searches and tests with no real clock), timed (other tests, and power cuts), tests, searches, or cuts (whatever tests a bug names)")
+	only          = flag.String("only", "", "hunt only by the `means` named: simulated (searches and tests with no real clock), timed (other tests), tests, searches, or cuts (whatever tests a bug names)")
 	since         = flag.String("since", "", "hunt only the bugs in files that have changed since this branch left `commit`")
 	record        = flag.Bool("record", false, "note in "+seedsFile+" the seeds that found bugs, which later hunts try first")
 )
@@ -75,7 +72,6 @@ func packs(lucky *seeds) []pack {
 		{[]string{"simulated", "tests"}, (*bug).namesOnlySimulatedTests, []hunter{{failNamedTests, 1}}},
 		{[]string{"simulated", "searches"}, (*bug).isForSimulator, simulator.hunters(lucky)},
 		{[]string{"simulated", "searches"}, (*bug).isForSqueezes, squeezer.hunters(lucky)},
-		{[]string{"timed"}, (*bug).isForPowerCuts, []hunter{{cutPower, powercutCores}}},
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,6 +31,9 @@ func (r *run) drawForgetfulness() {
 	r.NoWitnesses = r.Replica.BareMajority && r.Chance(0.7)
 }
 
+// newWrite registers a new name, since one that exists would be refused without an entry in the log.
+func (r *run) newWrite() *pb.Call { return register(fmt.Sprintf("writer%d", r.Now())) }
+
 // forgetAWrite has a bare majority commit a write, and cuts all power before anybody has saved a record of who holds it. One of
 // them returns without it. Often no tail can be passed at first, so that it must wait for a holder to be elected.
 func (r *run) forgetAWrite(s *world.Server) bool {
@@ -42,9 +46,8 @@ func (r *run) forgetAWrite(s *world.Server) bool {
 		laggard.PowerOff()
 		r.lift(r.between(100*ms, 500*ms), laggard.Start)
 	}
-	image, write := s.Disk(), register("forgotten")
-	write.GetRegister().RequestId = uint64(r.Now())
-	leader.Call(write, func(*pb.Answer) {
+	image := s.Disk()
+	leader.Call(r.newWrite(), func(*pb.Answer) {
 		r.lift(0, func() {
 			if s.Up() && r.mayRollBack(s, image) {
 				r.blackout(s)
@@ -75,9 +78,7 @@ func (r *run) moveAndBack(s *world.Server) bool {
 			laggard.Kill()
 			r.lift(r.between(100*ms, 500*ms), laggard.Start)
 		}
-		write := register("moved")
-		write.GetRegister().RequestId = uint64(r.Now())
-		leader.Call(write, func(*pb.Answer) {
+		leader.Call(r.newWrite(), func(*pb.Answer) {
 			r.lift(0, func() {
 				if s.Up() && s.ID() == image.Identity.Id && r.mayRollBack(s, image) {
 					for _, holder := range append(others[len(laggards):], leader) {

@@ -184,12 +184,12 @@ func (r *run) healAll() {
 	}
 }
 
-// whole reports whether every voter is there under its id and lacks nothing that it has held, and no change
+// whole reports whether every voter is there under its id, has its seat and lacks nothing that it has held, and no change
 // is in flight.
 func (r *run) whole() bool {
 	return r.Change() == nil && !slices.ContainsFunc(r.Config().Servers, func(listed *pb.Server) bool {
 		s := r.Server(listed.Name)
-		return s.ID() != listed.Id || s.Forgetful()
+		return s.ID() != listed.Id || s.Forgetful() || !s.Seated()
 	})
 }
 

@@ -30,6 +30,7 @@ type run struct {
 	laggards
 	waiting
 	unheard
+	moves
 }
 
 // Run runs one seed, and returns what it covered and the promise that it broke, if any. The trace may be nil.
@@ -60,7 +61,7 @@ func Run(seed uint64, trace io.Writer, verbose bool) (Tally, error) {
 	if err == nil && seed%10 == 9 {
 		err = try(seed, mishaps[seed/10%uint64(len(mishaps))], trace, verbose)
 	}
-	if v, twice := map[uint64]variant{3: forgetful, 8: lagging}[seed%10]; err == nil && twice {
+	if v, twice := map[uint64]variant{3: forgetful, 7: migrating, 8: lagging}[seed%10]; err == nil && twice {
 		var again Tally
 		again, err = play(seed, v, trace, verbose)
 		tally.Rollbacks += again.Rollbacks
@@ -80,6 +81,7 @@ const (
 	stranded          // See stranded.go.
 	cramped           // See cramped.go.
 	lagging           // See laggards.go.
+	migrating         // See moves.go.
 	divided           // See unheard.go.
 	crowded           // Leases are short, and a node is evicted as soon as it is silent and has none.
 )
@@ -107,6 +109,9 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	if v == divided {
 		r.drawUnheard()
 	}
+	if v == migrating {
+		r.drawMoves()
+	}
 	if v == lagging {
 		r.drawLaggards()
 	}
@@ -128,6 +133,7 @@ func play(seed uint64, v variant, trace io.Writer, verbose bool) (Tally, error) 
 	r.RunUntil(r.turmoil, func() bool { return r.over })
 
 	r.over = true
+	r.stopOriginals()
 	r.requireProgress()
 	if r.Err() == nil {
 		r.tally.Answers = r.Judge(r.shortestTTL)

@@ -38,14 +38,11 @@ func (r *run) lacksWitnesses(set []*pb.Server) bool {
 
 // acceptRisk is right about every disk that it speaks for.
 func (r *run) acceptRisk() {
-	mustServe := r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished)
+	if r.startsAll && !slices.ContainsFunc(slices.Concat(r.sets()...), r.vanished) {
+		return
+	}
 	for _, s := range r.healed {
-		if !s.Up() || !s.Intact(s.ID()) || s.Seated() {
-			continue
-		}
-		awaited := s.Status().Description.Awaits
-		onlyLeavers := !slices.ContainsFunc(awaited, func(name string) bool { return !r.justLeft(name) })
-		if len(awaited) > 0 && (!mustServe || onlyLeavers) {
+		if s.Up() && s.Intact(s.ID()) && !s.Seated() && len(s.Status().Description.Awaits) > 0 {
 			s.AcceptRisk()
 		}
 	}
@@ -55,16 +52,4 @@ func (r *run) acceptRisk() {
 func (r *run) vanished(listed *pb.Server) bool {
 	s := r.Server(listed.Name)
 	return s.ID() != listed.Id && (!s.HasSetAside(listed.Id) || s.HasSetAsideACopy(listed.Id))
-}
-
-// justLeft reports whether the last change has removed a voter, which has since gone. Until that change's last barrier is known to be
-// committed, it may be asked too: that is the known issue power-cut-beside-a-vanished-voter.
-func (r *run) justLeft(name string) bool {
-	changes := r.Changes()
-	if len(changes) == 0 {
-		return false
-	}
-	last, s := changes[len(changes)-1], r.Server(name)
-	gone := func(left *pb.Server) bool { return left.Name == name && (!s.Up() || s.ID() != left.Id) }
-	return last.Phase == pb.Change_DONE && slices.ContainsFunc(last.From, gone) && !slices.Contains(world.Names(last.To), name)
 }

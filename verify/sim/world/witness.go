@@ -98,6 +98,14 @@ func (s *Server) MoveBack(first Image) {
 	s.witness = first.witness
 }
 
+// MoveOn undoes a MoveBack or a Return, in which the first machine has met no server that will remember it. It leaves the server stopped.
+func (s *Server) MoveOn(second Image) {
+	s.Kill()
+	s.logf("is back on the machine that it had moved to")
+	s.mount(second.disk.clone())
+	s.witness = second.witness
+}
+
 // Return is MoveBack, for a first machine that was only frozen. Its process goes on in the same run, as sure of its disk as it was.
 func (s *Server) Return(first Image) {
 	s.MoveBack(first)

@@ -36,11 +36,17 @@ func (c Census) Over(s State) bool {
 
 // Seat is Outlook.Seat, for a server at which the census has closed.
 func (c Census) Seat(o Outlook, id uint64) uint64 {
+	if o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant { // The next census might not ask it.
+		return o.Seat(id)
+	}
+	return c.VouchedSeat(o, id)
+}
+
+// VouchedSeat is Seat, for a server whose operator has accepted the risk. It fills a vacant seat too, since a bare majority may need that.
+func (c Census) VouchedSeat(o Outlook, id uint64) uint64 {
 	_, asked := c.Asked[id]
 	switch answer := c.Answers[id]; {
 	case !asked:
-		return o.Seat(id)
-	case o.Applied.Seat(id) == Vacant || o.Logged.Seat(id) == Vacant: // The next census might not ask it.
 		return o.Seat(id)
 	case answer == nil, c.Over(o.Logged) && o.Logged.Seat(id) != answer.Run:
 		return NoRun

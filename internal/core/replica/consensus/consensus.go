@@ -71,6 +71,7 @@ type Node struct {
 
 	ballots     []*raftpb.Message // Our requests for votes, once they may be sent.
 	census      membership.Census // One that has closed; see seats.go.
+	vouched     map[uint64]bool   // Whose answers to it an operator has vouched for.
 	readIndexes uint64            // How many we have begun in this term.
 	polls       polls
 	streams     map[uint64]stream

@@ -14,6 +14,9 @@ import (
 
 // Seat returns the run that counts for a server.
 func (n *Node) Seat(id uint64) uint64 {
+	if n.ByCensus() && n.vouched[id] {
+		return n.census.VouchedSeat(n.Outlook(), id)
+	}
 	if n.ByCensus() {
 		return n.census.Seat(n.Outlook(), id)
 	}
@@ -30,11 +33,12 @@ func (n *Node) Counts(id uint64) bool {
 func (n *Node) ByCensus() bool { return !n.census.Over(n.peers.Members()) }
 
 // CountBy takes a census that has closed, and takes it again as further answers come.
-func (n *Node) CountBy(census membership.Census) {
+func (n *Node) CountBy(census membership.Census, vouched map[uint64]bool) {
 	if n.census.Census == nil {
 		n.EnterTerm(census.LatestTerm())
 	}
 	n.census = census
+	n.vouched = vouched
 }
 
 // Resign gives up whatever was won in a run that is ending: a leader's office, a candidate's votes, and a census.

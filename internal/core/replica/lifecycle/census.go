@@ -90,9 +90,9 @@ func (l *Life) closeCensus() {
 	case c.Over(l.state.Members):
 		l.standing.census = membership.Census{}
 	case l.raft.ByCensus():
-		l.raft.CountBy(c)
+		l.raft.CountBy(c, l.vouched(c))
 	case l.closes(c):
-		l.raft.CountBy(c)
+		l.raft.CountBy(c, l.vouched(c))
 		l.opening.attempts = 0
 		l.opening.closed++
 		l.opening.adriftSince = mono.Never
@@ -103,10 +103,9 @@ func (l *Life) closeCensus() {
 }
 
 func (l *Life) closes(c membership.Census) bool {
+	vouched := l.vouched(c)
 	hearsay := func(id uint64) membership.Hearsay {
-		g := l.peers.Get(id).Gossip
-		vouched := id == l.env.ID && l.risk.accepted() || g.GetAcceptsRisk() && g.Run == c.Answers[id].GetRun()
-		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched}
+		return membership.Hearsay{Lost: l.peers.SetAside(id), Vouched: vouched[id]}
 	}
 	return !l.raft.Reconfiguring() && c.Closes(l.raft.Outlook(), l.raft.End(), hearsay)
 }

@@ -35,6 +35,16 @@ func (l *Life) AcceptRisk() {
 	}
 }
 
+// vouched returns the servers that have accepted the risk, in the runs with which they have answered a census.
+func (l *Life) vouched(c membership.Census) map[uint64]bool {
+	vouched := map[uint64]bool{}
+	for id, answer := range c.Answers {
+		g := l.peers.Get(id).Gossip
+		vouched[id] = id == l.env.ID && l.risk.accepted() || g.GetAcceptsRisk() && g.Run == answer.GetRun()
+	}
+	return vouched
+}
+
 // Awaited returns the names of the servers without which this one cannot vote, unless the others elect a leader.
 func (l *Life) Awaited() []string {
 	switch {

@@ -44,9 +44,9 @@ func (c Census) Seat(o Outlook, id uint64) uint64 {
 
 // VouchedSeat is Seat, for a server whose operator has accepted the risk. It fills a vacant seat too, since a bare majority may need that.
 func (c Census) VouchedSeat(o Outlook, id uint64) uint64 {
-	_, asked := c.Asked[id]
+	run, asked := c.Asked[id]
 	switch answer := c.Answers[id]; {
-	case !asked:
+	case !asked, answer == nil && run == o.Seat(id): // If the seated run answers later, it is followed by one that has forgotten nothing.
 		return o.Seat(id)
 	case answer == nil, c.Over(o.Logged) && o.Logged.Seat(id) != answer.Run:
 		return NoRun

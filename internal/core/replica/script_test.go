@@ -266,6 +266,8 @@ func (s *script) condition(c command) func() bool {
 		return func() bool { return s.Change() == nil && s.Config().Server(s.Server(rest[0]).ID()) != nil }
 	case "current": // SERVER has applied all that is committed.
 		return func() bool { return s.Server(rest[0]).Status().Description.AppliedIndex == s.Committed() }
+	case "unseated": // SERVER, as when it has answered a census.
+		return func() bool { return !s.Server(rest[0]).Seated() }
 	case "answered":
 		return func() bool { return s.open == 0 }
 	case "sent": // FILTER

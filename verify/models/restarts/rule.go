@@ -84,12 +84,12 @@ func (c *census) over(e *entry) bool {
 // seat is Census.Seat.
 func (c *census) seat(o outlook, s int) run {
 	switch vacated := o.applied.seats[s] == vacant || o.logged.seats[s] == vacant; {
-	case !c.asked.has(s), vacated && o.flaw != censusSeatsVacant:
+	case !c.asked.has(s), vacated && !o.vouched.has(s) && o.flaw != censusSeatsVacant:
 		return o.seat(s)
 	case c.answered.has(s) && c.over(o.logged) && o.logged.seats[s] != c.answers[s].run && o.flaw != laterSeatIgnored:
 	case c.answered.has(s):
 		return c.answers[s].run
-	case o.flaw == silentKeepsSeat:
+	case c.runs[s] == o.seat(s), o.flaw == silentKeepsSeat:
 		return o.seat(s)
 	}
 	return noRun

@@ -66,7 +66,11 @@ func (t translator) firstDifference(p *machine, applied pos) string {
 			return "Census.Closes"
 		}
 		for s := range members.each() {
-			if realRun(ours.seat(o, s)) != theirs.Seat(realOutlook, realID(s)) {
+			seat := theirs.Seat
+			if t.m.vouched.has(s) {
+				seat = theirs.VouchedSeat
+			}
+			if realRun(ours.seat(o, s)) != seat(realOutlook, realID(s)) {
 				return "Census.Seat"
 			}
 		}

@@ -194,6 +194,8 @@ func (l *Life) expectedCensus() membership.Census {
 		if g := l.peers.Get(s.Id).Gossip; s.Id != l.env.ID && l.couldAnswer(s.Id) {
 			c.Asked[s.Id] = g.Run
 			c.Answers[s.Id] = &wire.CensusAnswer{Run: g.Run, End: g.LogEnd, Old: g.Old}
+		} else if s.Id != l.env.ID { // It may return, and make up for one that dies before it has answered.
+			c.Asked[s.Id] = l.raft.Outlook().Seat(s.Id)
 		}
 	}
 	return membership.Census{Census: c}
@@ -204,13 +206,14 @@ func (l *Life) couldAnswer(id uint64) bool {
 	return l.peers.Linked(l.env.ID, id) && l.peers.Silence(id) <= l.peers.Timeout(id) && !retired
 }
 
-// hasAsked reports whether the census that we have answered has asked all that another would, or has had their answers.
+// hasAsked reports whether the census that we have answered has asked all that would answer another, or has had their answers.
 func (l *Life) hasAsked(another membership.Census) bool {
 	c := l.standing.census
 	if c.Over(l.raft.Outlook().Logged) && !l.raft.Counts(l.env.ID) { // Another SEAT has overtaken it.
 		return false
 	}
-	for id, run := range another.Asked {
+	for id := range another.Answers {
+		run := another.Asked[id]
 		latest, asked := c.GetAsked()[id]
 		if answer := c.GetAnswers()[id]; !asked || run != latest && (answer == nil || run != answer.Run) {
 			return false

@@ -220,14 +220,14 @@ func (l *Life) hearVerdict(p *peers.Peer) {
 }
 
 // Verify lets a restarted server take part, once enough others have confirmed its disk. One that could serve beside a bare
-// majority gives the rest a moment to speak. A run that a witness vouches for is rarely contradicted, so its moment is shorter.
+// majority gives the rest a moment to speak. A run that is witnessed, or seated already, is rarely contradicted, so its moment is shorter.
 func (l *Life) Verify() {
 	if !l.Applying() || l.Member() {
 		return
 	}
 	waited := l.env.Since(l.bootedAt)
 	risked := l.risk.accepted() && waited >= timing.RestartGrace
-	settles := risked || l.witnessed && waited >= timing.RestartGrace/2
+	settles := risked || (l.witnessed || l.standing.admitted) && waited >= timing.RestartGrace/2
 	confirmed := func(id uint64) bool { return l.confirmers[id] }
 	by := func(c *pb.Configuration) bool {
 		return membership.Verified(c, l.env.ID, confirmed, settles) || membership.MeetEveryMajority(c, l.hasSpoken)

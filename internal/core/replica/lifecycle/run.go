@@ -17,6 +17,8 @@ type standing struct {
 	question *wire.Census      // One that asks this run, and that it has yet to answer.
 	// Another server has applied an entry that took its seat away, and our log may never have that.
 	unseated bool
+	// Another server has applied an entry that gave it the seat.
+	admitted bool
 	// It has been without a seat, and has not had both a seat and a leader since.
 	waiting bool
 	// The disk has been known to hold a SEAT that it lacked at this start.
@@ -33,6 +35,7 @@ func (l *Life) hearOfRun(g *wire.Gossip) {
 		return
 	}
 	l.standing.old = l.standing.old || g.Yours.GetSeated() > l.raft.Last()
+	l.standing.admitted = l.standing.admitted || g.YourSeat != nil && *g.YourSeat == l.env.Run
 	if g.YourSeat != nil && *g.YourSeat != l.env.Run && g.Applied.GetIndex() > l.state.Applied.Index && l.seated() {
 		l.standing.unseated = true
 	}

@@ -1,13 +1,16 @@
 package replica_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "tenure/api/tenure/v1"
+	"tenure/internal/core/membership"
 	"tenure/internal/core/mono"
 	"tenure/internal/core/replica"
 	"tenure/internal/core/wire"
@@ -232,5 +235,28 @@ func TestASnapshotThatStartsInAJointConfigurationLeavesItsOriginalNoSeat(t *test
 		"off s1 s3", "move-back s2", "start s2 s4", "run 2s")
 	if s.Err() != nil || s.Leader() != nil {
 		t.Errorf("%v leads (%v)", s.Leader(), s.Err())
+	}
+}
+
+// The leader hears of a new run in the very gossip that brings it the census. Nobody would count by that census beside a later SEAT.
+func TestALeaderThatACensusAsksProposesNoSeat(t *testing.T) {
+	s := played(t, "run 1s")
+	leader, opener, end := s.Leader(), s.Server("s2"), s.Committed()
+	census := &wire.Census{
+		Asked:   map[uint64]uint64{leader.ID(): membership.FirstRun, opener.ID(): membership.FirstRun},
+		Answers: map[uint64]*wire.CensusAnswer{opener.ID(): {Run: 7}},
+	}
+	var answer *wire.CensusAnswer
+	s.Intercept = func(m *world.Message) world.Fate {
+		if g := m.Envelope.Gossip; g != nil && m.From == opener && m.To == leader {
+			m.Envelope = proto.CloneOf(m.Envelope)
+			m.Envelope.Gossip.Run, m.Envelope.Gossip.Census = 7, census
+		} else if m.From == leader {
+			answer = cmp.Or(answer, g.GetCensus().GetAnswers()[leader.ID()])
+		}
+		return world.Pass
+	}
+	if !s.RunUntil(time.Second, func() bool { return answer != nil }) || answer.End.Index != end {
+		t.Errorf("its log ended at %d, and it answers %v", end, answer)
 	}
 }

@@ -47,6 +47,7 @@ func (l *Life) hearCensus(heard *wire.Census) {
 	case !isAsked, l.state != nil && membership.Census{Census: heard}.Over(l.state.Members):
 	case asked == l.env.Run:
 		s.question = heard
+		l.resigned() // At once, or a leader would seat the runs that have answered, in an entry that the census does not know.
 	case s.census.Census == nil && ours != nil && ours.Run == l.env.Run: // The process has restarted since it answered.
 		s.census.Census = heard
 	case maps.Equal(s.census.GetAsked(), heard.Asked) && proto.Equal(s.census.Basis, heard.Basis): // Several may open the same one.
